@@ -56,8 +56,8 @@ class Entry:
     def shards(self) -> tuple[int, ...]:
         """All the shards that it was appended to, ascending, whether or not they are being read."""
     @property
-    def time(self) -> datetime | None:
-        """When its shard's head logged it. None if version 0.2 did."""
+    def time(self) -> datetime:
+        """When its shard's head logged it."""
     @property
     def key(self) -> bytes | None: ...
     @property

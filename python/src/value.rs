@@ -201,7 +201,7 @@ pub struct Entry {
     #[pyo3(get)]
     origin: String,
     shards: Vec<u64>,
-    time: Option<SystemTime>,
+    time: SystemTime,
     #[pyo3(get)]
     key: Option<Py<PyBytes>>,
     headers: Vec<(String, String)>,
@@ -237,9 +237,9 @@ impl Entry {
         PyTuple::new(py, &self.shards)
     }
 
-    /// When its shard's head logged it. None if version 0.2 did.
+    /// When its shard's head logged it.
     #[getter]
-    fn time(&self) -> Option<SystemTime> {
+    fn time(&self) -> SystemTime {
         self.time
     }
 

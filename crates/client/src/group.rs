@@ -366,8 +366,7 @@ impl Client {
                 break;
             }
             (status.lag_entries, bytes) = (status.lag_entries + 1, bytes + entry.bytes());
-            status.lag_seconds =
-                entry.time().map_or(0.0, |time| self.age(time).as_secs_f64()).max(status.lag_seconds);
+            status.lag_seconds = self.age(entry.time()).as_secs_f64().max(status.lag_seconds);
             let is_unread = |shard: &&Shard| {
                 state.places.place_on(**shard, entry.origin()).is_some_and(|place| place < entry.stamp)
             };

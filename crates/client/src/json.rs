@@ -16,7 +16,7 @@ pub struct EntryJson<'a> {
     pub stamp: String,
     pub shards: Vec<ShardJson>,
     /// In RFC 3339.
-    pub time: Option<String>,
+    pub time: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -87,7 +87,7 @@ impl<'a> EntryJson<'a> {
             origin: client.region_name(entry.origin()),
             stamp: entry.stamp.to_string(),
             shards: entry.shards().iter().map(|shard| ShardJson::new(client, *shard)).collect(),
-            time: entry.time().map(|time| humantime::format_rfc3339_millis(time).to_string()),
+            time: humantime::format_rfc3339_millis(entry.time()).to_string(),
             key,
             key_base64,
             headers: entry.headers().collect(),

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Every entry with a shard of a topic has this form, which costs one byte if it has no metadata. On numbered
-//! shards alone the payload is the data, as in version 0.2.
+//! shards alone the payload is the data.
 
 use std::borrow::Cow;
 

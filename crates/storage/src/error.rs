@@ -28,6 +28,11 @@ pub enum OpenError {
          run the release that wrote it, or a later one"
     )]
     Version(u32),
+    #[error(
+        "the data folder was written by release 0.1 or 0.2, which this program cannot read, and was left as it is; \
+         read its entries with that release, and append them to a new cluster"
+    )]
+    TooOld,
     /// For the store's caller to give, since only it can read a lane's state.
     #[error(
         "the state of lane {0} passes its checksum, but this program cannot read it; \

@@ -4,14 +4,12 @@
 //! makes replaying a cold shard cheap.
 //!
 //! ```text
-//! chunk  checksum:u32  length | TIMED:u32  shard  newest stamp  time  entry…
+//! chunk  checksum:u32  length:u32  shard  newest stamp  time  entry…
 //! entry  data length << 2 | flags    stamp, or ticks    [more flags  [time]  [shards, reservation]]    data
 //! ```
 //!
 //! A record's entries share one time, so only those in a bundle need their own. The first entry's ticks count
 //! back from the newest stamp, and the others' count on from the entry before.
-//!
-//! Version 0.2 wrote chunks without `TIMED`. They have no times, and their second flag always means "atomic".
 //!
 //! See journal/106.
 
@@ -29,7 +27,6 @@ const MORE_FLAGS: u64 = 2;
 const ATOMIC: u8 = 1;
 const OWN_TIME: u8 = 2;
 const TOMBSTONE: u8 = 4;
-const TIMED: u32 = 1 << 31;
 const PREFIX_BYTES: usize = 8;
 
 /// One chunk, borrowed from a record or a page.
@@ -40,8 +37,8 @@ pub struct ShardChunk<'a> {
     pub newest: Stamp,
     /// The whole encoded chunk.
     pub bytes: &'a [u8],
-    /// The first entry's time. None in a chunk of version 0.2.
-    time_ms: Option<u64>,
+    /// The first entry's time.
+    time_ms: u64,
     entries: &'a [u8],
 }
 
@@ -50,8 +47,8 @@ pub struct ShardChunk<'a> {
 pub struct ChunkParts<'a> {
     pub shard: Shard,
     pub newest: Stamp,
-    /// The first entry's time. None in a chunk of version 0.2.
-    pub time_ms: Option<u64>,
+    /// The first entry's time.
+    pub time_ms: u64,
     /// Encoded.
     pub entries: &'a [u8],
 }
@@ -60,7 +57,7 @@ pub struct ChunkParts<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkEntry<'a> {
     pub stamp: Stamp,
-    /// The head's wall clock as it logged the entry. Zero if version 0.2 did.
+    /// The head's wall clock as it logged the entry.
     pub time_ms: u64,
     pub atomic: Option<Box<AtomicHeader>>,
     /// It stands for entries that were [trimmed](crate::Cutoffs), and is no application's.
@@ -90,11 +87,10 @@ impl<'a> ShardChunk<'a> {
     fn take(input: &mut &'a [u8]) -> Result<Self, Malformed> {
         let whole = *input;
         take_u32(input)?;
-        let word = take_u32(input)?;
-        let length = (word & !TIMED) as usize;
+        let length = take_u32(input)? as usize;
         let mut entries = take_slice(input, length)?;
         let (shard, newest) = (Shard(take_number(&mut entries)?), Stamp::take(&mut entries)?);
-        let time_ms = (word & TIMED != 0).then(|| take_varint(&mut entries)).transpose()?;
+        let time_ms = take_varint(&mut entries)?;
         Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
     }
 
@@ -132,10 +128,10 @@ impl ChunkParts<'_> {
         out.extend_from_slice(&[0; PREFIX_BYTES]);
         put_varint(out, self.shard.0);
         self.newest.put(out);
-        self.time_ms.into_iter().for_each(|time_ms| put_varint(out, time_ms));
+        put_varint(out, self.time_ms);
         put_entries(out);
-        let word = (out.len() - start - PREFIX_BYTES) as u32 | self.time_ms.map_or(0, |_| TIMED);
-        out[start + 4..start + 8].copy_from_slice(&word.to_le_bytes());
+        let length = (out.len() - start - PREFIX_BYTES) as u32;
+        out[start + 4..start + 8].copy_from_slice(&length.to_le_bytes());
         let sum = checksum(&out[start + 4..]);
         out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
     }
@@ -144,13 +140,13 @@ impl ChunkParts<'_> {
 /// What an entry is encoded against: the entry before it, or the chunk's header.
 struct DeltaBase {
     stamp: Stamp,
-    time_ms: Option<u64>,
+    time_ms: u64,
     counts_back: bool,
 }
 
 impl DeltaBase {
-    fn at_start(newest: Stamp, time_ms: Option<u64>) -> Self {
-        Self { stamp: newest, time_ms, counts_back: time_ms.is_some() }
+    fn at_start(newest: Stamp, time_ms: u64) -> Self {
+        Self { stamp: newest, time_ms, counts_back: true }
     }
 }
 
@@ -162,19 +158,13 @@ fn take_entry<'a>(input: &mut &'a [u8], last: &mut DeltaBase) -> Result<ChunkEnt
         (false, true) => last.stamp.plus(take_varint(input)?.wrapping_neg()),
         (false, false) => last.stamp.plus(take_varint(input)?),
     };
-    let flags = match (tag & MORE_FLAGS != 0, last.time_ms) {
-        (false, _) => 0,
-        (true, None) => ATOMIC,
-        (true, Some(_)) => take_slice(input, 1)?[0],
-    };
-    let mut time_ms = last.time_ms.unwrap_or(0);
+    let flags = if tag & MORE_FLAGS != 0 { take_slice(input, 1)?[0] } else { 0 };
     if flags & OWN_TIME != 0 {
-        time_ms = time_ms.wrapping_add(take_varint(input)?);
-        last.time_ms = Some(time_ms);
+        last.time_ms = last.time_ms.wrapping_add(take_varint(input)?);
     }
     let atomic = (flags & ATOMIC != 0).then(|| take_atomic_header(input)).transpose()?;
     let (is_tombstone, data) = (flags & TOMBSTONE != 0, take_slice(input, (tag >> 2) as usize)?);
-    Ok(ChunkEntry { stamp: last.stamp, time_ms, atomic, is_tombstone, data })
+    Ok(ChunkEntry { stamp: last.stamp, time_ms: last.time_ms, atomic, is_tombstone, data })
 }
 
 fn take_atomic_header(input: &mut &[u8]) -> Result<Box<AtomicHeader>, Malformed> {
@@ -306,7 +296,7 @@ impl ChunksBuilder {
         let time_of = |entry: &PendingEntry| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
         for chunk in order.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
             let newest = chunk.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
-            let (shard, time_ms) = (Shard(shard_of(&chunk[0])), Some(time_of(entry_of(&chunk[0]))));
+            let (shard, time_ms) = (Shard(shard_of(&chunk[0])), time_of(entry_of(&chunk[0])));
             let mut last = DeltaBase::at_start(newest, time_ms);
             ChunkParts { shard, newest, time_ms, entries: &[] }.put(out, |out| {
                 chunk
@@ -320,7 +310,7 @@ impl ChunksBuilder {
     #[inline]
     fn put_entry(&self, entry: &PendingEntry, time_ms: u64, last: &mut DeltaBase, out: &mut Vec<u8>) {
         let follows = entry.stamp.is_sibling(last.stamp) && (last.counts_back || entry.stamp >= last.stamp);
-        let elapsed_ms = time_ms.wrapping_sub(last.time_ms.unwrap_or(0));
+        let elapsed_ms = time_ms.wrapping_sub(last.time_ms);
         let source = &self.sources[entry.source as usize];
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
         let more = flag(entry.atomic_header.is_some(), ATOMIC)
@@ -345,7 +335,7 @@ impl ChunksBuilder {
             atomic_header.reservation.put(out);
         }
         out.extend_from_slice(&source.bytes[entry.range.start as usize..entry.range.end as usize]);
-        *last = DeltaBase { stamp: entry.stamp, time_ms: Some(time_ms), counts_back: false };
+        *last = DeltaBase { stamp: entry.stamp, time_ms, counts_back: false };
     }
 }
 
@@ -354,9 +344,8 @@ mod tests {
     use super::*;
     use crate::{Epoch, Lane, Origin};
 
-    /// Version 0.2 took 221, 432 and 2,056 bytes for the same entries.
     #[test]
-    fn times_make_only_a_run_of_one_entry_larger() {
+    fn a_chunk_costs_24_bytes_and_each_entry_three_more() {
         let size = |count| {
             let (mut chunks, mut out) = (ChunksBuilder::default(), Vec::new());
             for tick in 0..count {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, Hash};
-use std::ops::{Deref, DerefMut};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -421,39 +420,6 @@ impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         if input.remaining() == 0 { Ok(Self::default()) } else { T::decode(input).map(Self) }
-    }
-}
-
-/// A field that version 0.3 added to the end of a stored value. Later ones are marked `#[wire(since)]`. It is always written, so more may follow it, and
-/// it reads as its default from bytes that end before it. The value that it ends must fill its input.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Added<T>(pub T);
-
-impl<T: Wire + Default> Wire for Added<T> {
-    fn describe(schema: &mut Schema) {
-        schema.group("added", "", T::describe);
-    }
-
-    fn encode(&self, out: &mut Encoder) {
-        self.0.encode(out);
-    }
-
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        if input.remaining() == 0 { Ok(Self::default()) } else { T::decode(input).map(Self) }
-    }
-}
-
-impl<T> Deref for Added<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0
-    }
-}
-
-impl<T> DerefMut for Added<T> {
-    fn deref_mut(&mut self) -> &mut T {
-        &mut self.0
     }
 }
 

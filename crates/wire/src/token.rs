@@ -11,16 +11,16 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 
-use crate::{Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Trailing, Wire};
+use crate::{MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire};
 
-#[derive(Clone)]
+#[derive(Clone, Wire)]
 pub struct Token {
     pub grants: Grants,
     pub secret: Bytes,
 }
 
 /// Any token may ask for status and metrics. All else must be granted.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Grants {
     pub append: ShardRanges,
     pub read: ShardRanges,
@@ -28,25 +28,6 @@ pub struct Grants {
     pub trim: ShardRanges,
     /// May give [orders](crate::AdminCommand) to the controller, and trim anything.
     pub admin: bool,
-}
-
-/// `trim` comes last, since the tokens of version 0.2 end before it.
-type TokenFields = (((ShardRanges, ShardRanges), bool), (Bytes, Trailing<ShardRanges>));
-
-impl Wire for Token {
-    fn describe(schema: &mut Schema) {
-        TokenFields::describe(schema);
-    }
-
-    fn encode(&self, out: &mut Encoder) {
-        let Self { grants: Grants { append, read, trim, admin }, secret } = self.clone();
-        (((append, read), admin), (secret, Trailing(trim))).encode(out);
-    }
-
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let (((append, read), admin), (secret, Trailing(trim))) = TokenFields::decode(input)?;
-        Ok(Self { grants: Grants { append, read, trim, admin }, secret })
-    }
 }
 
 /// Inclusive ranges of shards, written as `3,10-19,orders,ledger/0-3`, `all` or `none`. A topic's name alone

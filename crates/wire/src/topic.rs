@@ -7,7 +7,7 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Added, Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum,
+    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum,
 };
 
 /// A region refuses to create a topic once it knows of this many.
@@ -28,7 +28,7 @@ pub const SNAPSHOT_SHARDS: u32 = 1 + MAX_ORIGINS as u32;
 pub const TOPICS_PER_PAGE: u32 = 256;
 
 /// One record of the catalogue. It is encoded with its length, so a later version can add a topic's settings
-/// as [`Added`](crate::Added) fields, and this one will pass over them.
+/// as [`Trailing`](crate::Trailing) fields, and this one will pass over them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicDefinition {
     pub name: String,
@@ -249,7 +249,7 @@ impl TopicDefinition {
 
 impl Wire for TopicDefinition {
     fn describe(schema: &mut Schema) {
-        schema.group("sized", "TopicDefinition", <((String, u32), Added<TopicRetention>)>::describe);
+        schema.group("sized", "TopicDefinition", <((String, u32), TopicRetention)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
@@ -257,7 +257,7 @@ impl Wire for TopicDefinition {
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let ((name, shards), Added(retention)) = Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
+        let ((name, shards), retention) = Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
         Ok(Self { name, shards, retention })
     }
 }

@@ -19,7 +19,7 @@ pub const BASE_VERSION: u32 = 4;
 
 /// The versions that one side of a connection can speak.
 ///
-/// The highest comes first, where release 0.2 expects its only one.
+/// The highest comes first, so that it can be read when the rest of a hello cannot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct VersionRange {
     pub max: u32,

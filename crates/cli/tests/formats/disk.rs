@@ -3,14 +3,13 @@
 //! Each region has one node, and the regions cannot reach each other when the folders are opened.
 //! So nothing that has become unreadable can be quietly repaired from a peer.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
-use sennit::{
-    AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, KeyedError, KeyedUnknown, Start, Unknown,
-    Until,
-};
+use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, KeyedError, Start, Until};
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
 use sennit_wire::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use serde::{Deserialize, Serialize};
@@ -43,11 +42,36 @@ async fn folders_of_every_release_are_read_back_and_written_to() {
 #[tokio::test]
 async fn folders_of_this_program_are_read_back_and_written_to() {
     let (scratch, package) = (TempDir::new().unwrap(), env!("CARGO_PKG_VERSION"));
-    let is_kept = is_recording() && releases().all(|release| release != package);
+    let is_kept = is_recording() && package != "0.2.0" && releases().all(|release| release != package);
     let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
     record(&folders).await;
     fs::write(folders.join(version::SCHEMA_FILE), version::schema(PROTOCOL_VERSION)).unwrap();
     read_back_and_write_to(&folders).await;
+}
+
+/// Release 0.1 labelled its folders as 0.2 did.
+#[test]
+fn a_folder_of_release_0_2_is_refused_and_left_as_it_is() {
+    let contents = |data: &Path| {
+        let files = fs::read_dir(data).unwrap().map(Result::unwrap);
+        files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect::<BTreeMap<_, _>>()
+    };
+    let scratch = TempDir::new().unwrap();
+    drop(LocalCluster::start(plan(scratch.path(), Duration::ZERO)).unwrap());
+    let (node, data) = (scratch.path().join("east-1"), scratch.path().join("east-1/data"));
+    for has_identity_file in [true, false] {
+        fs::remove_dir_all(&data).unwrap();
+        copy_data(&recorded("refused-0.2.0"), &data);
+        if !has_identity_file {
+            fs::remove_file(data.join("identity")).unwrap();
+        }
+        let before = contents(&data);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sennit"));
+        let output = command.args(["node", "--config"]).arg(node.join("node.toml")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("written by release 0.1 or 0.2"), "{said}");
+        assert!(contents(&data) == before, "the folder was changed");
+    }
 }
 
 async fn read_back_and_write_to(folders: &Path) {
@@ -63,11 +87,7 @@ async fn read_back_and_write_to(folders: &Path) {
     let bookmark: Bookmark = told.bookmark.parse().expect(ADVICE);
     assert_eq!(replay(&east, Start::Bookmark(bookmark)).await, told.replays[0][1..]);
 
-    // Versions 0.1 and 0.2 kept no fingerprint, so a repeat of one of their keys cannot be confirmed.
-    let is_legacy = ["disk-0.1.0", "disk-0.2.0"].iter().any(|name| folders.ends_with(name));
-    let too_old = KeyedError::Unknown(KeyedUnknown::Unanswered(Unknown::TooOld));
-    let expected = if is_legacy { Err(too_old) } else { Ok(told.keyed_stamp) };
-    assert_eq!(append_keyed(&east).await, expected, "a key was forgotten");
+    assert_eq!(append_keyed(&east).await, Ok(told.keyed_stamp), "a key was forgotten");
     let writer = east.writer("billing").await.unwrap();
     assert_eq!((writer.next_number(), writer.was_committed(2, [0, 1])), (3, Some(true)));
     let stamp = writer.append(3, [2, 3], "new").await.unwrap();

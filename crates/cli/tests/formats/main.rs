@@ -26,9 +26,10 @@ fn is_recording() -> bool {
     std::env::var_os("SENNIT_RECORD").is_some()
 }
 
-/// The versions that have a heading in the changelog.
+/// The versions that have a heading in the changelog, from 0.3 on.
 fn releases() -> impl Iterator<Item = &'static str> {
     let headings =
         include_str!("../../../../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
-    headings.filter_map(|heading| heading.split(' ').next()).filter(|version| *version != "Unreleased")
+    let versions = headings.filter_map(|heading| heading.split(' ').next());
+    versions.filter(|version| *version != "Unreleased").take_while(|version| *version != "0.2.0")
 }

@@ -6,28 +6,26 @@ use std::path::Path;
 
 use sennit_protocol::{PeerMessage, stored};
 use sennit_wire::{
-    BASE_VERSION, Bookmark, Context, Greeting, Header, Hello, PROTOCOL_VERSION, Record, Request, Response,
-    Schema, Token, TopicDefinition, Wire, take_number,
+    Bookmark, Context, Greeting, Header, Hello, PROTOCOL_VERSION, Record, Request, Response, Schema, Token,
+    TopicDefinition, Wire, take_number,
 };
 
 use crate::{recorded, releases, wire};
 
-/// Kept with each release's folders, from 0.3 on. Its first line is the newest version that the release spoke.
+/// Kept with each release's folders. Its first line is the newest version that the release spoke.
 pub const SCHEMA_FILE: &str = "schema.txt";
 
 #[test]
 fn what_a_release_spoke_is_still_spoken() {
     for release in releases() {
         let folders = recorded(&format!("disk-{release}"));
-        if of_folder(&folders.join("east-1")) >= BASE_VERSION {
-            let released = fs::read_to_string(folders.join(SCHEMA_FILE)).unwrap();
-            let version = released.lines().next().unwrap().parse().unwrap();
-            if let Some(line) = first_difference(&released, &schema(version)) {
-                panic!(
-                    "version {version} differs from that of {release}, at line {line} of its {SCHEMA_FILE}; \
+        let released = fs::read_to_string(folders.join(SCHEMA_FILE)).unwrap();
+        let version = released.lines().next().unwrap().parse().unwrap();
+        if let Some(line) = first_difference(&released, &schema(version)) {
+            panic!(
+                "version {version} differs from that of {release}, at line {line} of its {SCHEMA_FILE}; \
                      see \"Changing a message\" in CONTRIBUTING.md"
-                );
-            }
+            );
         }
     }
 }

@@ -168,7 +168,7 @@ impl Acceptor {
             Some(Caller::Node(_) | Caller::JoiningNode { .. }) => self.shared.peer_versions(),
             _ => VersionRange::SUPPORTED,
         };
-        // Release 0.2 sends one version, and then a hello of another shape.
+        // Another release's hello may have another shape, but its highest version comes first.
         let theirs = hello.as_ref().map_or(VersionRange { max, min: max }, |hello| hello.versions);
         let refusal =
             |nearest| (Rejection::Version(nearest), ConnectionError::Incompatible { theirs: max, ours });

@@ -49,9 +49,9 @@ impl LaneManifest {
             regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
             region_uuids: ctx.map.region_uuids,
             retired: ctx.map.retired.clone(),
-            archives: state.archives.0.clone(),
+            archives: state.archives.clone(),
             retention: state.retention.for_manifest(),
-            catalogue: state.catalogue.0.clone(),
+            catalogue: state.catalogue.clone(),
         }
     }
 }

@@ -22,8 +22,8 @@ use sennit_storage::{
     read_cutoffs, read_manifest, upload,
 };
 use sennit_wire::{
-    Added, ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout,
-    Origin, Position, Record, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
+    ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
+    Position, Record, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -374,12 +374,12 @@ impl Restore {
         );
         let mut state = LaneState {
             generation_history: restored.generation_history.clone(),
-            region_uuid: Added(self.region_uuids.0[local.origin]),
-            keys: Added(KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin]))),
-            retention: Added(retention),
-            tags: Added(TagLog::having_forgotten(newest)),
-            catalogue: Added(manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8)),
-            archives: Added(in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect()),
+            region_uuid: self.region_uuids.0[local.origin],
+            keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
+            retention,
+            tags: TagLog::having_forgotten(newest),
+            catalogue: manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8),
+            archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
             ..LaneState::default()
         };
         self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));

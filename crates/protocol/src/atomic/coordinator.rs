@@ -211,7 +211,6 @@ impl Coordinator {
             ToCoordinator::GuardFailed { attempt, refusal } => {
                 self.refuse(ctx, builder, outbox, attempt, refusal)
             }
-            ToCoordinator::LegacyKey { attempt } => self.handle_legacy_key(builder, outbox, attempt),
         }
     }
 
@@ -237,14 +236,6 @@ impl Coordinator {
             DedupStatus::KeyReused(stamp) => pending.refuse(ctx, builder, Refusal::KeyReused(stamp)),
             _ => pending.refuse(ctx, builder, refusal),
         }
-    }
-
-    /// Ends an attempt under a key that version 0.2 may have used in a participant's lane.
-    fn handle_legacy_key(&mut self, builder: &mut RecordBuilder, outbox: &mut Outbox, attempt: Attempt) {
-        let Some(undecided) = self.undecided.remove(&attempt) else { return };
-        undecided.abort(outbox, attempt);
-        self.release(&undecided.pending);
-        builder.on_commit(undecided.pending.reply_to().on_commit(Receipt::TooOld));
     }
 
     fn handle_proposed(
@@ -502,16 +493,14 @@ impl Undecided {
     }
 
     fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
-        let PendingAppend { principal, append, .. } = &self.pending;
         let shards = parts(&self.pending).0.iter().copied();
         let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
-        let key = append.body.key().map(|key| Box::new((*principal, key)));
-        let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
+        let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
         assert!(
             tagging.is_none() || self.next_to_lock(layout) == Some(lane),
             "A7: lane {lane} is out of turn"
         );
-        outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, key, tagging }));
+        outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, tagging }));
     }
 
     /// Needs no record: only this head could have decided the attempt, and now it never will.

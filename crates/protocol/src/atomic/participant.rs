@@ -46,12 +46,7 @@ impl Participant {
         step: ToParticipant,
     ) {
         let answer = match step {
-            ToParticipant::Propose(Proposal { attempt, key: Some(key), .. })
-                if builder.state.dedup.may_be_legacy_key(key.0, key.1) =>
-            {
-                ToCoordinator::LegacyKey { attempt }
-            }
-            ToParticipant::Propose(Proposal { attempt, shards, tagging, .. }) => {
+            ToParticipant::Propose(Proposal { attempt, shards, tagging }) => {
                 match (self.open.get(&(coordinator, attempt)), tagging) {
                     (Some(open), _) => {
                         ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp }

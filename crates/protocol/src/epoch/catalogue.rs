@@ -88,7 +88,7 @@ pub(super) fn merge(
 
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let Catalogue { topics, logged_for } = &*builder.state.catalogue;
+    let Catalogue { topics, logged_for } = &builder.state.catalogue;
     if !topics.is_empty() && *logged_for < regions(&ctx.cluster) {
         let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
         for definition in definitions {

@@ -39,8 +39,8 @@ impl KeyClock {
     /// `has_room` says whether the record builder may be given a change.
     pub fn tick(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, has_room: bool) {
         let step = (ctx.now - std::mem::replace(&mut self.ticked, ctx.now)).min(MAX_KEY_CLOCK_STEP);
-        let (keys, has_legacy_keys) = (&builder.state.keys, builder.state.dedup.has_legacy_keys());
-        if keys.len() == 0 && !has_legacy_keys {
+        let keys = &builder.state.keys;
+        if keys.len() == 0 {
             return;
         }
         self.unlogged += step;
@@ -48,8 +48,7 @@ impl KeyClock {
         let is_old =
             aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(&ctx.tuning) / RUN_FRACTION;
         let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
-        let oldest_ms = if has_legacy_keys { Some(0) } else { keys.oldest_run_ms() };
-        let expires = oldest_ms.is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
+        let expires = keys.oldest_run_ms().is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
         if (freeze || expires) && has_room && aging.clock_ms > keys.clock_ms() {
             self.log(ctx, builder, Aging { freeze, ..aging });
         }

@@ -93,7 +93,7 @@ impl Head {
         ctx.totals.generations += 1;
         let (mut builder, inherited) = RecordBuilder::new(ctx, log, placement.generation());
         let mut pipeline = Pipeline::new(ctx, log.lane, placement);
-        if !builder.state.region_uuid.0.is_known() {
+        if !builder.state.region_uuid.is_known() {
             builder.change(ctx, Change::SetRegionUuid(ctx.region_uuid()));
         }
         if is_fork {
@@ -572,9 +572,9 @@ impl Head {
         (self.pipeline.is_active(ctx) && !self.pipeline.is_at_hard_limit()).then_some(&mut self.builder)
     }
 
-    pub fn handle_retention(&mut self, ctx: &NodeContext, from: NodeId, message: RetentionMessage) {
+    pub fn handle_retention(&mut self, ctx: &NodeContext, message: RetentionMessage) {
         if !self.pipeline.is_at_hard_limit() {
-            self.trimmer.handle(ctx, &mut self.builder, from, message);
+            self.trimmer.handle(ctx, &mut self.builder, message);
         }
     }
 

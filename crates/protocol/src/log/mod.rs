@@ -11,14 +11,14 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Stream, Wire,
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Wire,
 };
 
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
-pub(crate) use self::trims::has_uncommitted_trim;
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
+pub(crate) use self::trims::{has_uncommitted_trim, undo_uncommitted_trim};
 use crate::context::NodeContext;
 use crate::messages::{CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage};
 use crate::state::{Admissions, Change, Comparison, GenerationHistory, LaneState, Placement, RunName};
@@ -77,7 +77,7 @@ impl Log {
         let born = changes.filter_map(|change| {
             if let Ok(Change::SetRegionUuid(region_uuid)) = change { Some(region_uuid) } else { None }
         });
-        std::iter::once(self.state.region_uuid.0).chain(born).find(|region_uuid| region_uuid.is_known())
+        std::iter::once(self.state.region_uuid).chain(born).find(|region_uuid| region_uuid.is_known())
     }
 
     pub fn has_diverged(&self) -> bool {
@@ -95,8 +95,7 @@ impl Log {
     fn has_lost_copy(&self, ctx: &NodeContext, state: &LaneState) -> bool {
         ctx.remote_origins().any(|origin| {
             let end = ctx.copy_end(self.lane, origin);
-            end.index > state.retention.0.trimmed_through(origin)
-                && state.successions.0.contradict(origin, end)
+            end.index > state.retention.trimmed_through(origin) && state.successions.contradict(origin, end)
         })
     }
 
@@ -115,13 +114,13 @@ impl Log {
 
     /// How far the lane is known to have committed a trim of the origin's stream.
     pub fn trimmed_through(&self, origin: Origin) -> Index {
-        self.state.retention.0.trimmed_through(origin).max(self.heard_trims[origin])
+        self.state.retention.trimmed_through(origin).max(self.heard_trims[origin])
     }
 
     pub fn commit_info(&self, ctx: &NodeContext) -> CommitInfo {
         let (generation_history, trims) =
-            (self.state.generation_history.clone(), self.state.retention.0.trims.clone());
-        let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.0.clone());
+            (self.state.generation_history.clone(), self.state.retention.trims.clone());
+        let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.clone());
         CommitInfo { generation_history, tip: ctx.tip(self.lane).position, trims, cutoffs, archives }
     }
 
@@ -147,13 +146,8 @@ impl Log {
             apply_archives(ctx, self.lane, &archives);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
-            // Version 0.2 let each disk trim for itself.
-            for (&origin, point) in trims
-                .iter()
-                .filter(|(origin, _)| has_uncommitted_trim(&ctx.store, self, **origin))
-                .collect::<Vec<_>>()
-            {
-                ctx.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
+            for origin in ctx.cluster.origins() {
+                undo_uncommitted_trim(&mut ctx.store, self, origin, trims.get(&origin));
             }
         }
         apply_trims(&mut ctx.store, self.lane, &trims);
@@ -166,7 +160,7 @@ impl Log {
 
     /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
-        let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
+        let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.newest());
         while let Some(record) = ctx.store.commit_next(self.lane, through) {
             let (lane, position) = (self.lane, record.position());
             assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
@@ -174,7 +168,7 @@ impl Log {
             self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
             self.apply_trims(ctx);
         }
-        if self.state.successions.0.newest() != succession && self.has_lost_copy(ctx, &self.state) {
+        if self.state.successions.newest() != succession && self.has_lost_copy(ctx, &self.state) {
             self.diverge(ctx);
         }
         // Runs come and go only as the key clock advances.
@@ -226,7 +220,7 @@ impl Log {
 
     /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
     pub fn apply_trims(&self, ctx: &mut NodeContext) {
-        apply_trims(&mut ctx.store, self.lane, &self.state.retention.0.trims);
+        apply_trims(&mut ctx.store, self.lane, &self.state.retention.trims);
         apply_cutoffs(&mut ctx.store, self.lane, &self.state.retention.cutoffs);
         if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
             apply_archives(ctx, self.lane, &self.state.archives);

@@ -265,7 +265,7 @@ impl RecordBuilder {
             assert!(!self.has_entries, "L5: a record's entries would have two epoch vectors");
             self.stream_state.deps = admission.deps;
             self.change(ctx, Change::Admit(Box::new(*admission)));
-            for succession in self.state.successions.0.unlogged(ctx, self.stream.lane, &admission.deps) {
+            for succession in self.state.successions.unlogged(ctx, self.stream.lane, &admission.deps) {
                 reached!("a lane has admitted records of a region's later controller epoch");
                 self.change(ctx, Change::Succession(succession));
             }

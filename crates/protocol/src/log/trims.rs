@@ -21,6 +21,21 @@ pub(crate) fn has_uncommitted_trim(store: &Store, log: &Log, origin: Origin) -> 
     store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
 }
 
+/// Lowers the disk's trim to `committed`, the lane's newest, so that what lies between is refilled as a gap.
+/// A disk is ahead only if the lane was overruled to go on without a trim.
+pub(crate) fn undo_uncommitted_trim(
+    store: &mut Store,
+    log: &Log,
+    origin: Origin,
+    committed: Option<&TrimPoint>,
+) {
+    if has_uncommitted_trim(store, log, origin) {
+        tracing::warn!(lane = %log.lane, %origin, "this disk trimmed more than its lane; refilling it");
+        let trim = committed.map(|point| point.trim.clone()).unwrap_or_default();
+        store.lower_trim(Stream { lane: log.lane, origin }, &trim);
+    }
+}
+
 /// Gives the store what a lane has committed, unless it has heard of something newer.
 pub(crate) fn apply_cutoffs(store: &mut Store, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
     for (&origin, cutoffs) in all {

@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use sennit_wire::{
-    Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Refusal, Schema, Shards, Stamp, Tagging,
-    Wire,
+    Decoder, Encoder, Generation, Lane, Malformed, Refusal, Schema, Shards, Stamp, Tagging, Wire,
 };
 use smallvec::SmallVec;
 
@@ -31,8 +30,6 @@ impl AtomicMessage {
 pub struct Proposal {
     pub attempt: Attempt,
     pub shards: Shards,
-    /// Only so that the participant can look among the keys that it has from version 0.2.
-    pub key: Option<Box<(Principal, Key)>>,
     /// The tags and guards on those shards.
     pub tagging: Option<Box<Tagging>>,
 }
@@ -67,10 +64,6 @@ pub enum ToCoordinator {
     Alive,
     /// In place of a reservation, from a lane that has no room for the entry.
     DiskFull {
-        attempt: Attempt,
-    },
-    /// In place of a reservation, from a lane in which version 0.2 may have used the key.
-    LegacyKey {
         attempt: Attempt,
     },
     /// In place of a reservation, from a lane in which a guard has failed.

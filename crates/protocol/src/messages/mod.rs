@@ -30,7 +30,7 @@ pub use self::io::{ConnectionId, Input, Now, Output};
 pub(crate) use self::replication::{Ack, AckProbe, CatchUp, CommitInfo, LogStatus, Replicate};
 pub use self::replication::{ReplicaMessage, ReplicationMessage};
 pub(crate) use self::retention::{
-    DiskTrim, Horizons, RetentionMessage, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
+    Horizons, RetentionMessage, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
 pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
 pub(crate) use self::shipping::{FeedStatus, Pacing, Referral, RegionPong};

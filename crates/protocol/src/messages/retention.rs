@@ -24,8 +24,6 @@ pub(crate) enum RetentionMessage {
         last: Index,
     },
     Sizes(Origin, Vec<HeldRange>),
-    QueryDiskTrims,
-    DiskTrims(Vec<DiskTrim>),
 }
 
 /// Asks for the furthest trim of a stream that is within a limit.
@@ -38,15 +36,6 @@ pub(crate) struct TrimScanRequest {
     pub deps: Option<EpochVector>,
     /// The records that no region has.
     pub lost: Vec<Damage>,
-}
-
-/// Where one member's part of a stream begins, while the lane has committed no trim of it.
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct DiskTrim {
-    pub origin: Origin,
-    pub first: Index,
-    /// What version 0.2 trimmed on this disk.
-    pub trim: Trim,
 }
 
 /// What a head tells the epoch lane.

@@ -21,11 +21,11 @@ use self::recovery::Recovery;
 use crate::context::{NodeContext, RangeMap};
 use crate::diagnostics::{DIAGNOSTICS, QueueSize};
 use crate::head::Head;
-use crate::log::Log;
+use crate::log::{Log, undo_uncommitted_trim};
 use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage};
-use crate::retention::{self, measure};
+use crate::retention::measure;
 use crate::state::{Comparison, GenerationHistory, Placement};
-use crate::timeouts::{COMMIT_QUERY_INTERVAL, RETENTION_RESEND_INTERVAL};
+use crate::timeouts::COMMIT_QUERY_INTERVAL;
 
 #[derive(Debug)]
 enum Role {
@@ -98,7 +98,7 @@ impl Replica {
     /// H1: whether its records are known to be the lane's, as of the last generation known to have committed.
     /// It may then give out what it knows to be committed, even while the lane is not serving.
     pub fn is_verified(&self, ctx: &NodeContext) -> bool {
-        let (generation, region_uuid) = (self.log.verified_generation(ctx), self.log.state.region_uuid.0);
+        let (generation, region_uuid) = (self.log.verified_generation(ctx), self.log.state.region_uuid);
         let is_current = |placement: &Placement| generation > Generation(0) && generation >= placement.active;
         !self.log.has_diverged()
             && (!region_uuid.is_known() || region_uuid == ctx.region_uuid())
@@ -239,9 +239,6 @@ impl Replica {
     fn handle_retention(&mut self, ctx: &mut NodeContext, from: NodeId, message: RetentionMessage) {
         let (log, generation, is_verified) = (&self.log, self.generation, self.is_verified(ctx));
         let reply = match (message, &mut self.role) {
-            (RetentionMessage::QueryDiskTrims, _) => {
-                RetentionMessage::DiskTrims(retention::disk_trims(ctx, log.lane))
-            }
             (RetentionMessage::TrimScan(request), Role::Idle)
                 if request.trimmed > log.trimmed_through(request.origin) =>
             {
@@ -274,23 +271,21 @@ impl Replica {
             {
                 return;
             }
-            (message, Role::Head(head)) => return head.handle_retention(ctx, from, message),
+            (message, Role::Head(head)) => return head.handle_retention(ctx, message),
             _ => return,
         };
         log.send(ctx, from, generation, ReplicationMessage::Retention(reply));
     }
 
     pub fn tick_retention(&mut self, ctx: &mut NodeContext) {
-        let is_undecided = self.is_active(ctx) && retention::undo_uncommitted_trims(ctx, &self.log);
-        match (&mut self.role, ctx.map.placement(self.log.lane).map(Placement::head)) {
-            (Role::Head(head), _) => head.tick_retention(ctx, &self.log),
-            (Role::Follower(_), Some(head))
-                if is_undecided && ctx.is_period_start(RETENTION_RESEND_INTERVAL) =>
-            {
-                let holdings = RetentionMessage::DiskTrims(retention::disk_trims(ctx, self.log.lane));
-                self.log.send(ctx, head.node, self.generation, ReplicationMessage::Retention(holdings));
+        if self.is_active(ctx) {
+            for origin in ctx.cluster.origins() {
+                let committed = self.log.state.retention.trims.get(&origin);
+                undo_uncommitted_trim(&mut ctx.store, &self.log, origin, committed);
             }
-            _ => {}
+        }
+        if let Role::Head(head) = &mut self.role {
+            head.tick_retention(ctx, &self.log);
         }
     }
 
@@ -460,7 +455,7 @@ impl Replica {
             head: matches!(self.role, Role::Head(_) | Role::Recovering(_)),
             waiting: self.why_waiting(ctx),
             tip: *ctx.tip(self.log.lane),
-            trimmed: self.log.state.retention.0.trimmed(),
+            trimmed: self.log.state.retention.trimmed(),
             reservations: if let Role::Head(head) = &self.role {
                 head.reservation_reports(ctx.now)
             } else {

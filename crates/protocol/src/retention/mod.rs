@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
-use sennit_wire::{Epoch, Generation, Index, Lane, Layout, NodeId, Origin, Stamp, Stream, StreamState, Time};
+use sennit_wire::{Epoch, Generation, Index, Lane, Layout, Origin, Stamp, Stream, StreamState, Time};
 
 use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
@@ -27,8 +27,7 @@ use self::size::{SizeHorizon, SizesElsewhere, deps_before, place_at};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::log::{Log, RecordBuilder, has_uncommitted_trim};
 use crate::messages::{
-    DiskTrim, HeadMessage, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
-    TrimScanRequest, Usage,
+    HeadMessage, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
 use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint};
 use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
@@ -48,32 +47,6 @@ impl TrimScanRequest {
             store.request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
         }
     }
-}
-
-/// For a member that is up to date: turns what only its own disk has trimmed into a gap to be refilled.
-/// Returns whether that must wait, since the lane has yet to commit any trim of the stream.
-pub(crate) fn undo_uncommitted_trims(ctx: &mut NodeContext, log: &Log) -> bool {
-    let mut is_undecided = false;
-    for origin in ctx.cluster.origins() {
-        if has_uncommitted_trim(&ctx.store, log, origin) {
-            let Some(point) = log.state.retention.0.trims.get(&origin) else {
-                is_undecided = true;
-                continue;
-            };
-            tracing::warn!(lane = %log.lane, %origin, "this disk trimmed more than its lane; refilling it");
-            ctx.store.lower_trim(Stream { lane: log.lane, origin }, &point.trim);
-        }
-    }
-    is_undecided
-}
-
-pub(crate) fn disk_trims(ctx: &NodeContext, lane: Lane) -> Vec<DiskTrim> {
-    let disk_trim = |origin| {
-        let stream = Stream { lane, origin };
-        let first = ctx.store.first_held(stream).unwrap_or(Index::MAX);
-        DiskTrim { origin, first, trim: ctx.store.trim(stream).clone() }
-    };
-    ctx.cluster.origins().map(disk_trim).collect()
 }
 
 /// The head's part: it decides the lane's trims.
@@ -96,7 +69,6 @@ pub(crate) struct Trimmer {
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
     aged_at: BTreeMap<Option<Duration>, Time>,
-    disk_trims: BTreeMap<NodeId, Vec<DiskTrim>>,
     elsewhere: SizesElsewhere,
 }
 
@@ -114,13 +86,11 @@ impl Trimmer {
             usages: BTreeMap::new(),
             has_new_usage: false,
             size_horizon: SizeHorizon::new(ctx.origin),
-            disk_trims: BTreeMap::new(),
             elsewhere: SizesElsewhere::default(),
         }
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
-        self.decide_first_trims(ctx, log, builder);
         let (retain_age, retain_bytes) = (ctx.store.options().retain_age, ctx.store.options().retain_bytes);
         let is_epoch_lane = self.lane == ctx.layout.epoch_lane();
         if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
@@ -196,13 +166,7 @@ impl Trimmer {
         }
     }
 
-    pub fn handle(
-        &mut self,
-        ctx: &NodeContext,
-        builder: &mut RecordBuilder,
-        from: NodeId,
-        message: RetentionMessage,
-    ) {
+    pub fn handle(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, message: RetentionMessage) {
         match message {
             RetentionMessage::Missed(origin, point) => self.handle_missed(ctx, builder, origin, *point),
             RetentionMessage::MissedCutoffs(origin, missed) => {
@@ -213,10 +177,7 @@ impl Trimmer {
                 self.handle_trim_scanned(ctx, builder, origin, *trim)
             }
             RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
-            RetentionMessage::DiskTrims(disk_trims) => self.handle_disk_trims(from, disk_trims),
-            RetentionMessage::TrimScan(_)
-            | RetentionMessage::QuerySizes { .. }
-            | RetentionMessage::QueryDiskTrims => {}
+            RetentionMessage::TrimScan(_) | RetentionMessage::QuerySizes { .. } => {}
         }
     }
 
@@ -231,7 +192,7 @@ impl Trimmer {
     }
 
     fn commit_trim(&self, ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, point: TrimPoint) {
-        let before = builder.state.retention.0.trims.get(&origin);
+        let before = builder.state.retention.trims.get(&origin);
         if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
             let StreamState { position, clock, entries, .. } = point.trim.through;
             tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
@@ -313,7 +274,7 @@ impl Trimmer {
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
             self.size_horizon.advance(ctx, bytes);
         }
-        let (age, size) = (log.state.retention.0.ages.expired, self.size_horizon.place);
+        let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         let has_moved = std::mem::replace(&mut self.sent, (age, size)) != (age, size);
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, Horizons { age, size, topics: None });
@@ -358,46 +319,6 @@ impl Trimmer {
             reached!("a copy began after its source's trim");
             tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
             self.commit_trim(ctx, builder, origin, point);
-        }
-    }
-
-    fn handle_disk_trims(&mut self, from: NodeId, disk_trims: Vec<DiskTrim>) {
-        self.disk_trims.insert(from, disk_trims);
-    }
-
-    /// In version 0.2 each disk trimmed by itself. The lane's first trim is the furthest of those that drops
-    /// nothing that any member still has.
-    fn decide_first_trims(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
-        let is_undecided =
-            |builder: &RecordBuilder, origin| !builder.state.retention.0.trims.contains_key(&origin);
-        let is_open = |origin| is_undecided(builder, origin) && has_uncommitted_trim(&ctx.store, log, origin);
-        if self.disk_trims.is_empty() && !ctx.cluster.origins().any(is_open) {
-            return;
-        }
-        self.disk_trims.insert(ctx.me.node, disk_trims(ctx, self.lane));
-        let members = ctx.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
-        let silent: Vec<_> = members.filter(|node| !self.disk_trims.contains_key(node)).collect();
-        if !silent.is_empty() {
-            for node in silent {
-                log.send(
-                    ctx,
-                    node,
-                    builder.generation,
-                    ReplicationMessage::Retention(RetentionMessage::QueryDiskTrims),
-                );
-            }
-            return;
-        }
-        let disk_trims = std::mem::take(&mut self.disk_trims);
-        for origin in ctx.cluster.origins() {
-            let of_origin = || disk_trims.values().flatten().filter(|disk_trim| disk_trim.origin == origin);
-            if is_undecided(builder, origin) && of_origin().any(|disk_trim| disk_trim.trim.index() > 0) {
-                let first = of_origin().map(|disk_trim| disk_trim.first).min().unwrap_or(0);
-                let lost = of_origin().map(|disk_trim| &disk_trim.trim).filter(|trim| trim.index() < first);
-                let trim = lost.max_by_key(|trim| trim.index()).cloned().unwrap_or_default();
-                // Version 0.2 dropped records without entries whether or not they had been copied.
-                self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions: 0 });
-            }
         }
     }
 }

@@ -93,7 +93,7 @@ impl Server {
             learner: !Mirrors::is_whole(ctx, replica.log()),
             damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
-            unshipped: replica.log().state.entry_times.0.report(admitted_by_all, ctx.wall_ms),
+            unshipped: replica.log().state.entry_times.report(admitted_by_all, ctx.wall_ms),
             ..replica.report(ctx)
         };
         Report {

@@ -159,8 +159,7 @@ impl MirrorSenders {
         if pull.region_uuids.conflicts_with(&ctx.map.region_uuids) || ctx.map.retired.contains(&pull.region) {
             return;
         }
-        let missed =
-            replica.log().state.retention.0.missed_by(pull.region, pull.feed.stream.origin, pull.from);
+        let missed = replica.log().state.retention.missed_by(pull.region, pull.feed.stream.origin, pull.from);
         if let Some(point) = missed.filter(|_| pull.region != ctx.origin && !pull.feed.is_backfill) {
             self.0.remove(&key);
             return send_status(ctx, key, pull.region, feed_id, FeedStatus::Trimmed(point.clone()));

@@ -148,11 +148,6 @@ impl AgreementLog {
         Ok(())
     }
 
-    /// Takes a change of version 0.2, which wrote no batches.
-    pub fn push_legacy(&mut self, change: AgreementChange) {
-        self.read.apply(change);
-    }
-
     fn read_oldest(&mut self) -> Result<(), Malformed> {
         let (record, batch) = self.unread.pop_front().expect("there is an unread record");
         self.unread_bytes -= record.bytes().len();

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Archive, Upload};
 use sennit_wire::{
-    Added, Append, Decoder, Lane, Malformed, Origin, Position, Principal, Receipt, Record, RegionUuid, Stamp,
-    Wire,
+    Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionUuid, Stamp, Wire,
 };
 
 use super::admissions::{Admission, Admissions, Succession, Successions};
-use super::agreements::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Reservation};
+use super::agreements::{AgreementBatch, AgreementLog};
 use super::catalogue::{Catalogue, CatalogueChange};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
@@ -29,15 +28,15 @@ pub(crate) struct LaneState {
     pub agreements: AgreementLog,
     pub admissions: Admissions,
     /// The region's. It is in the map too, but the last disk left may have lost that.
-    pub region_uuid: Added<RegionUuid>,
-    pub keys: Added<KeyTable>,
-    pub entry_times: Added<EntryTimes>,
-    pub retention: Added<RetentionState>,
-    pub tags: Added<TagLog>,
+    pub region_uuid: RegionUuid,
+    pub keys: KeyTable,
+    pub entry_times: EntryTimes,
+    pub retention: RetentionState,
+    pub tags: TagLog,
     /// Only the epoch lane's has any topics.
-    pub catalogue: Added<Catalogue>,
-    pub successions: Added<Successions>,
-    pub archives: Added<Archives>,
+    pub catalogue: Catalogue,
+    pub successions: Successions,
+    pub archives: Archives,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -47,18 +46,6 @@ pub(crate) enum Change {
         name: WriterName,
         incarnation: u64,
     },
-    /// Only version 0.2 and earlier wrote this and the next three, outside any batch.
-    OpenReservation {
-        coordinator: Lane,
-        attempt: Attempt,
-        reservation: Reservation,
-    },
-    CloseReservation {
-        coordinator: Lane,
-        attempt: Attempt,
-    },
-    Decide(Attempt, Decision),
-    Finish(Attempt),
     Admit(Box<Admission>),
     SetRegionUuid(RegionUuid),
     RememberKey(KeyClaim, Stamp),
@@ -84,7 +71,7 @@ impl Change {
 impl LaneState {
     pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
         self.generation_history.extend(record.position());
-        self.entry_times.0.record(record.stream_state());
+        self.entry_times.record(record.stream_state());
         for change in Change::all_in(record) {
             match change? {
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
@@ -98,33 +85,17 @@ impl LaneState {
         match change {
             Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
             Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
-            Change::OpenReservation { coordinator, attempt, reservation } => self
-                .agreements
-                .push_legacy(AgreementChange::OpenReservation { coordinator, attempt, reservation }),
-            Change::CloseReservation { coordinator, attempt } => {
-                self.agreements.push_legacy(AgreementChange::CloseReservation { coordinator, attempt })
-            }
-            Change::Decide(attempt, decision) => {
-                self.agreements.push_legacy(AgreementChange::Decide(attempt, decision))
-            }
-            Change::Finish(attempt) => self.agreements.push_legacy(AgreementChange::Finish(attempt)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.generation_history.add_fork(first),
-            Change::Succession(succession) => self.successions.0.push(succession),
+            Change::Succession(succession) => self.successions.push(succession),
             Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
-            Change::SetRegionUuid(region_uuid) => self.region_uuid = Added(region_uuid),
-            Change::Retention(change) => self.retention.0.apply(*change),
+            Change::SetRegionUuid(region_uuid) => self.region_uuid = region_uuid,
+            Change::Retention(change) => self.retention.apply(*change),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
-            Change::AgeKeys(aging) => {
-                self.keys.age(aging);
-                // Version 0.2's keys are older than the key clock's zero.
-                if aging.expire_before_ms > 0 {
-                    self.dedup.expire_legacy_keys();
-                }
-            }
+            Change::AgeKeys(aging) => self.keys.age(aging),
         }
     }
 
@@ -143,7 +114,6 @@ impl LaneState {
             _ if by_writer == too_old => too_old,
             KeyStatus::Reused(stamp) => DedupStatus::KeyReused(stamp),
             KeyStatus::Expired => too_old,
-            KeyStatus::Unused if self.dedup.may_be_legacy_key(principal, key) => too_old,
             KeyStatus::Unused => DedupStatus::New,
         }
     }

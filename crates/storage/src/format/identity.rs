@@ -25,7 +25,9 @@ impl Identity {
     pub(crate) fn check(&self, label: Bytes) -> Result<Option<u32>, OpenError> {
         let mut input = Decoder::new(label);
         let Ok(version) = u32::decode(&mut input) else { return Ok(None) };
-        if !(MIN_VERSION..=VERSION).contains(&version) {
+        if version < MIN_VERSION {
+            return Err(OpenError::TooOld);
+        } else if version > VERSION {
             return Err(OpenError::Version(version));
         }
         let Ok(Self { cluster, node, origin, layout }) = Self::decode(&mut input) else { return Ok(None) };
@@ -49,23 +51,18 @@ fn fixed_part(layout: Layout) -> (u32, u16, u16) {
     (layout.shards, layout.lanes, layout.stagger)
 }
 
-/// The stagger comes last, and only if there is one, since version 1 had none.
 impl Wire for Identity {
     fn encode(&self, out: &mut Encoder) {
         let Layout { shards, lanes, max_entry_bytes, stagger, .. } = self.layout;
         self.cluster.encode(out);
         (self.node, self.origin).encode(out);
         (shards, lanes).encode(out);
-        max_entry_bytes.encode(out);
-        if stagger != 0 {
-            stagger.encode(out);
-        }
+        (max_entry_bytes, stagger).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         let (cluster, (node, origin)) = Wire::decode(input)?;
-        let ((shards, lanes), max_entry_bytes) = Wire::decode(input)?;
-        let stagger = if input.remaining() == 0 { 0 } else { u16::decode(input)? };
+        let ((shards, lanes), (max_entry_bytes, stagger)) = Wire::decode(input)?;
         Ok(Self {
             cluster,
             node,

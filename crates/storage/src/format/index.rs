@@ -21,8 +21,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Trailing, Wire, put_varint, take_number,
-    take_u32, take_varint,
+    Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number, take_u32,
+    take_varint,
 };
 
 use super::item::HEADER_BYTES;
@@ -32,7 +32,7 @@ use super::{MAX_NUMBER, blob};
 use crate::disk::{Disk, is_full};
 
 /// An index can always be made again from its segment, and one of another version is.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
@@ -155,16 +155,6 @@ pub struct IndexDirectory {
     version: u32,
     pub rolled_ms: u64,
     pub listings: Vec<Listing>,
-    details: Trailing<IndexDetails>,
-}
-
-/// What earlier versions of the index lack.
-#[derive(Debug, Default, PartialEq, Wire)]
-struct IndexDetails {
-    /// Which of the listings are bundles, ascending.
-    bundles: Vec<u32>,
-    /// The size of each listing's records.
-    bytes: Trailing<Vec<u32>>,
 }
 
 #[derive(Debug, Wire)]
@@ -172,6 +162,9 @@ pub struct Listing {
     stream: Stream,
     first: Index,
     pub last: StreamState,
+    is_bundle: bool,
+    /// The size of its records.
+    bytes: u32,
     table: TableAt,
 }
 
@@ -193,19 +186,15 @@ impl IndexDirectory {
     }
 
     pub fn extents(&self) -> Vec<Extent> {
-        let extent = |(&Listing { stream, first, last, table }, number): (&Listing, u32)| {
-            let is_bundle = self.details.0.bundles.binary_search(&number).is_ok();
-            let bytes = self.details.0.bytes.0.get(number as usize).map_or(0, |bytes| u64::from(*bytes));
-            Extent {
-                stream,
-                first,
-                last: last.position.index,
-                is_bundle,
-                bytes,
-                table: ExtentTable::Filed(table),
-            }
+        let extent = |&Listing { stream, first, last, is_bundle, bytes, table }: &Listing| Extent {
+            stream,
+            first,
+            last: last.position.index,
+            is_bundle,
+            bytes: bytes.into(),
+            table: ExtentTable::Filed(table),
         };
-        self.listings.iter().zip(0..).map(extent).collect()
+        self.listings.iter().map(extent).collect()
     }
 
     pub fn is_current(&self) -> bool {
@@ -234,13 +223,17 @@ impl IndexDirectory {
                 unreachable!("an index is written only once")
             };
             let table = put_table(&mut tables, &draft.rows);
-            Listing { stream: extent.stream, first: extent.first, last: draft.last, table }
+            let Extent { stream, first, is_bundle, bytes, .. } = *extent;
+            Listing {
+                stream,
+                first,
+                last: draft.last,
+                is_bundle,
+                bytes: u32::try_from(bytes).unwrap_or(u32::MAX),
+                table,
+            }
         });
-        let bundles =
-            extents.iter().zip(0..).filter_map(|(extent, number)| extent.is_bundle.then_some(number));
-        let bytes = extents.iter().map(|extent| u32::try_from(extent.bytes).unwrap_or(u32::MAX));
-        let details = Trailing(IndexDetails { bundles: bundles.collect(), bytes: Trailing(bytes.collect()) });
-        let directory = Self { version: VERSION, rolled_ms, listings: listings.collect(), details };
+        let directory = Self { version: VERSION, rolled_ms, listings: listings.collect() };
         let tables_at = u64::from(blob::put(&mut front, &directory.to_bytes()));
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.

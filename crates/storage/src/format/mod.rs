@@ -16,8 +16,8 @@ use crate::{Identity, Trim};
 /// cluster [runs at](crate::Store::version).
 pub const VERSION: u32 = sennit_wire::PROTOCOL_VERSION;
 
-/// The oldest version that is still read. Releases 0.1 and 0.2 wrote it.
-pub const MIN_VERSION: u32 = 1;
+/// The oldest version that is still read, which is that of release 0.3.
+pub const MIN_VERSION: u32 = sennit_wire::BASE_VERSION;
 
 /// Each write to the log begins a new block, so a torn write cannot harm what was synced before.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -231,9 +231,8 @@ impl CompactionWriter {
         for record in span.read_front(disk, scratch, max_bytes, MIN_RECORD_BYTES)? {
             let held = span.first.max(record.first_index())..=span.last.min(record.index());
             // Its checksums are about to be dropped, and would be computed afresh over whatever is there.
-            let is_sound =
-                record.chunks().all(|chunk| chunk.is_intact() && chunk.parts().time_ms != Some(u64::MAX))
-                    && record.chunks().is_sorted_by(|chunk, next| chunk.shard < next.shard);
+            let is_sound = record.chunks().all(|chunk| chunk.is_intact())
+                && record.chunks().is_sorted_by(|chunk, next| chunk.shard < next.shard);
             if !is_sound {
                 return Err(ReadFault::Records(span.extent.stream, held.into_inner(), span.id));
             }

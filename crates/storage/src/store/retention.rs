@@ -105,7 +105,7 @@ impl Store {
         (self.background.due, self.checkpoints.is_occupied) = (true, true);
     }
 
-    /// Takes back a trim that goes beyond the lane's, as version 0.2 left them. The rest becomes a gap.
+    /// Takes back a trim that goes beyond the lane's. The rest becomes a gap.
     pub fn lower_trim(&mut self, stream: Stream, trim: &Trim) {
         let log = self.catalog.stream(stream);
         assert!(trim.index() < log.trim.index(), "only a trim that is beyond the lane's is lowered");

@@ -254,7 +254,7 @@ impl GroupLog {
             _ => GroupEvent::Other,
         };
         if let Some(state) = &mut self.state {
-            state.last_active = entry.time().map(|time| (entry.origin(), time));
+            state.last_active = Some((entry.origin(), entry.time()));
         }
         match event {
             _ if self.generation > before => GroupEvent::Deleted,

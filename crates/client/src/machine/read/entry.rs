@@ -69,12 +69,11 @@ impl Entry {
         self.stamp.origin()
     }
 
-    /// When its shard's head logged it, by that machine's clock, to the millisecond. None if version 0.2 did.
+    /// When its shard's head logged it, by that machine's clock, to the millisecond.
     ///
     /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
-    pub fn time(&self) -> Option<SystemTime> {
-        (self.time_ms > 0)
-            .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(Self::MAX_TIME_MS)))
+    pub fn time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(Self::MAX_TIME_MS))
     }
 
     pub fn key(&self) -> Option<&[u8]> {

@@ -241,8 +241,7 @@ impl Bisection {
                     let chunk = chunk?;
                     for entry in chunk.entries().filter(|_| self.selection.contains(chunk.shard)) {
                         let entry = entry?;
-                        // An entry of version 0.2 has no time, but its record is late enough.
-                        if entry.time_ms != 0 && entry.time_ms < time_ms {
+                        if entry.time_ms < time_ms {
                             continue;
                         }
                         // It has only the highest of its entries' stamps, and a node that has yet to hear of the

@@ -49,7 +49,7 @@ struct TimelineEntry {
     id: Stamp,
     stamp: String,
     origin: String,
-    time: Option<String>,
+    time: String,
     shards: Vec<ShardJson>,
     shard_count: usize,
     bytes: usize,

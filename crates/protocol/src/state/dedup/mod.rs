@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 
 use sennit_wire::{
-    Append, AppendId, Body, Key, Principal, Receipt, Refusal, Sequence, Stamp, WRITER_WINDOW, Wire, WriterId,
+    Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, WRITER_WINDOW, Wire, WriterId,
     WriterState,
 };
 
@@ -45,8 +45,6 @@ type WriterKey = (Principal, WriterId);
 /// A named writer, whatever its incarnation.
 pub(crate) type WriterName = (Principal, u64);
 
-type KeyHash = (u64, u64);
-
 /// The outcome of one append, as a record holds it.
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct AppendOutcome {
@@ -55,8 +53,6 @@ pub(crate) struct AppendOutcome {
     /// How far the append's serial is beyond those that its client has confirmed.
     lead: u64,
     number: u64,
-    /// Only version 0.2 and earlier wrote one.
-    legacy_key: Option<KeyHash>,
     /// The first entry's stamp, or for a refusal a stamp spent to date it.
     stamp: Stamp,
     refusal: Option<Refusal>,
@@ -65,7 +61,7 @@ pub(crate) struct AppendOutcome {
 impl AppendOutcome {
     pub fn new(principal: Principal, append: &Append, stamp: Stamp, refusal: Option<Refusal>) -> Self {
         let lead = append.id.serial - append.confirmed;
-        Self { principal, id: append.id, lead, number: append.number, legacy_key: None, stamp, refusal }
+        Self { principal, id: append.id, lead, number: append.number, stamp, refusal }
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -91,9 +87,6 @@ pub(crate) struct DedupTable {
     writers: SeededMap<WriterKey, WriterReceipts>,
     /// The newest stamp of any writer that has been forgotten.
     writers_forgotten: Stamp,
-    /// The keys of version 0.2, which kept no fingerprint, and kept each in the lane of one of its shards.
-    legacy_keys: SeededMap<(Principal, KeyHash), Stamp>,
-    legacy_keys_forgotten: Stamp,
     names: BTreeMap<WriterName, NamedWriterState>,
     /// How many appends the lane has recorded.
     outcomes: u64,
@@ -163,21 +156,6 @@ impl DedupTable {
         }
     }
 
-    /// Whether version 0.2 may have appended under the key in this lane. Nobody can tell which entry
-    /// that was, so a repeat is neither appended nor acknowledged: it is too old.
-    pub fn may_be_legacy_key(&self, principal: Principal, key: Key) -> bool {
-        key.since < self.legacy_keys_forgotten || self.legacy_keys.contains_key(&(principal, key.hash))
-    }
-
-    pub fn has_legacy_keys(&self) -> bool {
-        !self.legacy_keys.is_empty()
-    }
-
-    pub fn expire_legacy_keys(&mut self) {
-        let expired = std::mem::take(&mut self.legacy_keys);
-        self.legacy_keys_forgotten = expired.values().copied().fold(self.legacy_keys_forgotten, Stamp::max);
-    }
-
     /// Whether a named writer still has the right to append.
     pub fn check_fence(&self, (principal, writer): WriterKey) -> Result<(), Refusal> {
         if writer.incarnation == 0 {
@@ -234,10 +212,6 @@ impl DedupTable {
             self.shed_receipts();
         }
 
-        if let (Some(key), None) = (outcome.legacy_key, outcome.refusal) {
-            self.legacy_keys.insert((principal, key), stamp);
-            forget_oldest(&mut self.legacy_keys, |stamp| *stamp, remembered, &mut self.legacy_keys_forgotten);
-        }
         if id.writer.incarnation != 0
             && let Some(named) = self.names.get_mut(&(principal, id.writer.key))
             && named.incarnation == id.writer.incarnation
@@ -304,7 +278,7 @@ impl NamedWriterState {
     }
 }
 
-/// Choosing what a full table of writers or keys forgets.
+/// Choosing what a full table of writers forgets.
 ///
 /// The oldest rows go, but each principal's newest are spared, so that a flood from one does not
 /// cost the others theirs. A row that outlives its turn does no harm, since it is still true.

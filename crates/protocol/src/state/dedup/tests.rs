@@ -84,20 +84,6 @@ fn a_forgotten_writer_s_retry_is_too_old_even_after_the_writer_returns() {
 }
 
 #[test]
-fn a_key_of_version_0_2_is_known_until_it_expires_and_by_its_date_after_that() {
-    let (mut writers, key) =
-        (DedupTable::default(), |hash, since| Key { hash: (hash, 0), since: stamp(since) });
-    let outcome = AppendOutcome::new(ME, &atomic(1, 0, None), stamp(10), None);
-    writers.record(&AppendOutcome { legacy_key: Some((7, 0)), ..outcome }, 9);
-    let doubts = |writers: &DedupTable| {
-        [key(7, 5), key(7, 99), key(8, 5)].map(|key| writers.may_be_legacy_key(ME, key))
-    };
-    assert_eq!(doubts(&writers), [true, true, false]);
-    writers.expire_legacy_keys();
-    assert_eq!(doubts(&writers), [true, false, true]);
-}
-
-#[test]
 fn a_named_writer_stops_at_a_refused_batch_and_learns_where_when_it_opens_again() {
     let (mut writers, writer) = (DedupTable::default(), |incarnation| (ME, WriterId { key: 1, incarnation }));
     writers.fence((ME, 1), 1);

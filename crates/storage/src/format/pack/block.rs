@@ -113,8 +113,7 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
     for &(row, chunk) in chunks {
         let (shard, epoch) = (chunk.shard.0, chunk.newest.epoch().0);
         let lane_and_origin = u64::from(chunk.newest.wide() as u16);
-        // Zero stands for a chunk without a time.
-        let time = chunk.parts().time_ms.map_or(0, |ms| ms.wrapping_add(1));
+        let time = chunk.parts().time_ms;
         let fields = [
             shard - previous.shard,
             if shard == previous.shard { row - previous.row } else { row },
@@ -170,7 +169,7 @@ fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) 
         let time = previous.time.wrapping_add(unzigzag(field()?));
         let chunk = ChunkParts {
             shard: Shard(shard),
-            time_ms: time.checked_sub(1),
+            time_ms: time,
             newest: Stamp::from_wide(u128::from(epoch) << 64 | u128::from(tick << 16 | lane_and_origin)),
             entries: take_slice(&mut entries, field()? as usize)?,
         };

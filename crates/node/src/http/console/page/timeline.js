@@ -46,7 +46,7 @@ function inDrawingOrder(entries) {
   const [times, newestOf] = [new Map(), new Map()];
   for (const { stamp, origin, time, causes } of entries) {
     const earlier = [newestOf.get(origin), ...causes.map((cause) => times.get(cause))];
-    times.set(stamp, Math.max(Date.parse(time) || 0, ...earlier.map((ms) => ms ?? 0)));
+    times.set(stamp, Math.max(Date.parse(time), ...earlier.map((ms) => ms ?? 0)));
     newestOf.set(origin, times.get(stamp));
   }
   return entries.toSorted((a, b) => times.get(a.stamp) - times.get(b.stamp));
@@ -132,7 +132,7 @@ function box({ entry, x, row }, selected) {
 
 function whereabouts({ origin, time, missing_in }) {
   const missing = missing_in.length > 0 ? ` Not yet in ${missing_in.join(" or ")}.` : "";
-  return `Written in ${origin}${time ? ` at ${time}` : ""}.${missing}`;
+  return `Written in ${origin} at ${time}.${missing}`;
 }
 
 function details(entry) {
