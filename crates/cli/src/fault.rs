@@ -30,7 +30,7 @@ pub enum Fault {
     SlowDisk {
         node: String,
         /// Add this to every fsync [default: 200ms, or nothing with --mb-per-s]
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = sennit_wire::parse_duration)]
         sync_delay: Option<Duration>,
         /// Limit what it reads and writes
         #[arg(long, value_name = "N")]

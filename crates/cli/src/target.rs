@@ -30,7 +30,7 @@ pub struct Target {
     #[arg(long, global = true, env = "SENNIT_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
     /// How long an append or any other request may take [default: 30s]
-    #[arg(long, global = true, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, value_name = "TIME", value_parser = sennit_wire::parse_duration)]
     pub timeout: Option<Duration>,
     /// What the URL's nodes have answered.
     #[arg(skip)]

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sennit_wire::{GROUP_PREFIX, Shard, ShardSet, Stamp, Time, TopicId, Wire};
+use sennit_wire::{GROUP_PREFIX, MIN_GROUP_AGE, Shard, ShardSet, Stamp, Time, TopicId, Wire};
 use serde::Serialize;
 
 use crate::machine::{self, GroupLog, GroupState, SESSION_TIMEOUT};
@@ -23,9 +23,6 @@ const MAX_LAG_ENTRIES: u64 = 100_000;
 const MAX_LAG_BYTES: usize = 8 << 20;
 
 const MAX_DESCRIBED_AT_ONCE: usize = 8;
-
-/// A group that reads a short-lived topic keeps its place through a pause of this long.
-const MIN_LOG_AGE: Duration = Duration::from_secs(3600);
 
 /// One member of a consumer group. The members in a region share a topic's shards, store their places in the log, and
 /// take over from one that dies.
@@ -119,7 +116,7 @@ impl Session {
         let client = self.client().clone();
         // A place must last as long as any entry that it covers. A group that exists keeps its retention.
         let retain = match topic.retain() {
-            Retain::For(age) => Retain::For(age.max(MIN_LOG_AGE)),
+            Retain::For(age) => Retain::For(age.max(MIN_GROUP_AGE)),
             other => other,
         };
         let log = match client.create_topic_with(&log_name(name)?, 1, retain).await {

@@ -127,7 +127,9 @@ impl Node {
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
         node.spawn_async("acceptor", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", false, move |shared| http::serve(shared, listener, config.http_hosts))?;
+            node.spawn_async(http::THREAD_NAME, false, move |shared| {
+                http::serve(shared, listener, config.http_hosts)
+            })?;
         }
         Ok(node)
     }

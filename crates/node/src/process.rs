@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stderr};
 use std::path::Path;
 use std::sync::Arc;
-use std::{env, panic, process};
+use std::{env, panic, process, thread};
 
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{Level, info};
@@ -12,6 +12,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::config::{LogFormat, Settings};
 use crate::error::NodeError;
+use crate::http;
 use crate::node::{Node, WrapDisk};
 use crate::resources::{grow_file_table, raise_file_limit};
 
@@ -59,11 +60,36 @@ fn log_to_stderr(format: LogFormat) {
     tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
 }
 
-/// A node that has lost a thread could look alive to its peers while it does nothing.
+/// A node that has lost a thread could look alive to its peers while it does nothing. The HTTP thread is the
+/// exception: it holds none of the protocol's state, and a panic there fails only its request.
 fn abort_on_panic() {
     let explain = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         explain(panic);
-        process::abort();
+        if thread::current().name() != Some(http::THREAD_NAME) {
+            process::abort();
+        }
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// The hook belongs to a whole process, so this runs itself as a child.
+    #[test]
+    fn a_panic_aborts_the_node_unless_it_is_on_the_http_thread() {
+        if let Ok(name) = env::var("SENNIT_PANIC_ON") {
+            abort_on_panic();
+            return drop(thread::Builder::new().name(name).spawn(|| panic!("planted")).unwrap().join());
+        }
+        let survives = |name| {
+            let mut child = Command::new(env::current_exe().unwrap());
+            child.arg("a_panic_aborts_the_node").current_dir(env::temp_dir()).env("SENNIT_PANIC_ON", name);
+            child.output().unwrap().status.success()
+        };
+        assert_eq!([http::THREAD_NAME, "acceptor"].map(survives), [true, false]);
+    }
 }

@@ -76,6 +76,8 @@ pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 pub const HTTP_CALLER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request may take. Most proxies wait longer, so the caller gets our answer and not theirs.
 pub const HTTP_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A handler that has not answered by now is dropped. It is longer than the timeouts of an append's steps together.
+pub const HTTP_HANDLER_DEADLINE: Duration = Duration::from_secs(90);
 /// Anyone may ask for health, so the engine is asked for a report at most this often.
 pub const HEALTH_CACHE_AGE: Duration = Duration::from_millis(100);
 /// How long a health check waits for the engine's report.

@@ -145,7 +145,11 @@ pub enum Refusal {
     TooManyTags,
     #[error("there is a tag or a guard on shard {0}, which the entry is not appended to")]
     TagOnOtherShard(Shard),
-    #[error("the region has {} topics, which is the limit", crate::MAX_TOPICS)]
+    #[error(
+        "the region has {} topics, or this token has created {} of them; those are the limits",
+        crate::MAX_TOPICS,
+        crate::MAX_TOPICS_PER_TOKEN
+    )]
     TooManyTopics,
     #[error("the trim goes beyond the end of this region's log")]
     BeyondEnd,

@@ -1,4 +1,9 @@
 //! A reader's place, and how places are split and joined by shard.
+//!
+//! Any client can forge a bookmark. So the decoder checks that its ranges ascend and that its parts are disjoint, and
+//! every operation takes O(n log n) time in the number of ranges.
+
+use std::collections::HashMap;
 
 use crate::{
     Anchor, ClusterId, Context, Decoder, Encoder, Malformed, Origin, PerOrigin, Shard, ShardSet, Stamp,
@@ -61,9 +66,7 @@ impl Wire for Bookmark {
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let ((cluster, shards), (delivered, began)) = Wire::decode(input)?;
-        let (anchors, ahead) = Wire::decode(input)?;
-        Ok(Self { cluster, shards, delivered, began, anchors, ahead })
+        Self::decode_up_to(input, usize::MAX)
     }
 }
 
@@ -73,6 +76,17 @@ impl BookmarkPart {
         let mut place = self.began;
         place.merge(&self.delivered);
         place
+    }
+
+    /// The same place, on other shards.
+    pub fn on(&self, shards: Ranges) -> Self {
+        Self { shards, ..*self }
+    }
+
+    /// Moves on past all that `other` has had, whichever shards that has.
+    pub fn advance_to(&mut self, other: &Self) {
+        self.merge_delivered(&other.delivered, &other.anchors);
+        self.began.merge(&other.began);
     }
 
     fn merge_delivered(&mut self, delivered: &PerOrigin<Stamp>, anchors: &PerOrigin<Anchor>) {
@@ -88,6 +102,27 @@ impl Bookmark {
     /// A bookmark whose shards are all at one place.
     pub fn new(cluster: ClusterId, BookmarkPart { shards, delivered, began, anchors }: BookmarkPart) -> Self {
         Self { cluster, shards, delivered, began, anchors: Trailing(anchors), ahead: Trailing::default() }
+    }
+
+    /// Decodes one that has at most `max_parts`. A part takes over a hundred times its encoded size in memory.
+    pub fn decode_up_to(input: &mut Decoder, max_parts: usize) -> Result<Self, Malformed> {
+        let (((cluster, shards), (delivered, began)), anchors) = Wire::decode(input)?;
+        let ahead = if input.remaining() == 0 { Vec::new() } else { input.list_of_at_most(max_parts)? };
+        let bookmark = Self { cluster, shards, delivered, began, anchors, ahead: Trailing(ahead) };
+        if bookmark.is_sound() {
+            Ok(bookmark)
+        } else {
+            Err(Malformed("a bookmark's shards are out of order"))
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        let mut ahead: Ranges = self.ahead.0.iter().flat_map(|part| part.shards.iter().copied()).collect();
+        ahead.sort_unstable();
+        is_ascending(&self.shards)
+            && self.ahead.0.iter().all(|part| !part.shards.is_empty() && is_ascending(&part.shards))
+            && is_ascending(&ahead)
+            && difference(&ahead, &self.shards).is_empty()
     }
 
     /// The same place, for only some of the shards. Readers of the pieces skip and repeat nothing on any
@@ -106,11 +141,9 @@ impl Bookmark {
         if !difference(&wanted, &self.shards).is_empty() {
             return Err(BookmarkError::OtherShards);
         }
-        let narrow = |part: BookmarkPart| {
-            let shards = difference(&part.shards, &difference(&part.shards, &wanted));
-            (!shards.is_empty()).then_some(BookmarkPart { shards, ..part })
-        };
-        Self::from_parts(self.cluster, self.parts().into_iter().filter_map(narrow))
+        let narrow =
+            |part: &BookmarkPart| part.on(difference(&part.shards, &difference(&part.shards, &wanted)));
+        Self::from_parts(self.cluster, self.parts().iter().map(narrow))
     }
 
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
@@ -123,7 +156,7 @@ impl Bookmark {
         ranges.sort_unstable();
         if bookmarks.iter().any(|bookmark| bookmark.cluster != cluster) {
             Err(BookmarkError::OtherCluster)
-        } else if ranges.windows(2).any(|pair| pair[0].1 >= pair[1].0) {
+        } else if !is_ascending(&ranges) {
             Err(BookmarkError::Overlap)
         } else {
             Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))
@@ -132,35 +165,45 @@ impl Bookmark {
 
     /// Moves each shard on past all that `other` has had of it. No shard goes back, and none is added.
     pub fn advance_to(&mut self, other: &Self) {
-        let (others, mut parts) = (other.parts(), Vec::new());
-        for mut rest in self.parts() {
-            for other in &others {
-                let outside = difference(&rest.shards, &other.shards);
-                let mut shared = BookmarkPart { shards: difference(&rest.shards, &outside), ..rest.clone() };
-                shared.merge_delivered(&other.delivered, &other.anchors);
-                shared.began.merge(&other.began);
-                parts.push(shared);
-                rest.shards = outside;
-            }
-            parts.push(rest);
-        }
-        let parts = parts.into_iter().filter(|part| !part.shards.is_empty());
-        if let Ok(advanced) = Self::from_parts(self.cluster, parts) {
-            *self = advanced;
+        self.combine(other, BookmarkPart::advance_to);
+    }
+
+    /// Moves each shard back to where `other` is on it, if that is earlier. The result is a bound, with no entries.
+    pub fn rewind_to(&mut self, other: &Self) {
+        self.combine(other, |part, other| {
+            let (shards, began) = (std::mem::take(&mut part.shards), part.place().lowest(&other.place()));
+            *part = BookmarkPart { shards, began, ..BookmarkPart::default() };
+        });
+    }
+
+    /// Changes the place of each shard that `other` has too.
+    fn combine(&mut self, other: &Self, change: impl Fn(&mut BookmarkPart, &BookmarkPart)) {
+        let (mine, theirs) = (self.parts(), other.parts());
+        let alone = mine.iter().map(|part| part.on(difference(&part.shards, &other.shards)));
+        let shared = overlaps(&mine, &theirs).map(|(range, mine, theirs)| {
+            let mut part = mine.on(vec![range]);
+            change(&mut part, theirs);
+            part
+        });
+        if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
+            *self = combined;
         }
     }
 
-    fn from_parts(
+    /// The bookmark with these places. No two of the parts may share a shard.
+    pub fn from_parts(
         cluster: ClusterId,
         parts: impl Iterator<Item = BookmarkPart>,
     ) -> Result<Self, BookmarkError> {
-        let mut ahead: Vec<BookmarkPart> = Vec::new();
-        for part in parts {
-            match ahead.iter_mut().find(|it| (it.delivered, it.place()) == (part.delivered, part.place())) {
-                Some(alike) => alike.shards = union(alike.shards.iter().copied().chain(part.shards)),
+        let (mut ahead, mut indexes) = (Vec::<BookmarkPart>::new(), HashMap::new());
+        for part in parts.filter(|part| !part.shards.is_empty()) {
+            let index = *indexes.entry((part.delivered, part.place())).or_insert(ahead.len());
+            match ahead.get_mut(index) {
+                Some(alike) => alike.shards.extend(part.shards),
                 None => ahead.push(part),
             }
         }
+        ahead.iter_mut().for_each(|part| part.shards = union(std::mem::take(&mut part.shards)));
         let lowest = ahead.iter().map(BookmarkPart::place).reduce(|one, other| one.lowest(&other));
         let began = lowest.ok_or(BookmarkError::Empty)?;
         if ahead.len() == 1 {
@@ -178,17 +221,10 @@ impl Bookmark {
 
     /// Each shard once, with its whole place.
     pub fn parts(&self) -> Vec<BookmarkPart> {
-        let (mut rest, mut parts) = (self.common_part(), Vec::new());
-        for mut part in self.ahead.0.iter().cloned() {
-            // A forged bookmark's parts may overlap, or lie outside it.
-            let others = difference(&rest.shards, &union(part.shards));
-            part.shards = difference(&rest.shards, &others);
-            part.merge_delivered(&self.delivered, &self.anchors.0);
-            part.began.merge(&self.began);
-            rest.shards = others;
-            parts.push(part);
-        }
-        parts.push(rest);
+        let (common, mut parts) = (self.common_part(), self.ahead.0.clone());
+        parts.iter_mut().for_each(|part| part.advance_to(&common));
+        let ahead = union(parts.iter().flat_map(|part| part.shards.iter().copied()));
+        parts.push(common.on(difference(&self.shards, &ahead)));
         parts.retain(|part| !part.shards.is_empty());
         parts
     }
@@ -203,13 +239,10 @@ impl Bookmark {
     /// Whether it has all of `other`'s shards, and has had all that `other` has had of each. Of two readers in
     /// different regions, neither may cover the other.
     pub fn covers(&self, other: &Self) -> bool {
-        let others = other.parts();
-        let covers_part = |mine: &BookmarkPart, theirs: &BookmarkPart| {
-            mine.place().covers(&theirs.place()) || difference(&theirs.shards, &mine.shards) == theirs.shards
-        };
         self.cluster == other.cluster
             && difference(&other.shards, &self.shards).is_empty()
-            && self.parts().iter().all(|mine| others.iter().all(|theirs| covers_part(mine, theirs)))
+            && overlaps(&self.parts(), &other.parts())
+                .all(|(_, mine, theirs)| mine.place().covers(&theirs.place()))
     }
 
     /// All that its readers were given.
@@ -228,6 +261,39 @@ impl Bookmark {
         }
         self
     }
+}
+
+/// Each range of shards that a part of `mine` shares with a part of `theirs`, and those two parts.
+fn overlaps<'a>(
+    mine: &'a [BookmarkPart],
+    theirs: &'a [BookmarkPart],
+) -> impl Iterator<Item = ((Shard, Shard), &'a BookmarkPart, &'a BookmarkPart)> {
+    let ascending = |parts: &'a [BookmarkPart]| {
+        let mut ranges: Vec<_> =
+            parts.iter().flat_map(|part| part.shards.iter().map(move |it| (*it, part))).collect();
+        ranges.sort_unstable_by_key(|(range, _)| *range);
+        ranges.into_iter().peekable()
+    };
+    let (mut mine, mut theirs) = (ascending(mine), ascending(theirs));
+    std::iter::from_fn(move || {
+        loop {
+            let (&(one, my_part), &(other, their_part)) = (mine.peek()?, theirs.peek()?);
+            let (first, last) = (one.0.max(other.0), one.1.min(other.1));
+            if one.1 == last {
+                mine.next()
+            } else {
+                theirs.next()
+            };
+            if first <= last {
+                return Some(((first, last), my_part, their_part));
+            }
+        }
+    })
+}
+
+/// Whether each range has some shards, and follows the one before it.
+pub fn is_ascending(ranges: &[(Shard, Shard)]) -> bool {
+    ranges.iter().all(|(first, last)| first <= last) && ranges.windows(2).all(|pair| pair[0].1 < pair[1].0)
 }
 
 pub fn has_shard(ranges: &[(Shard, Shard)], shard: Shard) -> bool {
@@ -340,6 +406,25 @@ mod tests {
         assert_eq!(at(&[0], 1).split([0; 0]), Err(BookmarkError::Empty));
         assert_eq!(Bookmark::join(&[at(&[0, 1], 1), at(&[1], 2)]), Err(BookmarkError::Overlap));
         assert_eq!(Bookmark::join(&[at(&[0], 1), foreign]), Err(BookmarkError::OtherCluster));
+    }
+
+    #[test]
+    fn a_bookmark_whose_parts_overlap_or_lie_outside_it_does_not_parse() {
+        for shards in [(Shard(0), Shard(1)), (Shard(2), Shard(2)), (Shard(1), Shard(0))] {
+            let mut forged = Bookmark::join(&[at(&[0], 3), at(&[1], 9)]).unwrap();
+            forged.ahead.0[1].shards = vec![shards];
+            assert!(forged.to_string().parse::<Bookmark>().is_err(), "{shards:?}");
+        }
+    }
+
+    /// A quadratic algorithm would take hours.
+    #[test]
+    fn a_bookmark_of_very_many_parts_is_quick_to_use() {
+        let pieces: Vec<_> = (0..50_000).map(|number| at(&[2 * number], number.into())).collect();
+        let mut joined = Bookmark::join(&pieces).unwrap();
+        let split = joined.split_ranges(&joined.shards).unwrap();
+        joined.advance_to(&split);
+        assert!(split.covers(&joined) && joined.ahead.0.len() == pieces.len());
     }
 
     #[test]

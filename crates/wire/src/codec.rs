@@ -323,6 +323,15 @@ impl Decoder {
         self.take(|input| Ok(take_slice(input, 1)?[0]))
     }
 
+    /// Like a `Vec`'s own decoder, for items that take far more memory than their bytes do.
+    pub fn list_of_at_most<T: Wire>(&mut self, max_items: usize) -> Result<Vec<T>, Malformed> {
+        let length = self.length()?;
+        if length > max_items {
+            return Err(Malformed("too many items"));
+        }
+        (0..length).map(|_| T::decode(self)).collect()
+    }
+
     fn length(&mut self) -> Result<usize, Malformed> {
         let length = self.take(take_number)?;
         if length > self.remaining() { Err(Malformed("cut short")) } else { Ok(length) }

@@ -84,6 +84,11 @@ id! {
     Principal(u64)
 }
 
+impl Principal {
+    /// Whom no quota binds: every client of a cluster without tokens, and an administrator who creates a topic.
+    pub const UNLIMITED: Self = Self(0);
+}
+
 /// A record's place in its stream, counted from 1.
 pub type Index = u64;
 

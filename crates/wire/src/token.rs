@@ -35,8 +35,8 @@ pub struct Grants {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct ShardRanges(pub Vec<(Shard, Shard)>);
 
-/// This stands for the shards of topics too, which came after the first tokens were issued.
-const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u32::MAX as u64));
+/// No list of numbers can spell this, since those end at `u32::MAX`.
+const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u64::MAX));
 
 impl Grants {
     pub fn everything() -> Self {
@@ -79,7 +79,7 @@ impl ShardRanges {
 
     #[inline]
     pub fn contains(&self, shard: Shard) -> bool {
-        self.0.iter().any(|range| (range.0..=range.1).contains(&shard) || *range == EVERY_SHARD)
+        self.0.iter().any(|range| (range.0..=range.1).contains(&shard))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Topics: names for sets of shards. docs/TOPICS.md specifies both hashes, with these test vectors.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -13,10 +14,16 @@ use crate::{
 /// A region refuses to create a topic once it knows of this many.
 pub const MAX_TOPICS: usize = 10_000;
 
+/// How many topics a token without `admin` may create in one region, so that it cannot take every name.
+pub const MAX_TOPICS_PER_TOKEN: u32 = 1000;
+
 pub const MAX_TOPIC_NAME_BYTES: usize = 128;
 
 /// A consumer group keeps its log in the topic of this prefix and its name.
 pub const GROUP_PREFIX: &str = "_group.";
+
+/// The shortest retention of such a topic. So a group keeps its place through a pause of this long.
+pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
 
 /// Snapshots are kept in the topic of this prefix and their name. No other name begins with `_`.
 pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
@@ -36,7 +43,7 @@ pub struct TopicDefinition {
     pub retention: TopicRetention,
 }
 
-/// How long a topic keeps its entries. Of two that regions chose at once, the later in this list wins, or the longer.
+/// How long a topic keeps its entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Retain {
     /// As the region's `retain_age` and `retain_bytes` say.
@@ -48,8 +55,8 @@ pub enum Retain {
     Forever,
 }
 
-/// A topic's setting. The greater of two wins, so regions agree whatever order they hear of changes in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+/// A topic's setting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
 pub struct TopicRetention {
     /// How many changes led to it.
     pub revision: u64,
@@ -82,9 +89,48 @@ pub enum BadTopic {
         "a topic's retention is `default`, `forever`, or a time of a second or more, such as 90s, 12h or 30d"
     )]
     Retention,
+    #[error("a consumer group's own topic is kept for an hour at least")]
+    GroupRetention,
+    #[error("a topic of snapshots is kept for ever; saving a snapshot trims the older ones")]
+    SnapshotRetention,
+}
+
+impl TopicRetention {
+    /// The later revision, or the longer of two that regions chose at once. This is the join of a semilattice, so
+    /// regions agree whatever order they hear of changes in.
+    fn merged(self, other: Self) -> Self {
+        match self.revision.cmp(&other.revision) {
+            Ordering::Less => other,
+            Ordering::Equal => Self { retain: self.retain.longer(other.retain), ..self },
+            Ordering::Greater => self,
+        }
+    }
 }
 
 impl Retain {
+    /// One that keeps all that either does. The default differs by region and can change, so only `Forever` is sure
+    /// to outlast both it and an age.
+    pub fn longer(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Default, Self::Default) => Self::Default,
+            (Self::For(one), Self::For(other)) => Self::For(one.max(other)),
+            _ => Self::Forever,
+        }
+    }
+
+    /// Checks that the topic of this name may have it.
+    pub fn validate_for(self, name: &str) -> Result<Self, BadTopic> {
+        match self.validate()? {
+            Self::Default | Self::For(_) if name.starts_with(SNAPSHOT_PREFIX) => {
+                Err(BadTopic::SnapshotRetention)
+            }
+            Self::For(age) if age < MIN_GROUP_AGE && name.starts_with(GROUP_PREFIX) => {
+                Err(BadTopic::GroupRetention)
+            }
+            retain => Ok(retain),
+        }
+    }
+
     /// Checks it, and drops any fraction of a millisecond.
     pub fn validate(self) -> Result<Self, BadTopic> {
         match self {
@@ -131,7 +177,7 @@ impl FromStr for Retain {
         match text {
             "default" => Ok(Self::Default),
             "forever" => Ok(Self::Forever),
-            age => Self::For(humantime::parse_duration(age).map_err(|_| BadTopic::Retention)?).validate(),
+            age => Self::For(crate::parse_duration(age).map_err(|_| BadTopic::Retention)?).validate(),
         }
     }
 }
@@ -231,13 +277,16 @@ impl TopicDefinition {
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
     pub fn merged(&self, other: &Self) -> Self {
         let larger = if (self.shards, &self.name) >= (other.shards, &other.name) { self } else { other };
-        Self { retention: self.retention.max(other.retention), ..larger.clone() }
+        let mut retention = self.retention.merged(other.retention);
+        // After a collision, the name that wins may be one that cannot have the other's retention.
+        retention.retain = retention.retain.validate_for(&larger.name).unwrap_or(Retain::Forever);
+        Self { retention, ..larger.clone() }
     }
 
     /// Checks the definition, and returns its topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
-        self.retention.retain.validate()?;
+        self.retention.retain.validate_for(&self.name)?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
             return Err(BadTopic::GroupShardCount);
         } else if self.name.starts_with(SNAPSHOT_PREFIX) && self.shards != SNAPSHOT_SHARDS {
@@ -310,7 +359,7 @@ mod tests {
         for text in ["default", "forever", "30d", "36h", "90s", "1500ms"] {
             assert_eq!(text.parse::<Retain>().unwrap().to_string(), text);
         }
-        for text in ["", "0s", "999ms", "7", "never", "-1h"] {
+        for text in ["", "0s", "999ms", "7", "never", "-1h", "18446744073709551615s 1000ms"] {
             assert_eq!(text.parse::<Retain>(), Err(BadTopic::Retention), "{text}");
         }
     }

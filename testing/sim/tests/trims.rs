@@ -226,6 +226,24 @@ fn regions_that_change_a_retention_in_a_split_end_with_the_longer() {
 }
 
 #[test]
+fn a_topic_that_is_created_with_an_age_in_a_split_takes_nothing_from_one_with_the_default() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let sessions = [EAST, WEST].map(|region| world.new_session(region));
+    world.isolate(WEST);
+    let orders = create(&mut world, sessions[0], Retain::Default);
+    let order = world.append_to(sessions[0], &[orders], Metadata::default());
+    create(&mut world, sessions[1], Retain::For(ms(1000)));
+    world.mend_all();
+    world.await_health();
+    world.run_for(2 * AMPLE);
+    for region in [EAST, WEST] {
+        assert_eq!(read(&mut world, region, orders, Start::Beginning).0, Ok(vec![order]));
+        assert_eq!(retention_in(&mut world, region), Retain::Forever);
+    }
+    world.finish();
+}
+
+#[test]
 fn a_delayed_change_of_retention_cannot_undo_a_later_one() {
     let mut world = World::healthy(shape(&[3]));
     let session = world.new_session(EAST);

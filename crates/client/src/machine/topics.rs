@@ -244,7 +244,7 @@ impl SetRetention {
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
         let (topic, lane) = (TopicId::of(&self.name)?, ctx.view.layout.epoch_lane());
-        self.retention.retain = self.retention.retain.validate()?;
+        self.retention.retain = self.retention.retain.validate_for(&self.name)?;
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }

@@ -17,11 +17,14 @@ use super::HttpState;
 use super::problem::Problem;
 use crate::security::authorization::{Authorization, Fingerprint};
 use crate::shared::Shared;
-use crate::shared::pool::Holder;
+use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::HTTP_REQUEST_TIMEOUT;
 
 /// How far each reader fetches ahead.
 const READER_BYTES: usize = 2 << 20;
+
+/// Each topic in a list takes a lookup, and may stand for 1,024 shards.
+const MAX_TOPICS_NAMED: usize = 256;
 
 /// One client for each token in use, so that all of its requests share connections and batches.
 #[derive(Default)]
@@ -65,6 +68,16 @@ impl HttpCaller {
         cell.get_or_try_init(connect).await.cloned().map_err(Problem::unavailable)
     }
 
+    /// Has the token's next request connect anew, since a panic may have left its client in any state.
+    pub fn forget_client(&self) {
+        self.state.sdk.clients.lock().remove(&self.authorization.fingerprint);
+    }
+
+    /// Counts the request as a reader, because it has a reader's buffers or as large an answer.
+    pub fn reader_permit(&self) -> Result<Permit, Problem> {
+        self.state.readers.try_acquire(&self.holder, 1).ok_or_else(Problem::crowded)
+    }
+
     /// A session for this request alone, which has seen all that the context has.
     pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
         let context = context.map(str::parse).transpose()?;
@@ -87,6 +100,11 @@ impl HttpCaller {
             TopicId::of(name).map_err(TopicError::from)?;
         }
         let list = [shards, topics].into_iter().flatten().collect::<Vec<_>>().join(",");
+        if list.split(',').filter(|part| part.trim().starts_with(char::is_alphabetic)).count()
+            > MAX_TOPICS_NAMED
+        {
+            return Err(Problem::bad_request(format!("a request may name {MAX_TOPICS_NAMED} topics")));
+        }
         let sets = self.client().await?.resolve(&list).await?;
         let is_granted = |set: &ShardSet| match *set {
             ShardSet::One(shard) => granted.contains(shard),

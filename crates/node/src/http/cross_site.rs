@@ -2,7 +2,8 @@
 //!
 //! Any site can make its visitor's browser send a request to 127.0.0.1, or into the visitor's network.
 //!
-//! - The browser names that site in `Origin`, which must therefore be this node. Other programs send none.
+//! - The browser names that site in `Origin`, which must therefore be this node. Other programs send none. A plain
+//!   GET, such as an image's, has no `Origin`, but `Sec-Fetch-Site` says that another site asked for it.
 //! - A site that points its own name at the node (DNS rebinding) passes that test, and can read the answers. So `Shared`
 //!   must be a name that no site can own, or one that the operator has given.
 //!
@@ -14,7 +15,7 @@ use std::net::IpAddr;
 
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 
 use super::problem::Problem;
 
@@ -23,6 +24,8 @@ const PRIVATE_SUFFIXES: [&str; 3] = [".localhost", ".local", ".internal"];
 
 /// Prometheus scrapes this under whatever name its discovery gives. It has no entries.
 const SCRAPED_PATH: &str = "/metrics";
+
+const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 
 pub struct CrossSiteFilter {
     /// The node's own host names, in lower case.
@@ -39,7 +42,9 @@ impl CrossSiteFilter {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         let (host, origin) = (header(HOST), header(ORIGIN));
         let is_this_node = |origin: &str| origin.split_once("://").map(|(_, authority)| authority) == host;
-        let message = if origin.is_some_and(|origin| host.is_none() || !is_this_node(origin)) {
+        // Any site may link to the console.
+        let is_foreign = matches!(header(SEC_FETCH_SITE), Some("cross-site" | "same-site")) && path != "/";
+        let message = if is_foreign || origin.is_some_and(|origin| host.is_none() || !is_this_node(origin)) {
             "this node has no tokens, so it refuses requests from other sites' pages"
         } else if host.is_some_and(|host| !self.is_trusted(host)) && path != SCRAPED_PATH {
             "this node has no tokens, so it answers only to its own names; add this one to `http_hosts` in node.toml"

@@ -84,20 +84,20 @@ pub struct CommitRequest {
 }
 
 pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
-    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.reader_permit()?;
     let names = caller.client().await?.groups().await?;
     Ok(Json(json!({ "groups": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
 }
 
 pub async fn describe(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<GroupStatus>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.reader_permit()?;
     Ok(Json(caller.client().await?.describe_group(&name).await?))
 }
 
 pub async fn delete(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<Value>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.reader_permit()?;
     caller.client().await?.delete_group(&name).await?;
     Ok(Json(json!({})))
 }
@@ -113,7 +113,7 @@ pub async fn join(
         _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
     };
     let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
-    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.reader_permit()?;
     let session = caller.session(parameters.context.as_deref()).await?;
     let topic = session.client().topic(&parameters.topic).await?;
     let member = session.join_group(&name, &topic, GroupOptions { start, ..GroupOptions::default() }).await?;

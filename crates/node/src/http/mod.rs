@@ -9,20 +9,23 @@ mod cross_site;
 mod group_metrics;
 mod groups;
 mod health;
+mod isolation;
 mod problem;
 mod read;
 mod snapshots;
 mod topics;
 
 use std::cell::RefCell;
+use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
-use axum::http::{HeaderValue, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
+use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
-use futures::TryFutureExt;
 use futures::future::{AbortHandle, Abortable};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -37,12 +40,15 @@ use self::console::RegionClients;
 use self::cross_site::CrossSiteFilter;
 use self::group_metrics::GroupMetrics;
 use self::health::HealthCache;
+use self::isolation::isolate;
 use self::problem::Problem;
 use crate::net::handshakes::{self, HandshakeSlot};
 use crate::resources::file_limit;
 use crate::shared::Shared;
 use crate::shared::pool::{Permit, Pool};
-use crate::timeouts::{HTTP_CALLER_TIMEOUT, TOKENS_RELOAD_INTERVAL};
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, TOKENS_RELOAD_INTERVAL};
+
+pub const THREAD_NAME: &str = "http";
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_CONNECTIONS: u64 = 2048;
@@ -156,13 +162,24 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
             Ok(caller)
         });
         let is_stranger = caller.is_err() || permit.borrow().is_none();
-        request.extensions_mut().insert(caller);
-        router.call(request).map_ok(move |mut response| {
+        // A snapshot may be of any size. Each piece of it has a timeout of its own.
+        let is_upload = request.method() == Method::PUT && request.uri().path().starts_with("/v1/snapshots/");
+        let deadline = if is_upload { Duration::MAX } else { HTTP_HANDLER_DEADLINE };
+        request.extensions_mut().insert(caller.clone());
+        let handler = router.call(request);
+        async move {
+            let mut response = match isolate(deadline, handler).await {
+                Ok(Ok(response)) => response,
+                Err(problem) => {
+                    caller.iter().for_each(HttpCaller::forget_client);
+                    problem.into_response()
+                }
+            };
             if is_stranger {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            response
-        })
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(HTTP_CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);

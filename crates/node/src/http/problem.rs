@@ -73,6 +73,10 @@ impl Problem {
         )
     }
 
+    pub fn of_unknown_outcome(self) -> Self {
+        Self { outcome: Some(ProblemOutcome::Unknown), retryable: false, ..self }
+    }
+
     /// Says what this means for an append. However a keyed one failed, it may be a repeat of one that
     /// did not, so it is never called refused.
     pub fn of_append(self, is_keyed: bool) -> Self {

@@ -22,6 +22,9 @@ use crate::timeouts::{HTTP_CALLER_TIMEOUT, TOKENS_RELOAD_INTERVAL};
 const USUAL_PAGE_ENTRIES: usize = 1000;
 const MAX_PAGE_ENTRIES: usize = 10_000;
 
+/// The search for the last entries holds a stamp for each.
+const MAX_LAST_ENTRIES: u64 = 100_000;
+
 /// A page ends with the entry that takes it to this size.
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -150,13 +153,16 @@ impl Reading {
     async fn open(caller: HttpCaller, parameters: ReadQuery, until: Until) -> Result<Self, Problem> {
         let start = match (parameters.bookmark, parameters.start, parameters.last) {
             (_, Some(_), Some(_)) => return Err(Problem::bad_request("give start or last, and not both")),
+            (.., Some(last)) if last > MAX_LAST_ENTRIES => {
+                return Err(Problem::bad_request(format!("last must be at most {MAX_LAST_ENTRIES}")));
+            }
             (Some(bookmark), ..) => Start::Bookmark(bookmark.parse()?),
             (None, Some(start), None) => start.parse()?,
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
         let shards =
             caller.shards(parameters.shards, parameters.topic, &caller.authorization.grants.read).await?;
-        let permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+        let permit = caller.reader_permit()?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
         Ok(Self { caller, session, reader, permit, until, event_memory: None })

@@ -34,6 +34,7 @@ pub struct Find {
 }
 
 pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
+    let _permit = caller.reader_permit()?;
     let names = caller.client().await?.snapshots().await?;
     Ok(Json(json!({ "snapshots": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
 }
@@ -101,7 +102,7 @@ async fn open(
     context: Option<String>,
 ) -> Result<(String, Session, Permit), Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let permit = caller.reader_permit()?;
     Ok((name, caller.session(context.as_deref()).await?, permit))
 }
 

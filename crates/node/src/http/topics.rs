@@ -50,6 +50,7 @@ pub struct JoinRequest {
 }
 
 pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
+    let _permit = caller.reader_permit()?;
     let topics = caller.client().await?.topics().await?;
     Ok(Json(json!({ "topics": topics.iter().map(TopicJson::from).collect::<Vec<_>>() })))
 }

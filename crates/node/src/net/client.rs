@@ -290,7 +290,11 @@ impl Clients {
             return Ok(());
         }
         client.latency_samples.borrow_mut().start(&request);
-        let input = Input::Request { from: client.id, principal: client.holder.principal, request };
+        let input = Input::Request {
+            from: client.id,
+            principal: client.authorization.principal_for(&request),
+            request,
+        };
         self.worker.batch.borrow_mut().inputs.push(input);
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! attempt and by every node, and the refusal is definite without a committed record.
 
 use sennit_wire::{
-    Body, Grants, Lane, Layout, Principal, ReadAnswer, Receipt, Refusal, Request, Response, Selection, Shard,
-    batch_entries,
+    Body, GROUP_PREFIX, Grants, Lane, Layout, Principal, ReadAnswer, Receipt, Refusal, Request, Response,
+    Retain, Selection, Shard, TopicDefinition, batch_entries,
 };
 
 /// The SHA-256 of a token's text.
@@ -21,6 +21,14 @@ pub struct Authorization {
 impl Authorization {
     pub fn principal(&self) -> Principal {
         Principal(u64::from_le_bytes(*self.fingerprint.first_chunk().expect("a fingerprint is longer")))
+    }
+
+    /// Whose quota the request counts against.
+    pub fn principal_for(&self, request: &Request) -> Principal {
+        match request {
+            Request::CreateTopic { .. } if self.grants.admin => Principal::UNLIMITED,
+            _ => self.principal(),
+        }
     }
 
     /// The answer to a request that the token does not grant.
@@ -51,10 +59,7 @@ impl Authorization {
             | Request::AdvanceClock { .. }
             | Request::Report { .. }
             | Request::Verify { .. } => None,
-            Request::CreateTopic { id, definition } => {
-                let is_granted = |topic| self.grants.append.contains_topic(topic);
-                (!self.grants.admin && !definition.validate().is_ok_and(is_granted)).then(|| refused(id))
-            }
+            Request::CreateTopic { id, definition } => (!self.may_create(definition)).then(|| refused(id)),
             Request::SetRetention { id, topic, .. } => {
                 (!self.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
             }
@@ -66,6 +71,16 @@ impl Authorization {
             // Like status, the names of topics are for any token.
             Request::Topics { .. } => None,
         }
+    }
+
+    /// An age deletes entries, so it needs the grant to trim. A group's own topic is the exception: whoever may append
+    /// to it can already move the group's places, or delete the group.
+    fn may_create(&self, definition: &TopicDefinition) -> bool {
+        let deletes = matches!(definition.retention.retain, Retain::For(_))
+            && !definition.name.starts_with(GROUP_PREFIX);
+        let Grants { append, trim, admin, .. } = &self.grants;
+        let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
+        *admin || definition.validate().is_ok_and(is_granted)
     }
 
     fn may_append(&self, body: &Body) -> bool {

@@ -703,7 +703,10 @@ async fn only_a_token_that_is_granted_it_may_trim_or_change_a_retention() {
         (trim(&admin, "shards=3,4"), 400, "bad_bookmark"),
         (put(&writer, "orders/retention?retain=1s"), 403, "forbidden"),
         (put(&admin, "orders/retention?retain=soon"), 400, "bad_request"),
-        (put(&writer, "orders?shards=2&retain=1s"), 409, "topic_exists"),
+        (put(&admin, "orders/retention?retain=18446744073709551615s+1000ms"), 400, "bad_request"),
+        (put(&admin, "orders?shards=2&retain=1s"), 409, "topic_exists"),
+        (put(&writer, "unclaimed?shards=2&retain=1s"), 403, "forbidden"),
+        (put(&admin, "_snapshot.state/retention?retain=1s"), 400, "bad_request"),
     ] {
         let (got, problem) = answer(request).await;
         assert_eq!((got, text(&problem["error"])), (status, error));
@@ -751,6 +754,8 @@ async fn without_tokens_another_sites_page_can_neither_append_nor_read() {
             (403, &json!("cross_site"), &json!("refused"))
         );
     }
+    let image = port.get("/v1/read?shards=0").header("Sec-Fetch-Site", "cross-site");
+    assert_eq!(answer(image).await.1["error"], "cross_site");
     // After DNS rebinding, the page and the node seem to be one site.
     for host in ["evil.example:7405", "localhost.evil.example", "127.0.0.1.evil.example", "evil.example."] {
         let append = port.append("shards=0", "forged").header("Origin", format!("http://{host}"));
@@ -778,4 +783,23 @@ async fn without_tokens_another_sites_page_can_neither_append_nor_read() {
     }
     let (_, page) = answer(port.get("/v1/read?shards=0")).await;
     assert_eq!(page["entries"].as_array().unwrap().len(), own.len());
+}
+
+#[tokio::test]
+async fn extreme_numbers_fail_only_their_own_request() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let numbered = fixture.add_token("numbered", "none", "0-4294967295");
+    let fixture = fixture.started();
+    let (admin, port) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &numbered));
+    success(admin.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    let topics: Vec<_> = (0..257).map(|number| format!("t{number}")).collect();
+    for (query, status) in [
+        ("shards=0&start=18446744073709551615s+1000ms+ago", 400),
+        ("shards=0&last=18446744073709551615", 400),
+        (&format!("topic={}", topics.join(",")), 400),
+        ("topic=orders", 403),
+        ("shards=0", 200),
+    ] {
+        assert_eq!(answer(port.get(&format!("/v1/read?{query}"))).await.0, status, "{query}");
+    }
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sennit_wire::{
     AdminCommand, Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Origin, PROTOCOL_VERSION,
-    Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence,
-    Shard, Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
+    Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Retain, SNAPSHOT_SHARDS, Seek,
+    Selection, Sequence, Shard, Stamp, Stream, Token, TopicRetention, Wire, WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -201,4 +201,40 @@ async fn a_page_of_all_numbered_shards_holds_nothing_of_a_topic() {
     let text = String::from_utf8_lossy(&page.fragments.concat()).into_owned();
     assert!(text.contains("open") && !text.contains("secret"), "{text:?}");
     assert!(is_forbidden(&mut raw, &read(Selection::Only(vec![neighbour]))).await);
+}
+
+#[tokio::test]
+async fn one_token_cannot_take_every_topics_name() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let [hog, other] = ["hog", "other"].map(|name| fixture.add_token(name, "all", "none"));
+    let fixture = fixture.started();
+    let refusals = async |token: &str, prefix: &str| {
+        let client = fixture.client("east", token).await;
+        let names: Vec<_> =
+            (0..=sennit_wire::MAX_TOPICS_PER_TOKEN).map(|it| format!("{prefix}{it}")).collect();
+        let outcomes = futures::future::join_all(names.iter().map(|name| client.create_topic(name, 1))).await;
+        outcomes.into_iter().filter_map(Result::err).collect::<Vec<_>>()
+    };
+    for (token, prefix) in [(&hog, "hog"), (&other, "other")] {
+        assert_eq!(refusals(token, prefix).await, [sennit::TopicError::Refused(Refusal::TooManyTopics)]);
+    }
+    assert_eq!(refusals(&fixture.admin, "admin").await, []);
+}
+
+#[tokio::test]
+async fn the_node_refuses_a_retention_that_would_drop_a_snapshot() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let client = fixture.client("east", &fixture.admin).await;
+    let topic =
+        client.create_topic_with("_snapshot.state", SNAPSHOT_SHARDS, Retain::Forever).await.unwrap().id();
+    let retention = TopicRetention { revision: 1, retain: Retain::Default };
+    let mut raw = Raw::client(&fixture, Some(&fixture.admin)).await.unwrap();
+    raw.send(&Request::SetRetention { id: 1, topic, retention }).await;
+    loop {
+        match raw.receive().await.unwrap() {
+            Response::Refused { refusal, .. } => return assert_eq!(refusal, Refusal::Malformed),
+            Response::Topics { topics, .. } => panic!("it was changed: {topics:?}"),
+            _ => {}
+        }
+    }
 }

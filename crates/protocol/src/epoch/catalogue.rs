@@ -6,13 +6,13 @@
 //!
 //! The log carries definitions between regions, in causal order with the entries. The state keeps them, so
 //! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins,
-//! and so does the newest retention.
+//! and so does the newest retention, or the longer of two that are equally new.
 //!
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
 use sennit_wire::{
-    Cluster, MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
-    TopicListing, TopicRetention,
+    Cluster, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, Origin, Principal, Refusal, Response, Stamp, TOPICS_PER_PAGE,
+    TopicDefinition, TopicId, TopicListing, TopicRetention,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
@@ -24,21 +24,26 @@ pub(crate) fn create_topic(
     ctx: &NodeContext,
     builder: &mut RecordBuilder,
     id: u64,
+    principal: Principal,
     definition: TopicDefinition,
     is_disk_full: bool,
 ) -> Result<Response, Refusal> {
     let (topic, known) =
         (definition.validate().map_err(|_| Refusal::Malformed)?, &builder.state.catalogue.topics);
     if !known.contains_key(&topic) {
+        let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
         if definition.retention.revision > 0 {
             return Err(Refusal::Malformed);
-        } else if known.len() >= MAX_TOPICS {
+        } else if known.len() >= MAX_TOPICS || created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
         } else if is_disk_full {
             return Err(Refusal::DiskFull);
         }
         tracing::info!(name = definition.name, shards = definition.shards, retain = %definition.retention.retain, "creating a topic");
         log(ctx, builder, definition);
+        if principal != Principal::UNLIMITED {
+            change(ctx, builder, CatalogueChange::CreatedBy(principal));
+        }
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
 }
@@ -52,8 +57,8 @@ pub(crate) fn set_retention(
     topic: TopicId,
     retention: TopicRetention,
 ) -> Result<Response, Refusal> {
-    retention.retain.validate().map_err(|_| Refusal::Malformed)?;
     let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    retention.retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
     if let Some(known) = known.filter(|it| it.retention.revision + 1 == retention.revision) {
         tracing::info!(name = known.name, retain = %retention.retain, "changing a topic's retention");
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });
@@ -73,11 +78,13 @@ pub(super) fn merge(
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
     let merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
     if known.is_none_or(|topic| topic.definition != merged) {
-        if let Some(CatalogueEntry { definition: ours, .. }) =
-            known.filter(|it| it.definition.shards != merged.shards)
-        {
-            reached!("two regions created one topic with different counts");
-            tracing::warn!(?ours, theirs = ?definition, %origin, "another region's definition of a topic wins");
+        if let Some(CatalogueEntry { definition: ours, .. }) = known {
+            if ours.shards != merged.shards {
+                reached!("two regions created one topic with different counts");
+            }
+            if ours.shards != merged.shards || ours.retention.revision == merged.retention.revision {
+                tracing::warn!(?ours, theirs = ?definition, ?merged, %origin, "another region's definition of a topic wins");
+            }
         }
         log(ctx, builder, merged);
     }
@@ -88,7 +95,7 @@ pub(super) fn merge(
 
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let Catalogue { topics, logged_for } = &builder.state.catalogue;
+    let Catalogue { topics, logged_for, .. } = &builder.state.catalogue;
     if !topics.is_empty() && *logged_for < regions(&ctx.cluster) {
         let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
         for definition in definitions {

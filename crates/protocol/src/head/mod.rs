@@ -147,8 +147,14 @@ impl Head {
                 ctx.respond(from, Response::Retry { lane: self.lane })
             }
             Request::CreateTopic { id, definition } => {
-                let answer =
-                    create_topic(ctx, &mut self.builder, id, definition, self.pipeline.is_disk_full(ctx));
+                let answer = create_topic(
+                    ctx,
+                    &mut self.builder,
+                    id,
+                    principal,
+                    definition,
+                    self.pipeline.is_disk_full(ctx),
+                );
                 self.answer_on_commit(from, id, answer)
             }
             Request::SetRetention { id, topic, retention } => {

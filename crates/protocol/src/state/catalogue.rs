@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Origin, Retain, TopicDefinition, TopicId, Wire};
+use sennit_wire::{Origin, Principal, Retain, TopicDefinition, TopicId, Wire};
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
     pub topics: BTreeMap<TopicId, CatalogueEntry>,
     /// How many regions the cluster had when this one last logged all of its topics.
     pub logged_for: u8,
+    /// How many topics each token has created in this region.
+    pub created_by: BTreeMap<Principal, u32>,
 }
 
 impl Catalogue {
@@ -24,6 +26,7 @@ impl Catalogue {
                 topic.logged_by |= bit(origin);
             }
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
+            CatalogueChange::CreatedBy(principal) => *self.created_by.entry(principal).or_default() += 1,
         }
     }
 
@@ -39,7 +42,7 @@ impl Catalogue {
         let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
         let topics =
             self.topics.iter().map(|(id, topic)| (*id, CatalogueEntry { logged_by, ..topic.clone() }));
-        Self { topics: topics.collect(), logged_for: regions }
+        Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
     }
 }
 
@@ -54,6 +57,7 @@ pub(crate) struct CatalogueEntry {
 pub(crate) enum CatalogueChange {
     Logged(Origin, TopicDefinition),
     LoggedFor(u8),
+    CreatedBy(Principal),
 }
 
 pub(crate) fn bit(origin: Origin) -> u16 {

@@ -122,8 +122,10 @@ impl Kept {
             let definition =
                 TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");
             let (topic, retain) = (definition.validate().expect("it is sound"), definition.retention.retain);
+            let wanted = || self.wanted.iter().filter(|(of, _)| *of == topic).map(|(_, wanted)| *wanted);
             assert!(
-                retain == Retain::Default || self.wanted.contains(&(topic, retain)),
+                retain == Retain::Default
+                    || wanted().any(|one| wanted().any(|other| one.longer(other) == retain)),
                 "nobody asked for a retention: {definition:?}"
             );
             self.retentions.entry((stream.origin, topic)).or_default().push((at, retain));

@@ -70,7 +70,7 @@ impl FromStr for Start {
 /// A time without an offset is in UTC.
 fn parse_time(text: &str) -> Option<SystemTime> {
     if let Some(age) = text.strip_suffix("ago") {
-        return SystemTime::now().checked_sub(humantime::parse_duration(age.trim()).ok()?);
+        return SystemTime::now().checked_sub(sennit_wire::parse_duration(age.trim()).ok()?);
     }
     let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
     let &[sign @ (b'+' | b'-'), _, _, b':', _, _] = offset.as_bytes() else {
@@ -292,5 +292,6 @@ mod tests {
         {
             assert!(text.parse::<Start>().is_err(), "{text}");
         }
+        assert!("18446744073709551615s 1000ms ago".parse::<Start>().is_err());
     }
 }

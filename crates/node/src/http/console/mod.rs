@@ -144,6 +144,7 @@ async fn groups(caller: &HttpCaller, clients: &[Client]) -> Status {
 }
 
 async fn status(caller: HttpCaller) -> Result<Json<Overview>, Problem> {
+    let _permit = caller.reader_permit()?;
     let (shared, clients) = (&caller.state.shared, clients(&caller)?);
     let reports =
         join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;

@@ -74,6 +74,8 @@ pub async fn timeline(
 ) -> Result<Json<Timeline>, Problem> {
     let Query(TimelineQuery { shards }) = parameters?;
     let clients = crate::http::console::clients(&caller)?;
+    let readers = caller.state.readers.try_acquire(&caller.holder, clients.len());
+    let _permit = readers.ok_or_else(Problem::crowded)?;
     let shards = match shards {
         Some(list) => caller.shards(Some(list), None, &caller.authorization.grants.read).await?,
         None => readable_shards(&caller, &clients).await,
@@ -81,8 +83,6 @@ pub async fn timeline(
     if shards.is_empty() {
         return Err(ReadError::Forbidden.into());
     }
-    let readers = caller.state.readers.try_acquire(&caller.holder, clients.len());
-    let _permit = readers.ok_or_else(Problem::crowded)?;
     let tails =
         join_all(clients.iter().map(|client| timeout(CONSOLE_TAIL_TIMEOUT, read_tail(client, &shards))))
             .await;
