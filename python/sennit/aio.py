@@ -182,9 +182,9 @@ class Session(_base.Session):
         reader = await _finish(self._native.load_snapshot(name))
         return None if reader is None else SnapshotReader(reader)
 
-    async def trim_behind_snapshot(self, name: str) -> Snapshot | None:
-        """In this region, trims the entries that the newest snapshot covers, for all readers. Returns that snapshot."""
-        return await _finish(self._native.trim_behind_snapshot(name))
+    async def trim_behind_snapshot(self, name: str, shards: Shards) -> Snapshot | None:
+        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot."""
+        return await _finish(self._native.trim_behind_snapshot(name, shards))
 
     async def state_machine(
         self,
@@ -284,10 +284,7 @@ class Member(_base.Member):
     async def commit_with(
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
     ) -> Stamp:
-        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result.
-
-        The exception is an atomic entry with several shards of the group's topic, which may come once for each.
-        """
+        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
         return await _finish(self._native.commit_with(shards, data, key, _base.pairs(headers)))
 
     async def leave(self) -> None:

@@ -180,9 +180,9 @@ class Session(_base.Session):
         reader = self._native.load_snapshot(name).wait()
         return None if reader is None else SnapshotReader(reader)
 
-    def trim_behind_snapshot(self, name: str) -> Snapshot | None:
-        """In this region, trims the entries that the newest snapshot covers, for all readers. Returns that snapshot."""
-        return self._native.trim_behind_snapshot(name).wait()
+    def trim_behind_snapshot(self, name: str, shards: Shards) -> Snapshot | None:
+        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot."""
+        return self._native.trim_behind_snapshot(name, shards).wait()
 
     def state_machine(
         self,
@@ -291,10 +291,7 @@ class Member(_base.Member):
     def commit_with(
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
     ) -> Stamp:
-        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result.
-
-        The exception is an atomic entry with several shards of the group's topic, which may come once for each.
-        """
+        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
         return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()
 
     def leave(self) -> None:

@@ -232,10 +232,10 @@ impl Session {
         })
     }
 
-    fn trim_behind_snapshot(&self, name: String) -> PyResult<Task> {
+    fn trim_behind_snapshot(&self, name: String, shards: Shards) -> PyResult<Task> {
         let session = self.0.clone();
         self.1.task(async move {
-            let newest = session.trim_behind_snapshot(&name).await.map_err(error::from_snapshot)?;
+            let newest = session.trim_behind_snapshot(&name, shards.0).await.map_err(error::from_snapshot)?;
             Ok(newest.map(|newest| Snapshot::new(newest, session.client())))
         })
     }

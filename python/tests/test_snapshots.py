@@ -39,13 +39,13 @@ def add(balances, entry):
 
 def test_a_large_snapshot_comes_back_in_another_region_with_its_bookmark(cluster, client, name, shard):
     session, far, data = client.session(), cluster.connect(region="far").session(), os.urandom(3 << 20)
-    assert (session.load_snapshot(name), session.describe_snapshot(name), session.trim_behind_snapshot(name)) == (None,) * 3
+    assert (session.load_snapshot(name), session.describe_snapshot(name), session.trim_behind_snapshot(name, shard)) == (None,) * 3
     session.append(shard, "before")
     saved = session.save_snapshot(name, end(session, shard), data)
     session.append(shard, "after")
     assert (saved.origin, saved.bytes, saved.sha256) == ("east", len(data), hashlib.sha256(data).hexdigest())
     far.follow(session.context)
-    assert far.trim_behind_snapshot(name).stamp == saved.stamp and name in client.snapshots()
+    assert far.trim_behind_snapshot(name, shard).stamp == saved.stamp and name in client.snapshots()
     loading = far.load_snapshot(name)
     assert loading.read_to_end() == data
     assert [entry.data for entry in far.read(shard, start=loading.snapshot.bookmark)] == [b"after"]
@@ -121,7 +121,7 @@ def test_asyncio_has_the_same_calls(cluster, name, topic):
         await writer.update(["ann"], lambda _: "5")
         assert await following == writer.state == {"ann": 5}
         saved = await writer.save_snapshot()
-        assert (await session.trim_behind_snapshot(name)).stamp == saved.stamp
+        assert (await session.trim_behind_snapshot(name, topic)).stamp == saved.stamp
         assert await (await session.load_snapshot(name)).read_to_end() == b'{"ann":5}'
 
     asyncio.run(main())

@@ -80,7 +80,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &[
             "sennit snapshot save balances --bookmark teller.bookmark < balances.json",
             "sennit snapshot load balances --bookmark teller.bookmark > balances.json",
-            "sennit snapshot trim balances --region far",
+            "sennit snapshot trim balances --topic ledger --region far",
         ],
     ),
     (

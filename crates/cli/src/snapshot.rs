@@ -12,6 +12,7 @@ use serde_json::json;
 use crate::bookmark;
 use crate::exit::Exit;
 use crate::kept::Kept;
+use crate::shards::Shards;
 use crate::target::Target;
 
 const READ_BYTES: usize = 256 << 10;
@@ -42,9 +43,11 @@ pub enum Snapshot {
         #[arg(long)]
         json: bool,
     },
-    /// In this region, trim the entries that the newest snapshot covers, and the snapshots that are superseded
+    /// In this region, trim some shards behind the newest snapshot, but not past their consumer groups
     Trim {
         name: String,
+        #[command(flatten)]
+        shards: Shards,
         /// Print the snapshot as one JSON object
         #[arg(long)]
         json: bool,
@@ -69,10 +72,14 @@ impl Snapshot {
             Self::Describe { name, json } => {
                 print(&client, &found(&name, session.describe_snapshot(&name).await?)?, json)
             }
-            Self::Trim { name, json } => {
-                let snapshot = found(&name, session.trim_behind_snapshot(&name).await?)?;
+            Self::Trim { name, shards, json } => {
+                let shards = shards.resolve(&client).await?;
+                let snapshot = found(&name, session.trim_behind_snapshot(&name, shards).await?)?;
                 if !json {
-                    println!("trimmed {} behind this snapshot:", client.region_name(client.origin()));
+                    println!(
+                        "trimmed {} behind this snapshot, but for what a consumer group has yet to commit:",
+                        client.region_name(client.origin())
+                    );
                 }
                 print(&client, &snapshot, json)
             }

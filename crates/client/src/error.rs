@@ -530,6 +530,10 @@ pub enum SnapshotError {
     Behind,
     #[error("the bookmark lacks some shards of the newest snapshot of this name; use another name")]
     OtherShards,
+    #[error(
+        "the bookmark has too many ranges of shards, or over 1,024 different places; read on with one reader, and save again"
+    )]
+    TooManyPlaces,
     #[error("a newer snapshot was saved meanwhile; begin again")]
     Superseded,
     #[error("an earlier write to this snapshot failed or was cancelled; begin again")]
@@ -554,6 +558,8 @@ pub enum SnapshotError {
     Append(AppendError),
     #[error(transparent)]
     Trim(TrimError),
+    #[error("the trim could not learn how far the consumer groups have read: {0}")]
+    Group(GroupError),
 }
 
 /// Wraps an error, unless it is for want of a grant. Its own message would not say which topic the token lacks.
@@ -583,7 +589,13 @@ impl SnapshotError {
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_passing(),
             Self::Trim(error) => error.is_retryable(),
-            Self::BadName | Self::Behind | Self::OtherShards | Self::Damaged | Self::Forbidden => false,
+            Self::Group(error) => error.is_retryable(),
+            Self::TooManyPlaces
+            | Self::BadName
+            | Self::Behind
+            | Self::OtherShards
+            | Self::Damaged
+            | Self::Forbidden => false,
         }
     }
 }

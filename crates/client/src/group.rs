@@ -9,13 +9,13 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sennit_wire::{GROUP_PREFIX, MIN_GROUP_AGE, Shard, ShardSet, Stamp, Time, TopicId, Wire};
+use sennit_wire::{Bookmark, GROUP_PREFIX, MIN_GROUP_AGE, Shard, ShardSet, Stamp, Time, TopicId, Wire};
 use serde::Serialize;
 
 use crate::machine::{self, GroupLog, GroupState, SESSION_TIMEOUT};
 use crate::{
-    AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Retain, Session, Start, Topic,
-    TopicError, Until,
+    AppendError, AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Refusal, Retain,
+    Session, Start, Topic, TopicError, Until,
 };
 
 /// Counting a group's lag means reading it, so it stops after this many entries or bytes.
@@ -152,13 +152,12 @@ impl Member {
 
     /// Stores the place after every entry that it has returned. If this fails, they come again, here or to another member.
     pub async fn commit(&mut self) -> Result<(), GroupError> {
-        self.0.with(|member, client, _, _| member.begin_commit(client, None::<(_, &&[u8])>));
+        self.0.with(|member, client, _, _| member.begin_commit(client, None::<(_, &&[u8])>))?;
         self.0.wait(&self.0.tasks.application, machine::MemberCore::poll_commit).await.map(drop)
     }
 
     /// Appends a result to up to 15 shards and [commits](Self::commit), in one atomic append. So each entry counts
-    /// in exactly one result, whichever members die. The exception is an atomic entry with several shards of the
-    /// group's topic, which may come once for each of them.
+    /// in exactly one result, whichever members die.
     ///
     /// The result also has the group's own shard, and the header [`COMMIT_HEADER`](crate::COMMIT_HEADER).
     pub async fn commit_with(
@@ -167,7 +166,7 @@ impl Member {
         result: impl AsEntry,
     ) -> Result<Stamp, GroupError> {
         let sets = shards.into_iter().map(Into::into).collect();
-        self.0.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))));
+        self.0.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))))?;
         self.0
             .wait(&self.0.tasks.application, machine::MemberCore::poll_commit)
             .await?
@@ -276,7 +275,7 @@ impl Client {
             Some(state) if is_active(state) => return Err(GroupError::Active),
             _ => {}
         }
-        let (record, conditions) = loaded.log.deletion();
+        let (record, conditions) = loaded.log.deletion().ok_or(AppendError::from(Refusal::Malformed))?;
         match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
             Err(error) if error.conflict().is_some() => Err(GroupError::Active),
             outcome => Ok(outcome.map(drop)?),
@@ -328,6 +327,22 @@ impl Client {
         described.filter(|(_, group)| std::future::ready(!group.as_ref().is_err_and(is_gone))).collect().await
     }
 
+    /// Moves the bookmark back to the place of each group that reads its shards. A group that the token may not read is
+    /// not waited for, and nor is one whose log no member could use.
+    pub(crate) async fn rewind_to_groups(&self, bookmark: &mut Bookmark) -> Result<(), GroupError> {
+        let load = |name: String| async move { self.load_group(&name, false).await?.into_state(&name) };
+        let mut groups =
+            futures::stream::iter(self.group_names().await?).map(load).buffered(MAX_DESCRIBED_AT_ONCE);
+        while let Some(group) = groups.next().await {
+            match group {
+                Ok(state) => bookmark.rewind_to(&state.places.bookmark()),
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
     async fn load_group(&self, name: &str, takes_what_is_left: bool) -> Result<Loaded, GroupError> {
         let shard = match self.topic(&log_name(name)?).await {
             Err(TopicError::Unknown(_)) => return Err(GroupError::Unknown(name.into())),
@@ -355,25 +370,19 @@ impl Client {
         state: &GroupState,
         status: &mut GroupStatus,
     ) -> Result<(), ReadError> {
-        let start = Start::Bookmark(state.places.clone());
-        let (mut reader, mut bytes) = (self.session().read([topic], start, Until::End).await?, 0);
+        let start = Start::Bookmark(state.places.bookmark());
+        let (mut reader, mut entries, mut bytes) =
+            (self.session().read([topic], start, Until::End).await?, 0, 0);
         while let Some(entry) = reader.next().await.transpose()? {
-            if status.lag_entries == MAX_LAG_ENTRIES || bytes >= MAX_LAG_BYTES {
+            if entries == MAX_LAG_ENTRIES || bytes >= MAX_LAG_BYTES {
                 status.lag_is_exact = false;
                 break;
             }
-            (status.lag_entries, bytes) = (status.lag_entries + 1, bytes + entry.bytes());
+            (entries, bytes) = (entries + 1, bytes + entry.bytes());
+            let Some(home) = state.places.unread_home(&entry) else { continue };
+            status.lag_entries += 1;
             status.lag_seconds = self.age(entry.time()).as_secs_f64().max(status.lag_seconds);
-            let is_unread = |shard: &&Shard| {
-                state.places.place_on(**shard, entry.origin()).is_some_and(|place| place < entry.stamp)
-            };
-            for shard in entry.shards().iter().filter(is_unread) {
-                status
-                    .shards
-                    .get_mut(shard.number() as usize)
-                    .into_iter()
-                    .for_each(|lag| lag.lag_entries += 1);
-            }
+            status.shards.get_mut(home.number() as usize).into_iter().for_each(|lag| lag.lag_entries += 1);
         }
         Ok(())
     }

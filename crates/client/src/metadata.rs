@@ -117,7 +117,7 @@ impl Metadata {
         }
     }
 
-    fn encode(&self, data: &[u8]) -> Vec<u8> {
+    pub(crate) fn encode(&self, data: &[u8]) -> Vec<u8> {
         let texts = || self.headers.iter().flat_map(|(name, value)| [name, value]);
         let sized = |length: usize, prefix: usize| length + prefix.max(1).ilog2() as usize / 7 + 1;
         let (key, key_prefix) = self.key.as_ref().map_or((&[][..], 0), |key| (key, key.len() + 1));

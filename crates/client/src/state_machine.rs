@@ -68,8 +68,8 @@ pub struct StateOptions {
     /// A snapshot is saved in the background after at least this many entries, and no sooner than they are as large
     /// as the last snapshot. The default is 10,000. With None it saves and trims nothing, and its token needs only to read.
     pub snapshot_every: Option<u64>,
-    /// Whether to trim the topic in this region, behind the last snapshot but one. The topic's other readers lose
-    /// those entries too. The default is false.
+    /// Whether to trim the topic in this region, behind the last snapshot but one. It waits for the consumer groups
+    /// that the token may read, and other readers lose those entries. The default is false.
     pub trim: bool,
 }
 
@@ -269,7 +269,8 @@ impl<S> StateMachine<S> {
         let snapshot = self.session.save_snapshot(&self.name, &self.bookmark(), data).await?;
         self.schedule.newest = Some(snapshot.stamp);
         if self.options.trim {
-            self.session.trim_behind_snapshot(&self.name).await?;
+            let shards = shards_now(&self.session, &self.topic).await?;
+            self.session.trim_behind_snapshot(&self.name, shards).await?;
         }
         Ok(snapshot)
     }
@@ -354,7 +355,8 @@ impl<S> StateMachine<S> {
         }
         let (data, bookmark) = (self.encode()?, self.bookmark());
         let (session, name) = (self.session.client().session(), self.name.clone());
-        let (known, trim, (sender, receiver)) = (self.schedule.newest, self.options.trim, oneshot::channel());
+        let (known, (sender, receiver)) = (self.schedule.newest, oneshot::channel());
+        let trim = self.options.trim.then(|| self.topic.clone());
         self.schedule.saving = Some(receiver);
         self.session.client().shared().spawn(async move {
             sender.send(save_unless_newer(&session, &name, known, trim, &bookmark, data).await).ok();
@@ -402,14 +404,14 @@ async fn save_unless_newer(
     session: &Session,
     name: &str,
     known: Option<Stamp>,
-    trim: bool,
+    trim: Option<Topic>,
     bookmark: &Bookmark,
     data: Vec<u8>,
 ) -> Result<Option<Stamp>, SnapshotError> {
     if let Some(mut series) = Series::find(session, name).await? {
         // The floor is raised after the trim, so replicas have from one snapshot to the next to get past it.
-        if trim && series.can_raise_floor() {
-            series.trim_to_floor().await?;
+        if let Some(topic) = trim.filter(|_| series.can_raise_floor()) {
+            series.trim_to_floor(&shards_now(session, &topic).await?).await?;
             series.raise_floor().await?;
         }
         if series.newest_stamp() != known {
@@ -417,6 +419,11 @@ async fn save_unless_newer(
         }
     }
     Ok(Some(session.save_snapshot(name, bookmark, data).await?.stamp))
+}
+
+/// Another region may have given the topic more shards since it was looked up.
+async fn shards_now(session: &Session, topic: &Topic) -> Result<Vec<Shard>, SnapshotError> {
+    Ok(session.client().topic(topic.name()).await?.shards().collect())
 }
 
 impl<S: fmt::Debug> fmt::Debug for StateMachine<S> {

@@ -168,11 +168,14 @@ impl Bookmark {
         self.combine(other, BookmarkPart::advance_to);
     }
 
-    /// Moves each shard back to where `other` is on it, if that is earlier. The result is a bound, with no entries.
+    /// Moves each shard back to where `other` is on it, for each origin of which that has had less.
     pub fn rewind_to(&mut self, other: &Self) {
         self.combine(other, |part, other| {
-            let (shards, began) = (std::mem::take(&mut part.shards), part.place().lowest(&other.place()));
-            *part = BookmarkPart { shards, began, ..BookmarkPart::default() };
+            let earlier = other.place();
+            for (origin, _) in part.place().iter().filter(|(origin, stamp)| earlier[*origin] < *stamp) {
+                (part.delivered[origin], part.began[origin]) = (other.delivered[origin], other.began[origin]);
+                part.anchors[origin] = other.anchors[origin];
+            }
         });
     }
 

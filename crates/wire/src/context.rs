@@ -7,9 +7,11 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use bytes::Bytes;
 
 use crate::{
-    Bookmark, ClusterId, Lane, Malformed, PerOrigin, Position, Stamp, Token, Trailing, Wire, checksum,
+    Bookmark, ClusterId, Decoder, Lane, Malformed, PerOrigin, Position, Stamp, Token, Trailing, Wire,
+    checksum,
 };
 
 /// A committed record at or after the one that holds some entry, in that entry's origin and lane.
@@ -58,8 +60,19 @@ fn to_checked_text(value: &impl Wire) -> String {
     BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes).to_le_bytes()].concat())
 }
 
+impl Bookmark {
+    /// Parses one that has [at most so many parts](Self::decode_up_to).
+    pub fn parse_up_to(text: &str, max_parts: usize) -> Option<Self> {
+        Self::decode_up_to(&mut Decoder::new(checked_bytes(text.strip_prefix("b1.")?)?), max_parts).ok()
+    }
+}
+
 fn from_checked_text<T: Wire>(text: &str) -> Option<T> {
+    T::from_bytes(checked_bytes(text)?).ok()
+}
+
+fn checked_bytes(text: &str) -> Option<Bytes> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
-    (checksum(body) == u32::from_le_bytes(*sum)).then(|| T::from_bytes(body.to_vec().into()).ok())?
+    (checksum(body) == u32::from_le_bytes(*sum)).then(|| body.to_vec().into())
 }

@@ -171,9 +171,9 @@ impl WorkerState {
                 break;
             } else {
                 let result = self.batch.iter().map(u32::to_string).collect::<Vec<_>>().join(",");
-                member.begin_commit(client, Some((vec![RESULTS.into()], &result)));
-                self.is_committing = true;
-                Ok(())
+                member
+                    .begin_commit(client, Some((vec![RESULTS.into()], &result)))
+                    .map(|()| self.is_committing = true)
             };
             if let Err(error) = outcome {
                 self.batch.clear();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sennit::{
     Bookmark, Entry, ReadError, Retain, Session, Snapshot, SnapshotError, Start, StateError, StateMachine,
-    StateOptions, Topic, Until,
+    StateOptions, Topic, TrimError, Until,
 };
 use sennit_sim::{Fate, Output, Party, Process, Shape, World};
 use sennit_wire::{Origin, ReadAnswer, Request, Response};
@@ -59,6 +59,10 @@ async fn end(session: &Session) -> Bookmark {
 
 async fn save(session: &Session, data: impl AsRef<[u8]>) -> Snapshot {
     session.save_snapshot("count", &end(session).await, data).await.unwrap()
+}
+
+async fn trim(session: &Session) -> Result<Option<Snapshot>, SnapshotError> {
+    session.trim_behind_snapshot("count", [&topic(session).await]).await
 }
 
 async fn load(session: &Session) -> Option<Vec<u8>> {
@@ -116,11 +120,11 @@ fn a_half_written_snapshot_is_never_found_and_is_trimmed_with_the_superseded_one
             slow.write(&[2; 1015]).await.unwrap();
         }
         quick.finish().await.unwrap();
-        session.trim_behind_snapshot("count").await.unwrap();
+        trim(&session).await.unwrap();
         assert_eq!(slow.finish().await, Err(SnapshotError::Superseded), "its first chunks are gone");
         assert_eq!(load(&session).await.unwrap(), [4; 3000]);
         save(&session, "last").await;
-        session.trim_behind_snapshot("count").await.unwrap();
+        trim(&session).await.unwrap();
     });
     world.run_for(ms(2000));
     assert_eq!(
@@ -141,7 +145,7 @@ fn a_snapshot_that_would_go_back_or_is_mistaken_changes_nothing() {
         assert_eq!(session.save_snapshot("count", &part, "").await, Err(SnapshotError::OtherShards));
         assert_eq!(session.save_snapshot("7up", &early, "").await, Err(SnapshotError::BadName));
         assert!(session.client().create_topic("_snapshot.other", 1).await.is_err(), "the name would be lost");
-        assert_eq!(session.trim_behind_snapshot("other").await, Ok(None));
+        assert_eq!(session.trim_behind_snapshot("other", [0]).await, Ok(None));
         assert_eq!(session.describe_snapshot("count").await, Ok(Some(newest)));
         assert_eq!(session.client().snapshots().await.unwrap(), ["count"]);
     });
@@ -162,6 +166,53 @@ fn a_snapshot_whose_chunks_were_changed_by_hand_is_called_damaged() {
     });
 }
 
+#[test]
+fn a_trim_takes_only_the_shards_that_its_caller_names_whatever_the_snapshot_names() {
+    let (mut world, processes) = start(1, |_| {});
+    let payments = run(&mut world, &processes[0], async |session| {
+        let payments = session.client().create_topic("payments", 1).await.unwrap();
+        session.append(&payments, "payment").await.unwrap();
+        let theirs = session.read([&payments], Start::End, Until::End).await.unwrap().bookmark();
+        session.save_snapshot("count", &theirs, "").await.unwrap();
+        assert_eq!(trim(&session).await, Err(SnapshotError::Trim(TrimError::OtherShards)));
+
+        append(&session).await;
+        let both = Bookmark::join([&theirs, &end(&session).await]).unwrap();
+        session.save_snapshot("count", &both, "").await.unwrap();
+        trim(&session).await.unwrap();
+        payments
+    });
+    world.run_for(ms(2000));
+    run(&mut world, &processes[0], async move |session| {
+        assert!(matches!(count(&session, Start::Beginning).await, Err(ReadError::Trimmed { .. })));
+        let mut reader = session.read([&payments], Start::Beginning, Until::End).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().data, "payment");
+    });
+}
+
+#[test]
+fn a_trim_behind_a_snapshot_leaves_what_a_group_has_yet_to_commit() {
+    let (mut world, processes) = start(1, |_| {});
+    let mut member = run(&mut world, &processes[0], async |session| {
+        for _ in 0..3 {
+            append(&session).await;
+        }
+        save(&session, "3").await;
+        session.join_group("mailer", &topic(&session).await, Default::default()).await.unwrap()
+    });
+    for left in [2, 1, 0] {
+        member = run(&mut world, &processes[0], async move |session| {
+            member.next().await.unwrap().unwrap();
+            member.commit().await.unwrap();
+            trim(&session).await.unwrap();
+            member
+        });
+        world.run_for(ms(2000));
+        let oldest = run(&mut world, &processes[0], async |session| count(&session, Start::Oldest).await);
+        assert_eq!(oldest.unwrap().0, left);
+    }
+}
+
 /// Neither region's snapshot covers the other's, and the third region has trimmed behind the one that was begun first.
 #[test]
 fn each_region_restores_from_a_snapshot_that_covers_its_own_trims() {
@@ -178,15 +229,13 @@ fn each_region_restores_from_a_snapshot_that_covers_its_own_trims() {
             counter(&session).await.unwrap().save_snapshot().await.unwrap()
         });
     }
-    run(&mut world, &processes[2], async |session| {
-        session.trim_behind_snapshot("count").await.unwrap().unwrap()
-    });
+    run(&mut world, &processes[2], async |session| trim(&session).await.unwrap().unwrap());
     world.mend_all();
     world.run_for(ms(3000));
     for (process, origin) in processes.iter().zip([EAST, WEST, EAST]) {
         run(&mut world, process, async move |session| {
             assert!(matches!(count(&session, Start::Beginning).await, Err(ReadError::Trimmed { .. })));
-            assert_eq!(session.trim_behind_snapshot("count").await.unwrap().unwrap().stamp.origin(), origin);
+            assert_eq!(trim(&session).await.unwrap().unwrap().stamp.origin(), origin);
             assert_eq!(*counter(&session).await.unwrap().state(), 21);
         });
     }

@@ -14,6 +14,7 @@ mod admin;
 mod append;
 mod calls;
 mod follow;
+mod framed;
 mod group;
 mod history;
 mod operation;
@@ -39,8 +40,9 @@ pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom,
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::follow::Follow;
+pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{COMMIT_HEADER, GroupOptions, MemberCore, MemberId};
-pub(crate) use self::group::{Framed, GroupLog, GroupState, SESSION_TIMEOUT};
+pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT};
 pub use self::operation::{OpContext, Operation, PendingOp};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
 use self::read_stream::Answered;
@@ -238,6 +240,11 @@ impl ClientCore {
 
     pub fn routes(&self) -> &Routes {
         &self.view.routes
+    }
+
+    /// How many regions the client has heard of. That includes the origin of all that it has read.
+    pub(crate) fn origins(&self) -> u8 {
+        self.view.origins
     }
 
     /// From the client's seed, so that a simulation repeats.

@@ -2,11 +2,15 @@
 //!
 //! Each record holds the whole index as its writer knew it, and the place that the writer had read to. So a lookup
 //! reads the last record and what that writer had not seen, however many came before.
+//!
+//! A token can append anything here. The index keeps at most one manifest and one floor for each region that exists,
+//! and [`Framed`] bounds each of those.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use sennit_wire::{Bookmark, Origin, Shard, Stamp, Wire};
+use ring::digest::SHA256_OUTPUT_LEN;
+use sennit_wire::{Bookmark, Decoder, Encoder, MAX_ORIGINS, Malformed, Origin, Shard, Stamp, Wire};
 
 use crate::machine::Framed;
 use crate::{AppendError, Conditions, ReadError, Session, Start, Until};
@@ -24,11 +28,27 @@ pub struct Manifest {
     pub bookmark: Framed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct IndexRecord {
     as_of: Framed,
     manifests: Vec<Manifest>,
     floors: Vec<(Origin, Framed)>,
+}
+
+impl Wire for IndexRecord {
+    fn encode(&self, out: &mut Encoder) {
+        self.as_of.encode(out);
+        self.manifests.encode(out);
+        self.floors.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Ok(Self {
+            as_of: Framed::decode(input)?,
+            manifests: input.list_of_at_most(MAX_ORIGINS)?,
+            floors: input.list_of_at_most(MAX_ORIGINS)?,
+        })
+    }
 }
 
 pub struct SnapshotIndex {
@@ -50,7 +70,8 @@ impl SnapshotIndex {
         reader = session.read([shard], start, Until::End).await?;
         let mut index = Self::new(shard, reader.bookmark());
         while let Some(entry) = reader.next().await.transpose()? {
-            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record));
+            let origins = session.client().shared().state.lock().machine.origins();
+            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
         }
         Ok(Self { as_of: reader.bookmark(), ..index })
     }
@@ -60,13 +81,14 @@ impl SnapshotIndex {
     }
 
     /// By S1 and S2, each region's manifests and floors only rise, so the order of records does not matter.
-    fn merge(&mut self, record: IndexRecord) {
-        for manifest in record.manifests {
+    fn merge(&mut self, record: IndexRecord, origins: u8) {
+        let is_sound = |it: &Manifest| it.stamp.origin().0 < origins && it.sha256.len() == SHA256_OUTPUT_LEN;
+        for manifest in record.manifests.into_iter().filter(is_sound) {
             if self.manifests.get(&manifest.stamp.origin()).is_none_or(|known| known.stamp < manifest.stamp) {
                 self.manifests.insert(manifest.stamp.origin(), manifest);
             }
         }
-        for (origin, Framed(floor)) in record.floors {
+        for (origin, Framed(floor)) in record.floors.into_iter().filter(|(origin, _)| origin.0 < origins) {
             if self.floors.get(&origin).is_none_or(|known| floor.covers(known)) {
                 self.floors.insert(origin, floor);
             }

@@ -8,6 +8,9 @@
 //! A region's manifests form a chain, and so do the floors that it trims behind: S1 and S2 in docs/PROTOCOL.md.
 //!
 //! A trim applies only in its own region, so neither rule waits for another. See journal/117.
+//!
+//! Whoever saves a snapshot chooses its bookmark, and may have no right to trim what that names. So the caller of a
+//! trim names the shards, and the bookmark only says how far.
 
 mod index;
 
@@ -19,12 +22,13 @@ use bytes::Bytes;
 use ring::digest::{self, SHA256};
 use sennit_wire::{
     Bookmark, BookmarkPart, Origin, SNAPSHOT_PREFIX, SNAPSHOT_SHARDS, Shard, ShardSet, Stamp, TopicId,
+    has_shard,
 };
 
 use self::index::{Manifest, SnapshotIndex};
-use crate::machine::{FindTopics, Framed};
+use crate::machine::Framed;
 use crate::{
-    Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, Topic, TopicError,
+    Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, TopicError, TrimError,
     Until,
 };
 
@@ -41,7 +45,7 @@ const FLOOR_TAG: &str = "floor";
 /// # async fn example(session: sennit::Session, reader: sennit::Reader) -> Result<(), sennit::SnapshotError> {
 /// # use sennit::{Start, Until};
 /// session.save_snapshot("balances", &reader.bookmark(), "the state, of any size").await?;
-/// session.trim_behind_snapshot("balances").await?;
+/// session.trim_behind_snapshot("balances", [3]).await?;
 ///
 /// if let Some(loading) = session.load_snapshot("balances").await? {
 ///     let start = Start::Bookmark(loading.snapshot().bookmark.clone());
@@ -107,6 +111,9 @@ impl Session {
         bookmark: &Bookmark,
     ) -> Result<SnapshotWriter, SnapshotError> {
         let topic_name = topic_name(name)?;
+        if !Framed::fits(bookmark) {
+            return Err(SnapshotError::TooManyPlaces);
+        }
         // So no region has the snapshot before it has the entries that the bookmark names.
         self.follow(&bookmark.context()).await?;
         let topic =
@@ -151,19 +158,31 @@ impl Session {
         }))
     }
 
-    /// Trims the entries that the newest snapshot covers, and the snapshots that are superseded, in this region.
-    /// Returns that snapshot. Nothing is trimmed if there is none.
+    /// Trims the entries of these shards that the newest snapshot covers, and the snapshots that are superseded, in this
+    /// region. Returns that snapshot. Nothing is trimmed if there is none.
     ///
-    /// Every other reader of those shards loses the entries too. The token must grant trimming them.
-    pub async fn trim_behind_snapshot(&self, name: &str) -> Result<Option<Snapshot>, SnapshotError> {
+    /// It leaves the entries that a consumer group has yet to commit, if the token may read `_group.NAME`. Every other
+    /// reader of the shards loses them. The token must grant trimming the shards.
+    pub async fn trim_behind_snapshot(
+        &self,
+        name: &str,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> Result<Option<Snapshot>, SnapshotError> {
+        let shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
+        if shards.is_empty() {
+            return Err(TrimError::NoShards.into());
+        }
         loop {
             let Some(mut series) = Series::find(self, name).await? else { return Ok(None) };
             let Some(newest) = series.newest().map(|it| Snapshot::new(name, it)) else { return Ok(None) };
+            if newest.bookmark.split(&shards).is_err() {
+                return Err(TrimError::OtherShards.into());
+            }
             // A full disk refuses a new floor, and these need none.
             series.trim_superseded().await?;
-            series.trim_to_floor().await?;
+            series.trim_to_floor(&shards).await?;
             if series.raise_floor().await? {
-                return series.trim_to_floor().await.map(|()| Some(newest));
+                return series.trim_to_floor(&shards).await.map(|()| Some(newest));
             }
         }
     }
@@ -248,25 +267,18 @@ impl Series {
         }
     }
 
-    pub async fn trim_to_floor(&self) -> Result<(), SnapshotError> {
+    /// Trims those of the shards that the region's floor has, and no further than their groups have committed.
+    pub async fn trim_to_floor(&self, shards: &[Shard]) -> Result<(), SnapshotError> {
         let Some(floor) = self.index.floors.get(&self.here()) else { return Ok(()) };
-        Ok(self.session.trim(shards_of(self.session.client(), floor).await?, floor).await?)
+        let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
+        let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(()) };
+        // The floor must be of this history, even where a group's place stands in for it.
+        self.session.follow(&floor.context()).await?;
+        if shards.iter().any(|shard| shard.topic().is_some()) {
+            self.session.client().rewind_to_groups(&mut before).await.map_err(SnapshotError::Group)?;
+        }
+        Ok(self.session.trim(shards, &before).await?)
     }
-}
-
-/// A bookmark has every shard that its topics could have. These are the ones that exist.
-async fn shards_of(client: &Client, bookmark: &Bookmark) -> Result<Vec<ShardSet>, TopicError> {
-    let mut shards = Vec::new();
-    for &(first, last) in &bookmark.shards {
-        let existing: Vec<_> = match first.topic() {
-            None => (0..client.cluster().shards).map(Shard::from).collect(),
-            Some(id) => {
-                client.shared().run(FindTopics::one(id)).await?.iter().flat_map(Topic::shards).collect()
-            }
-        };
-        shards.extend(existing.into_iter().filter(|shard| (first..=last).contains(shard)).map(ShardSet::One));
-    }
-    Ok(shards)
 }
 
 /// A snapshot that is being saved. If it is dropped, or its process dies, it is never found.

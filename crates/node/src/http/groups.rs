@@ -1,6 +1,7 @@
 //! `/v1/groups`. A caller's member is an SDK member that lives on this node, so all of its requests must come here.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,19 +12,24 @@ use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use futures::future::{AbortHandle, Abortable};
+use ring::digest::{SHA256, digest};
 use sennit::json::EntryJson;
-use sennit::{GroupError, GroupOptions, GroupStatus, Member, Session, Start, WithMetadata};
+use sennit::{
+    GroupError, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata, choose_shards,
+};
+use sennit_wire::Shards;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::append;
 use super::caller::HttpCaller;
 use super::problem::Problem;
 use super::read;
 use crate::security::authorization::Fingerprint;
-use crate::shared::pool::Permit;
+use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
 
 /// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
@@ -53,9 +59,22 @@ struct Hosted {
     used_at: Instant,
     /// The number of the last read. Only that one can be committed.
     batch: u64,
-    /// The answer to that batch's commit, for a caller that repeats it.
-    committed: Option<Value>,
+    committed: Option<Committed>,
     _permit: Permit,
+}
+
+/// The last batch's commit, for a caller that repeats it.
+struct Committed {
+    result: Option<ResultSummary>,
+    answer: Value,
+}
+
+/// Enough of a commit's result to tell it from any other.
+#[derive(PartialEq)]
+struct ResultSummary {
+    shards: Shards,
+    metadata: Metadata,
+    sha256: Vec<u8>,
 }
 
 #[derive(Deserialize)]
@@ -113,10 +132,21 @@ pub async fn join(
         _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
     };
     let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
-    let _permit = caller.reader_permit()?;
-    let session = caller.session(parameters.context.as_deref()).await?;
-    let topic = session.client().topic(&parameters.topic).await?;
-    let member = session.join_group(&name, &topic, GroupOptions { start, ..GroupOptions::default() }).await?;
+    // The member outlives this connection, so an eviction from the pool must end the member instead.
+    let (abort, eviction) = AbortHandle::new_pair();
+    let holder = Holder { abort, ..caller.holder.clone() };
+    let _permit = caller.state.readers.try_acquire(&holder, 1).ok_or_else(Problem::crowded)?;
+    let mut evicted = Abortable::new(pending::<()>(), eviction);
+    let join = async {
+        let session = caller.session(parameters.context.as_deref()).await?;
+        let topic = session.client().topic(&parameters.topic).await?;
+        let options = GroupOptions { start, ..GroupOptions::default() };
+        Ok::<_, Problem>((session.join_group(&name, &topic, options).await?, session))
+    };
+    let (member, session) = tokio::select! {
+        joined = join => joined?,
+        _ = &mut evicted => return Err(Problem::crowded()),
+    };
     let id = member.id().to_string();
     let hosted = Arc::new(Mutex::new(Hosted {
         member,
@@ -132,8 +162,10 @@ pub async fn join(
     tokio::spawn(async move {
         let is_in_use =
             |hosted: Arc<Mutex<Hosted>>| hosted.try_lock().map_or(true, |it| it.used_at.elapsed() < max_idle);
-        while hosted.upgrade().is_some_and(is_in_use) {
-            sleep(GROUP_IDLE_CHECK_INTERVAL).await;
+        while hosted.upgrade().is_some_and(is_in_use) && state.shared.tokens.is_valid(&key.0) {
+            if timeout(GROUP_IDLE_CHECK_INTERVAL, &mut evicted).await.is_ok() {
+                break;
+            }
         }
         state.members.0.lock().remove(&key);
     });
@@ -187,6 +219,15 @@ pub async fn commit(
         (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization.grants.append).await?),
     };
     let (data, _permit) = append::read_body(&caller, body).await?;
+    if shards.is_none() && !(data.is_empty() && metadata.is_empty()) {
+        return Err(Problem::bad_request("a result needs shards or a topic"));
+    }
+    let entry = WithMetadata(&data, &metadata);
+    let result = shards.map(|sets| ResultSummary {
+        shards: choose_shards(sets, &entry),
+        metadata: metadata.clone(),
+        sha256: digest(&SHA256, &data).as_ref().into(),
+    });
     // Any wait for the context is over before the member is locked.
     let seen = caller.session(context.as_deref()).await?.context();
     let mut hosted = find(&caller, name).await?;
@@ -196,31 +237,31 @@ pub async fn commit(
             "stale_batch",
             "only a member's last read can be committed",
         ));
-    } else if let Some(answer) = &hosted.committed {
-        return Ok(Json(answer.clone()));
+    } else if let Some(committed) = &hosted.committed {
+        let message = "the batch was committed with another result, and this one was not appended";
+        let is_repeat = committed.result == result;
+        return is_repeat
+            .then(|| Json(committed.answer.clone()))
+            .ok_or_else(|| Problem::new(StatusCode::CONFLICT, "already_committed", message));
     }
     hosted.session.follow(&seen).await?;
-    let outcome = match shards {
-        Some(shards) => hosted
-            .member
-            .commit_with(shards, WithMetadata(&data, &metadata))
-            .await
-            .map(|stamp| json!({ "stamp": stamp.to_string() })),
-        None if data.is_empty() && metadata.is_empty() => hosted.member.commit().await.map(|()| json!({})),
-        None => return Err(Problem::bad_request("a result needs shards or a topic")),
+    let outcome = match &result {
+        Some(ResultSummary { shards, .. }) => {
+            hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
+        }
+        None => hosted.member.commit().await.map(|()| json!({})),
     };
     hosted.used_at = Instant::now();
     let mut answer = outcome?;
     answer["context"] = hosted.session.context().to_string().into();
-    Ok(Json(hosted.committed.insert(answer).clone()))
+    hosted.committed = Some(Committed { result, answer: answer.clone() });
+    Ok(Json(answer))
 }
 
 pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
     let hosted = caller.state.members.0.lock().remove(&(caller.authorization.fingerprint, group, id));
-    if let Some(hosted) = hosted {
-        hosted.lock().await.member.leave().await;
-    }
+    hosted.ok_or_else(unknown_member)?.lock().await.member.leave().await;
     Ok(Json(json!({})))
 }
 
@@ -230,13 +271,15 @@ async fn find(
 ) -> Result<OwnedMutexGuard<Hosted>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
     let hosted = caller.state.members.0.lock().get(&(caller.authorization.fingerprint, group, id)).cloned();
-    let message = "this node has no such member; it left, was idle for too long, or joined at another node, so join again";
-    let mut hosted = hosted
-        .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "unknown_member", message))?
-        .lock_owned()
-        .await;
+    let mut hosted = hosted.ok_or_else(unknown_member)?.lock_owned().await;
     hosted.used_at = Instant::now();
     Ok(hosted)
+}
+
+fn unknown_member() -> Problem {
+    let message = "this node has no such member; it left, was idle for too long, gave way to another token's, or joined at \
+                   another node, so join again";
+    Problem::new(StatusCode::NOT_FOUND, "unknown_member", message)
 }
 
 impl From<GroupError> for Problem {

@@ -33,6 +33,14 @@ pub struct Find {
     context: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trim {
+    shards: Option<String>,
+    topic: Option<String>,
+    context: Option<String>,
+}
+
 pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     let _permit = caller.reader_permit()?;
     let names = caller.client().await?.snapshots().await?;
@@ -69,10 +77,12 @@ pub async fn describe(
 pub async fn trim(
     caller: HttpCaller,
     name: SnapshotPath,
-    parameters: SnapshotQuery<Find>,
+    parameters: SnapshotQuery<Trim>,
 ) -> Result<Json<Value>, Problem> {
-    let (name, session, _permit) = open(&caller, name, parameters?.0.context).await?;
-    Ok(answer(&session, &found(&name, session.trim_behind_snapshot(&name).await?)?))
+    let Query(Trim { shards, topic, context }) = parameters?;
+    let shards = caller.shards(shards, topic, &caller.authorization.grants.trimmable()).await?;
+    let (name, session, _permit) = open(&caller, name, context).await?;
+    Ok(answer(&session, &found(&name, session.trim_behind_snapshot(&name, shards).await?)?))
 }
 
 /// After a failure the body is shorter than its `Content-Length`, which every client reports.
@@ -125,8 +135,11 @@ impl From<SnapshotError> for Problem {
             SnapshotError::Read(error) => return error.into(),
             SnapshotError::Append(error) => return error.into(),
             SnapshotError::Trim(error) => return error.into(),
+            SnapshotError::Group(error) => return error.into(),
             SnapshotError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
-            SnapshotError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
+            SnapshotError::OtherShards | SnapshotError::TooManyPlaces => {
+                (StatusCode::BAD_REQUEST, "bad_bookmark")
+            }
             SnapshotError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             SnapshotError::Behind => (StatusCode::CONFLICT, "behind"),
             SnapshotError::Superseded => (StatusCode::CONFLICT, "superseded"),

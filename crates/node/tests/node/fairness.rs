@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 
 use futures::future::join_all;
+use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sennit_wire::frame::Framer;
 use sennit_wire::{Request, Response};
@@ -81,6 +82,26 @@ async fn followers_may_have_every_read_slot_until_another_token_wants_one() {
     let held = hold_until_refused(&fixture, &hog, "GET /v1/follow?shards=0").await;
     assert_eq!(held.len(), 256);
     assert_others_are_served(&fixture).await;
+}
+
+#[tokio::test]
+async fn a_member_that_gives_way_to_another_token_leaves_its_group() {
+    let (fixture, hog) = node_and_hog("all", "all").await;
+    let port = Port::of(&fixture, "east-1", &hog);
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    // It is the newest that gives way, so the member must have the last slot.
+    let follow = async |_| {
+        let mut raw = Raw::http(&fixture, &hog, "GET /v1/follow?shards=0", 0).await;
+        assert_eq!(raw.status().await, 200);
+        raw
+    };
+    let mut held = Vec::new();
+    for _ in 0..5 {
+        held.extend(join_all((0..51).map(follow)).await);
+    }
+    success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders&max_idle_ms=300000")).await;
+    let admin = Port::of(&fixture, "east-1", &fixture.admin);
+    eventually(async || success(admin.get("/v1/groups/billing")).await["members"][0].is_null()).await;
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ impl Port {
         port
     }
 
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.client.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
     }
 
@@ -374,6 +374,7 @@ async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet(
     assert_eq!(error(post(&stranger, &first, &commit).body("stolen")).await, "unknown_member");
     let committed = success(post(&port, &first, &commit).body("A")).await;
     assert_eq!(success(post(&port, &first, &commit).body("A")).await, committed);
+    assert_eq!(error(post(&port, &first, &commit).body("another")).await, "already_committed");
     assert_eq!(success(port.get("/v1/groups/billing")).await["lag_entries"], 1);
     let scrape = async |port: &Port| port.get("/metrics").send().await.unwrap().text().await.unwrap();
     let (lag, unreadable) = (
@@ -390,6 +391,8 @@ async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet(
         (&*data, error(post(&port, &first, &late).body("late")).await),
         ("b", json!("unknown_member"))
     );
+    let leave = format!("/v1/groups/billing/members/{}", text(&first["member"]));
+    assert_eq!(error(port.request(Method::DELETE, &leave)).await, "unknown_member");
     success(post(&port, &second, &commit).body("B")).await;
     let results = success(admin.get("/v1/read?shards=3")).await;
     assert_eq!(
@@ -475,7 +478,8 @@ async fn a_snapshot_is_streamed_both_ways_and_one_that_is_cut_short_is_not_saved
     let saved = success(port.request(Method::PUT, &path(&late)).body(data.clone())).await;
     let (status, problem) = answer(port.request(Method::PUT, &path(&early))).await;
     assert_eq!((status, text(&problem["error"])), (409, "behind"));
-    let trimmed = success(port.request(Method::POST, "/v1/snapshots/books/trim")).await;
+    assert_eq!(answer(port.request(Method::POST, "/v1/snapshots/books/trim")).await.0, 400);
+    let trimmed = success(port.request(Method::POST, "/v1/snapshots/books/trim?shards=0")).await;
     assert_eq!((&trimmed["stamp"], &trimmed["bytes"]), (&saved["stamp"], &json!(data.len())));
     let loaded = port.get("/v1/snapshots/books/data").send().await.unwrap();
     assert_eq!(loaded.headers()["sennit-bookmark"], text(&late["bookmark"]));
@@ -513,7 +517,8 @@ async fn every_path_that_is_described_is_served() {
                 _ if path.starts_with("/v1/snapshots/") => {
                     let saved = format!("/v1/snapshots/books?bookmark={}", text(&page["bookmark"]));
                     success(port.request(Method::PUT, &saved)).await;
-                    if method == "put" { saved } else { path.replace("{name}", "books") }
+                    let query = if path.ends_with("/trim") { "?shards=0" } else { "" };
+                    if method == "put" { saved } else { path.replace("{name}", "books") + query }
                 }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
                 "/v1/topics/{name}/retention" => "/v1/topics/orders/retention?retain=1h".into(),

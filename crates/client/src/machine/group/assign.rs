@@ -13,8 +13,9 @@ pub fn assign(
     giver: Option<MemberId>,
 ) -> Owners {
     let mut next: Owners = live.map(|id| (id, owners.get(&id).cloned().unwrap_or_default())).collect();
-    let mut free: Vec<_> =
-        shards.filter(|shard| next.values().all(|own| own.binary_search(shard).is_err())).collect();
+    let mut owned: Vec<_> = next.values().flatten().copied().collect();
+    owned.sort_unstable();
+    let mut free: Vec<_> = shards.filter(|shard| owned.binary_search(shard).is_err()).collect();
     let mut counts: Vec<_> = next.values().map(Vec::len).collect();
     let fewest = |counts: &[usize]| (0..counts.len()).min_by_key(|member| counts[*member]);
     for _ in &free {

@@ -3,7 +3,7 @@
 //! | Record | Says | Tag and guard |
 //! |---|---|---|
 //! | Heartbeat | The member is alive | none |
-//! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan` |
+//! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan`, unless it passes only entries whose home is another shard |
 //! | Plan | Who owns which shard in this region, and every place as of some point in this log | has and guards `plan` |
 //! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
 //!
@@ -11,17 +11,23 @@
 //! the region whose plan names them. Plans and commits of an earlier generation, which another region can still send,
 //! count for nothing.
 //!
-//! See journal/110 and 119.
+//! Regions that create a group in a split may give it two topics. The lower name wins, and the other's plans are ignored.
+//!
+//! A member's token can append anything here, and nodes and operators' commands read it. So a record counts only if it
+//! [is sound](Assignment::is_sound), which also bounds the state. Any other is passed over.
+//!
+//! See journal/110, 119 and 182.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::task::{Poll, Waker, ready};
 
-use sennit_wire::{Bookmark, Decoder, Encoder, Malformed, Origin, Ranges, Shard, Time, Wire};
+use sennit_wire::{Bookmark, Origin, Ranges, Shard, Time, TopicId, Wire, difference, is_ascending};
 
 use super::PLAN_TAG;
 use super::lazy_reader::LazyReader;
-use crate::machine::{ClientCore, Conditions, Entry, SessionState, Start, Until};
+use super::places::Places;
+use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
 use crate::{GroupError, ReadError};
 
 /// The header that makes an entry a commit. Its value is the member's id, the group's generation and a bookmark,
@@ -30,6 +36,15 @@ pub const COMMIT_HEADER: &str = "sennit.commit";
 
 /// How many of the newest records are first searched for a plan. Each further search takes four times as many.
 const FIRST_SEARCH_RECORDS: u64 = 64;
+
+/// A search holds a stamp for each of its records. Beyond this many, it reads from the oldest instead.
+const MAX_SEARCH_RECORDS: u64 = 1 << 16;
+
+/// After this many records, a reader of the log lets its thread's other tasks run.
+pub const RECORDS_PER_POLL: usize = 64;
+
+/// The most members that a plan may have. Any others wait to join.
+pub const MAX_MEMBERS: usize = 2048;
 
 /// One life of one member of a group. It is chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
@@ -52,6 +67,23 @@ pub enum GroupRecord {
     Deletion(u64, Box<Framed>),
 }
 
+impl GroupRecord {
+    /// Whether the log can be replayed from the place that its author had read to. `feed` has just given the record,
+    /// and so has passed all that the author can have read.
+    fn is_start(&self, feed: &LazyReader) -> bool {
+        let Framed(as_of) = match self {
+            Self::Heartbeat(_) => return false,
+            Self::Assignment(plan) => &plan.as_of,
+            Self::Deletion(_, as_of) => as_of,
+        };
+        feed.bookmark().is_some_and(|read| {
+            let has_passed = |part: &sennit_wire::BookmarkPart| part.place().covers(&as_of.context().seen);
+            (read.cluster, &read.shards) == (as_of.cluster, &as_of.shards)
+                && read.parts().iter().all(has_passed)
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Assignment {
     /// It is leaving unless it is among the owners.
@@ -65,17 +97,17 @@ pub struct Assignment {
     pub as_of: Framed,
 }
 
-/// A bookmark with its length. Its last fields are optional, so it cannot otherwise be followed by anything.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Framed(pub Bookmark);
-
-impl Wire for Framed {
-    fn encode(&self, out: &mut Encoder) {
-        self.0.to_bytes().encode(out);
-    }
-
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        Bookmark::from_bytes(Wire::decode(input)?).map(Self)
+impl Assignment {
+    /// Whether it has a place for each shard of one topic, and gives none of those two owners, nor any other shard one.
+    fn is_sound(&self) -> bool {
+        let Ok(topic) = TopicId::of(&self.topic).map(|topic| [topic.shard_range()]) else { return false };
+        let mut owned: Ranges = self.owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
+        owned.sort_unstable();
+        self.places.0.shards == topic
+            && self.owners.len() <= MAX_MEMBERS
+            && self.owners.iter().all(|(_, ranges)| is_ascending(ranges))
+            && is_ascending(&owned)
+            && difference(&owned, &topic).is_empty()
     }
 }
 
@@ -95,7 +127,7 @@ pub enum GroupEvent {
 #[derive(Clone, Debug)]
 pub struct GroupState {
     pub topic: String,
-    pub places: Bookmark,
+    pub places: Places,
     /// As of this region's last plan.
     pub owners: Owners,
     /// The region and time of the last record.
@@ -104,8 +136,8 @@ pub struct GroupState {
 
 impl GroupState {
     fn new(plan: &Assignment) -> Self {
-        let (topic, places) = (plan.topic.clone(), plan.places.0.clone());
-        Self { topic, places, owners: Owners::new(), last_active: None }
+        let places = Places::new(TopicId::of(&plan.topic).expect("the plan is sound"), &plan.places.0);
+        Self { topic: plan.topic.clone(), places, owners: Owners::new(), last_active: None }
     }
 }
 
@@ -150,13 +182,16 @@ impl GroupLog {
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<(), GroupError>> {
-        while !self.is_loaded() {
+        for _ in 0..RECORDS_PER_POLL {
+            if self.is_loaded() {
+                return Poll::Ready(Ok(()));
+            }
             let next = ready!(self.feed.poll(client, now, waker)).transpose();
             match (&mut self.stage, next) {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
-                    *found =
-                        decode(&entry).filter(|it| !matches!(it, GroupRecord::Heartbeat(_))).or(found.take());
+                    let is_start = |record: &GroupRecord| record.is_start(&self.feed);
+                    *found = decode(&entry).filter(is_start).or(found.take());
                 }
                 (LoadStage::Searching { found: Some(GroupRecord::Assignment(plan)), .. }, Ok(None)) => {
                     let start = Start::Bookmark(plan.as_of.0.clone());
@@ -170,7 +205,7 @@ impl GroupLog {
                 (&mut LoadStage::Searching { wanted: Some(wanted), read, .. }, Ok(None))
                     if read == wanted =>
                 {
-                    self.search(client, Some(4 * wanted))
+                    self.search(client, Some(4 * wanted).filter(|wanted| *wanted <= MAX_SEARCH_RECORDS))
                 }
                 (LoadStage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
                 (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
@@ -188,7 +223,8 @@ impl GroupLog {
                 }
             }
         }
-        Poll::Ready(Ok(()))
+        waker.wake_by_ref();
+        Poll::Pending
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -240,12 +276,7 @@ impl GroupLog {
             (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
             (_, Some(GroupRecord::Assignment(plan))) if plan.generation >= self.generation => {
                 self.enter(plan.generation);
-                let state = self.state.get_or_insert_with(|| GroupState::new(&plan));
-                state.places.advance_to(&plan.places.0);
-                if is_local {
-                    state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
-                }
-                GroupEvent::Planned(plan.author)
+                self.apply_plan(&plan, is_local)
             }
             (_, Some(GroupRecord::Deletion(generation, _))) => {
                 self.enter(generation);
@@ -263,23 +294,43 @@ impl GroupLog {
         }
     }
 
+    fn apply_plan(&mut self, plan: &Assignment, is_local: bool) -> GroupEvent {
+        self.state.take_if(|state| plan.topic < state.topic);
+        let state = self.state.get_or_insert_with(|| GroupState::new(plan));
+        if state.topic != plan.topic {
+            return GroupEvent::Other;
+        }
+        state.places.advance_to(&plan.places.0);
+        if is_local {
+            state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
+        }
+        GroupEvent::Planned(plan.author)
+    }
+
     fn enter(&mut self, generation: u64) {
         if generation > self.generation {
             (self.state, self.generation) = (None, generation);
         }
     }
 
-    /// The record that deletes the group, unless a plan has come since this was read.
-    pub fn deletion(&self) -> (GroupRecord, Conditions) {
+    /// The record that deletes the group, unless a plan has come since this was read. None if a forged record has
+    /// taken the last generation.
+    pub fn deletion(&self) -> Option<(GroupRecord, Conditions)> {
         let record =
-            GroupRecord::Deletion(self.generation.saturating_add(1), Box::new(Framed(self.bookmark())));
-        (record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark()))
+            GroupRecord::Deletion(self.generation.checked_add(1)?, Box::new(Framed(self.bookmark())));
+        Some((record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark())))
     }
 }
 
-/// None for a commit, whose data is the application's.
+/// None for a commit, whose data is the application's, and for a record that is not sound.
 fn decode(entry: &Entry) -> Option<GroupRecord> {
-    entry.header(COMMIT_HEADER).is_none().then(|| GroupRecord::from_bytes(entry.data.clone()).ok())?
+    if entry.header(COMMIT_HEADER).is_some() {
+        return None;
+    }
+    match GroupRecord::from_bytes(entry.data.clone()).ok()? {
+        GroupRecord::Assignment(plan) if !plan.is_sound() => None,
+        record => Some(record),
+    }
 }
 
 pub fn format_commit(member: MemberId, generation: u64, place: &Bookmark) -> String {
@@ -289,12 +340,12 @@ pub fn format_commit(member: MemberId, generation: u64, place: &Bookmark) -> Str
 fn parse_commit(text: &str) -> Option<(MemberId, u64, Bookmark)> {
     let (member, rest) = text.split_once(' ')?;
     let (generation, place) = rest.split_once(' ')?;
-    Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place.parse().ok()?))
+    let place = Bookmark::parse_up_to(place, MAX_STORED_PLACES)?;
+    Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place))
 }
 
 fn spell_out(ranges: &Ranges) -> Vec<Shard> {
-    let shards = ranges.iter().flat_map(|(first, last)| (first.0..=last.0).map(Shard));
-    shards.take(sennit_wire::MAX_TOPIC_SHARDS as usize).collect()
+    ranges.iter().flat_map(|(first, last)| (first.0..=last.0).map(Shard)).collect()
 }
 
 #[cfg(test)]

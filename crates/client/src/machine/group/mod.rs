@@ -1,12 +1,13 @@
 //! Consumer groups. Servers know nothing of them: members agree through the group's [`log`].
 //!
-//! Each commit guards the tag `plan`, which fences a replaced member. docs/PROTOCOL.md has the invariants: G1, G2 and G3.
+//! Each commit guards the tag `plan`, which fences a replaced member. docs/PROTOCOL.md has the invariants: G1, G2, G3 and G4.
 //!
 //! Timeouts decide only when to write a plan. See journal/109.
 
 mod assign;
 mod lazy_reader;
 mod log;
+mod places;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -17,12 +18,14 @@ use sennit_wire::{Bookmark, Shard, ShardSet, Stamp, Time, Wire, shard_ranges};
 
 use self::assign::assign;
 use self::lazy_reader::LazyReader;
-use self::log::{Assignment, GroupEvent, GroupRecord, Owners, format_commit};
-pub use self::log::{COMMIT_HEADER, Framed, GroupLog, GroupState, MemberId};
+use self::log::{Assignment, GroupEvent, GroupRecord, MAX_MEMBERS, Owners, RECORDS_PER_POLL, format_commit};
+pub use self::log::{COMMIT_HEADER, GroupLog, GroupState, MemberId};
+use self::places::Places;
 use super::{
-    ClientCore, Conditions, Entry, FindTopics, Mailbox, Pending, PendingOp, SessionState, Start, Topic, Until,
+    ClientCore, Conditions, Entry, FindTopics, Framed, Mailbox, Pending, PendingOp, SessionState, Start,
+    Topic, Until,
 };
-use crate::{Addressed, AppendError, AsEntry, GroupError, NewEntry, choose_shards};
+use crate::{AppendError, AsEntry, GroupError, Metadata, choose_shards};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -94,11 +97,28 @@ pub struct MemberCore {
 
     shards: Vec<Shard>,
     /// Reads `shards`. It is opened when an entry is wanted.
-    input: Option<LazyReader>,
+    input: Option<Input>,
     work: Delivered,
+    /// A place that follows the stored ones only by entries whose home is another shard. Heartbeats store it, or a
+    /// shard that has no other entries would fall behind retention.
+    skipped_to: Option<Bookmark>,
     commit: Option<PendingCommit>,
+    /// The result of the last commit, until its outcome is taken.
+    result: Option<CommitResult>,
     /// The outcome of the last commit, until it is taken.
     committed: Option<Result<Option<Stamp>, GroupError>>,
+}
+
+struct Input {
+    reader: LazyReader,
+    start: Places,
+}
+
+#[derive(Default, PartialEq)]
+struct CommitResult {
+    shards: Vec<Shard>,
+    metadata: Metadata,
+    data: Vec<u8>,
 }
 
 enum MemberState {
@@ -114,6 +134,7 @@ enum Delivered {
     Uncommitted(Option<Box<Bookmark>>),
     /// It cannot be committed. Until the next entry, a commit is told so again.
     Lost {
+        why: GroupError,
         is_reported: bool,
     },
 }
@@ -175,7 +196,9 @@ impl MemberCore {
             shards: Vec::new(),
             input: None,
             work: Delivered::None,
+            skipped_to: None,
             commit: None,
+            result: None,
             committed: None,
         }
     }
@@ -227,9 +250,9 @@ impl MemberCore {
         } else if let Some(Err(error)) = self.committed.take() {
             // Nobody waited for this commit.
             return Poll::Ready(Err(error));
-        } else if let Delivered::Lost { is_reported: is_reported @ false } = &mut self.work {
+        } else if let Delivered::Lost { why, is_reported: is_reported @ false } = &mut self.work {
             *is_reported = true;
-            return Poll::Ready(Err(GroupError::Replaced));
+            return Poll::Ready(Err(why.clone()));
         }
         let entries = ready!(self.poll_input(client, now, waker, limit))?;
         if entries.is_empty() {
@@ -253,20 +276,28 @@ impl MemberCore {
             return Poll::Ready(Ok(entries));
         }
         if self.input.is_none() {
-            let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.place());
-            self.input = Some(LazyReader::new(
-                &self.session,
-                shards.collect(),
-                Start::Bookmark(start),
-                self.options.until,
-            ));
+            let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.places());
+            let bookmark = Start::Bookmark(self.own_part_of(&start));
+            let reader = LazyReader::new(&self.session, shards.collect(), bookmark, self.options.until);
+            self.input = Some(Input { reader, start });
         }
-        let input = self.input.as_mut().expect("it was just opened");
+        let Input { reader, start } = self.input.as_mut().expect("it was just opened");
+        let is_mine = |entry: &Entry| {
+            start.unread_home(entry).is_some_and(|home| self.shards.binary_search(&home).is_ok())
+        };
         let error = loop {
-            match ready!(input.poll_output(client, now, waker))
+            match ready!(reader.poll_output(client, now, waker))
                 .and_then(|reader| reader.take_up_to(limit, &mut entries))
             {
-                Ok(()) => return Poll::Ready(Ok(entries)),
+                Ok(()) if entries.is_empty() => return Poll::Ready(Ok(entries)),
+                Ok(()) => {
+                    entries.retain(is_mine);
+                    if !entries.is_empty() {
+                        return Poll::Ready(Ok(entries));
+                    } else if !matches!(self.work, Delivered::Uncommitted(_)) {
+                        self.skipped_to = reader.bookmark();
+                    }
+                }
                 Err(error) if error.is_retryable() && self.options.until == Until::Forever => {}
                 Err(error) => break GroupError::from(error),
             }
@@ -277,13 +308,30 @@ impl MemberCore {
         Poll::Ready(Err(error))
     }
 
-    /// The place after all that was stored or handed out, for the shards that it owns.
-    fn place(&self) -> Bookmark {
-        let mut places = self.log.state.as_ref().expect("an owner has read a plan").places.clone();
+    /// The places after all that was stored, or was handed out before the input was last closed.
+    fn places(&self) -> Places {
+        let mut places = self.stored().clone();
         if let Delivered::Uncommitted(Some(reached)) = &self.work {
             places.advance_to(reached);
         }
-        places.split(self.shards.iter().copied()).expect("its shards are the topic's").simplified()
+        places
+    }
+
+    fn stored(&self) -> &Places {
+        &self.log.state.as_ref().expect("an owner has read a plan").places
+    }
+
+    fn own_part_of(&self, places: &Places) -> Bookmark {
+        places.bookmark().split(self.shards.iter().copied()).expect("its shards are the topic's").simplified()
+    }
+
+    /// The payload of a commit. The member may have begun from a place for each shard, and leaves out those that are
+    /// stored already. The header does not count against the result's limits, since the application cannot shorten it.
+    fn encode_commit(&self, mut place: Bookmark, result: &CommitResult) -> Vec<u8> {
+        place.ahead.0.retain(|part| !self.stored().covers(part));
+        let mut metadata = result.metadata.clone();
+        metadata.headers.push((COMMIT_HEADER.into(), format_commit(self.id, self.log.generation, &place)));
+        metadata.encode(&result.data)
     }
 
     fn is_all_attended(&self) -> bool {
@@ -297,45 +345,46 @@ impl MemberCore {
 
     /// Begins to store the place after every entry that was handed out. With a result, the same atomic append puts
     /// that on `sets`. [`Self::poll_commit`] gives the outcome.
-    pub fn begin_commit(&mut self, client: &mut ClientCore, result: Option<(Vec<ShardSet>, &impl AsEntry)>) {
-        if self.commit.is_some() {
-            // The caller stopped waiting for the last one, and has had no entry since.
-            return;
+    pub fn begin_commit(
+        &mut self,
+        client: &mut ClientCore,
+        result: Option<(Vec<ShardSet>, &impl AsEntry)>,
+    ) -> Result<(), GroupError> {
+        let result = result.map(|(sets, entry)| CommitResult::new(sets, entry));
+        if self.commit.is_some() || self.committed.is_some() {
+            // The caller stopped waiting for the last one, and has had no entry since. That outcome is no answer for
+            // another result.
+            let is_repeat = result.is_none() || result == self.result;
+            return if is_repeat { Ok(()) } else { Err(GroupError::NothingToCommit) };
         }
-        let place = match (&self.state, &mut self.work) {
-            (MemberState::Ended(error), _) => return self.committed = Some(Err(error.clone())),
-            (_, Delivered::Lost { is_reported }) => {
+        self.check_alive()?;
+        match &mut self.work {
+            Delivered::Lost { why, is_reported } => {
                 *is_reported = true;
-                return self.committed = Some(Err(GroupError::Replaced));
+                return Err(why.clone());
             }
-            (_, Delivered::None) => {
-                let outcome = if result.is_some() { Err(GroupError::NothingToCommit) } else { Ok(None) };
-                self.committed.get_or_insert(outcome);
-                return;
-            }
-            (_, Delivered::Uncommitted(_)) => {
-                self.input.as_ref().and_then(LazyReader::bookmark).unwrap_or_else(|| self.place())
-            }
-        };
-        let (mut shards, mut entry) = (vec![self.log_shard], NewEntry::new(&[][..]));
-        if let Some((sets, result)) = &result {
-            shards.extend(choose_shards(sets.iter().copied(), *result));
-            entry =
-                NewEntry { data: result.data(), metadata: result.metadata().cloned().unwrap_or_default() };
-            // It may have been copied from an entry that was another group's result.
-            entry.metadata.headers.retain(|(name, _)| name != COMMIT_HEADER);
+            Delivered::None if result.is_some() => return Err(GroupError::NothingToCommit),
+            Delivered::None => self.committed = Some(Ok(None)),
+            Delivered::Uncommitted(_) => match result.as_ref().map_or(Ok(()), |it| it.metadata.validate()) {
+                Ok(()) => {
+                    self.commit =
+                        Some(self.prepare_commit(result.as_ref().unwrap_or(&CommitResult::default())))
+                }
+                Err(mistake) => self.fail_commit(client, AppendError::from(mistake).into()),
+            },
         }
-        let entry = entry.header(COMMIT_HEADER, format_commit(self.id, self.log.generation, &place));
-        match Addressed::new(shards.iter().copied(), &entry) {
-            Ok(Addressed { payload, .. }) => {
-                self.commit = Some(PendingCommit {
-                    shards,
-                    payload: payload.into(),
-                    place,
-                    append: AppendState::Unsent,
-                })
-            }
-            Err(mistake) => self.fail_commit(client, AppendError::from(mistake).into()),
+        self.result = result;
+        Ok(())
+    }
+
+    fn prepare_commit(&self, result: &CommitResult) -> PendingCommit {
+        let reached = self.input.as_ref().and_then(|input| input.reader.bookmark());
+        let place = reached.unwrap_or_else(|| self.own_part_of(&self.places()));
+        PendingCommit {
+            shards: [&[self.log_shard], &result.shards[..]].concat(),
+            payload: self.encode_commit(place.clone(), result),
+            place,
+            append: AppendState::Unsent,
         }
     }
 
@@ -348,14 +397,16 @@ impl MemberCore {
     ) -> Poll<Result<Option<Stamp>, GroupError>> {
         self.used_at = now;
         self.advance(client, now, waker);
-        self.committed.take().map_or(Poll::Pending, Poll::Ready)
+        let Some(outcome) = self.committed.take() else { return Poll::Pending };
+        self.result = None;
+        Poll::Ready(outcome)
     }
 
     /// Forgets what was handed out since the last commit, so that it comes again.
     pub fn rewind(&mut self, client: &mut ClientCore) {
         if self.commit.is_none() && !matches!(self.work, Delivered::None) {
             self.lose_work(client);
-            self.work = Delivered::Lost { is_reported: true };
+            self.work = Delivered::Lost { why: GroupError::Replaced, is_reported: true };
         }
     }
 
@@ -388,9 +439,7 @@ impl MemberCore {
             (self.joined_at, self.used_at) = (now, now);
             self.handle_plan(client, now)?;
         }
-        while let Poll::Ready(event) = self.log.poll_event(client, now, waker) {
-            self.handle_event(client, now, event?)?;
-        }
+        self.read_log(client, now, waker)?;
         self.look_up_topic(client, now, waker);
         self.drive_commit(client, now, waker);
         self.finish_write(waker)?;
@@ -399,6 +448,15 @@ impl MemberCore {
         }
         client.wake_on_mail(self.mailbox, waker);
         Poll::Pending
+    }
+
+    fn read_log(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) -> Result<(), GroupError> {
+        for _ in 0..RECORDS_PER_POLL {
+            let Poll::Ready(event) = self.log.poll_event(client, now, waker) else { return Ok(()) };
+            self.handle_event(client, now, event?)?;
+        }
+        waker.wake_by_ref();
+        Ok(())
     }
 
     fn handle_event(
@@ -410,13 +468,16 @@ impl MemberCore {
         self.records_since_plan += 1;
         self.needs_review |= self.records_since_plan >= PLAN_INTERVAL_RECORDS;
         match event {
+            GroupEvent::Heartbeat(id)
+                if self.heard_at.len() >= MAX_MEMBERS && !self.heard_at.contains_key(&id) => {}
             GroupEvent::Heartbeat(id) => self.needs_review |= self.heard_at.insert(id, now).is_none(),
             GroupEvent::Planned(author) => {
                 self.heard_at.insert(author, now);
                 return self.handle_plan(client, now);
             }
             GroupEvent::Deleted => return Err(GroupError::Deleted),
-            GroupEvent::Other => {}
+            // Another region's plan may have changed the topic.
+            GroupEvent::Other => _ = self.checked_state()?,
         }
         Ok(())
     }
@@ -425,23 +486,22 @@ impl MemberCore {
         (self.planned_at, self.records_since_plan, self.needs_review) = (now, 0, true);
         let Some(state) = self.checked_state()? else { return Ok(()) };
         let members: Vec<_> = state.owners.keys().copied().collect();
-        let mut shards = state.owners.get(&self.id).cloned().unwrap_or_default();
-        shards.retain(|shard| state.places.split([*shard]).is_ok());
+        let shards = state.owners.get(&self.id).cloned().unwrap_or_default();
         self.has_joined |= members.contains(&self.id);
         // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
-        self.heard_at.retain(|id, _| *id == self.id || members.contains(id));
+        self.heard_at.retain(|id, _| *id == self.id || members.binary_search(id).is_ok());
         members.into_iter().for_each(|id| _ = self.heard_at.entry(id).or_insert(now));
         if shards == self.shards {
             return Ok(());
         }
         tracing::debug!(member = %self.id, topic = self.topic.name(), shards = shards.len(), "a group's plan changed its shards");
-        if !self.shards.iter().all(|shard| shards.contains(shard)) {
+        if !self.shards.iter().all(|shard| shards.binary_search(shard).is_ok()) {
             self.lose_work(client);
-        } else if let Some(input) = self.input.take() {
-            if let (Delivered::Uncommitted(reached), Some(place)) = (&mut self.work, input.bookmark()) {
+        } else if let Some(Input { reader, .. }) = self.input.take() {
+            if let (Delivered::Uncommitted(reached), Some(place)) = (&mut self.work, reader.bookmark()) {
                 *reached = Some(Box::new(place));
             }
-            input.close(client);
+            reader.close(client);
         }
         self.shards = shards;
         Ok(())
@@ -458,9 +518,9 @@ impl MemberCore {
 
     /// Goes back to the stored place.
     fn lose_work(&mut self, client: &mut ClientCore) {
-        self.input.take().inspect(|input| input.close(client));
+        self.input.take().inspect(|input| input.reader.close(client));
         if matches!(self.work, Delivered::Uncommitted(_)) {
-            self.work = Delivered::Lost { is_reported: false };
+            self.work = Delivered::Lost { why: GroupError::Replaced, is_reported: false };
         }
         (self.surplus_since, self.needs_review) = (None, true);
     }
@@ -512,12 +572,15 @@ impl MemberCore {
 
     fn fail_commit(&mut self, client: &mut ClientCore, error: GroupError) {
         self.lose_work(client);
+        let mut why = GroupError::Replaced;
         if matches!(error, GroupError::Append(AppendError::Unknown(_))) {
             // G3.
             self.heard_at.remove(&self.id);
             (self.id, self.shards) = (MemberId(client.view.random.u64(..)), Vec::new());
+            // A repeat must not be told that nothing was stored.
+            why = error.clone();
         }
-        (self.work, self.committed) = (Delivered::Lost { is_reported: true }, Some(Err(error)));
+        (self.work, self.committed) = (Delivered::Lost { why, is_reported: true }, Some(Err(error)));
     }
 
     fn finish_write(&mut self, waker: &Waker) -> Result<(), GroupError> {
@@ -553,24 +616,21 @@ impl MemberCore {
             return Ok(());
         }
         let plan = if self.needs_review || is_leaving { self.review(client, now, waker)? } else { None };
-        let (record, conditions) = match plan {
+        let is_plan = plan.is_some();
+        let is_giving = plan.as_ref().is_some_and(|plan| plan.takes_from(self.id, &self.shards));
+        let (payload, conditions) = match plan {
             Some(plan) => {
                 let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&plan.as_of.0);
-                (GroupRecord::Assignment(Box::new(plan)), conditions)
+                (encode_record(GroupRecord::Assignment(Box::new(plan))), conditions)
             }
             None if is_leaving => return Err(GroupError::Left),
             None if is_due => {
                 self.heartbeat_at = now;
-                (GroupRecord::Heartbeat(self.id), Conditions::new())
+                (self.encode_heartbeat(), Conditions::new())
             }
             None => return Ok(()),
         };
-        let is_plan = matches!(record, GroupRecord::Assignment(_));
-        let is_giving =
-            matches!(&record, GroupRecord::Assignment(plan) if plan.takes_from(self.id, &self.shards));
-        let bytes = record.to_bytes();
-        let entry = Addressed::new([self.log_shard], &bytes).expect("it has no key or headers");
-        match client.submit_if(now, &self.session, &entry.shards, &entry.payload, &conditions) {
+        match client.submit_if(now, &self.session, &[self.log_shard], &payload, &conditions) {
             Ok(mut pending) => {
                 if poll_append(&mut pending, waker).is_ready() {
                     waker.wake_by_ref();
@@ -585,6 +645,19 @@ impl MemberCore {
         Ok(())
     }
 
+    /// It is a commit while `skipped_to` has yet to be stored. That needs no guard: whoever owns the shards by then
+    /// would skip the same entries.
+    fn encode_heartbeat(&mut self) -> Vec<u8> {
+        let is_stored = |place: &Bookmark| place.parts().iter().all(|part| self.stored().covers(part));
+        match self.skipped_to.clone().filter(|place| !is_stored(place)) {
+            Some(place) => self.encode_commit(place, &CommitResult::default()),
+            None => {
+                self.skipped_to = None;
+                encode_record(GroupRecord::Heartbeat(self.id))
+            }
+        }
+    }
+
     /// The plan that this member should write now, if any.
     fn review(
         &mut self,
@@ -593,11 +666,11 @@ impl MemberCore {
         waker: &Waker,
     ) -> Result<Option<Assignment>, GroupError> {
         let is_leaving = matches!(self.state, MemberState::Leaving);
-        let (owners, places) = match self.checked_state()? {
+        let (owners, mut places) = match self.checked_state()? {
             Some(state) => (state.owners.clone(), state.places.clone()),
             None if is_leaving => return Ok(None),
             None => match self.poll_start(client, now, waker)? {
-                Poll::Ready(start) => (Owners::new(), start),
+                Poll::Ready(start) => (Owners::new(), Places::new(self.topic.id(), &start)),
                 Poll::Pending => return Ok(None),
             },
         };
@@ -607,6 +680,9 @@ impl MemberCore {
             .iter()
             .filter(|(id, at)| **id != self.id && self.echoed_at - **at < SESSION_TIMEOUT);
         let live: Vec<_> = others.map(|(id, _)| *id).chain((!is_leaving).then_some(self.id)).collect();
+        if live.len() > MAX_MEMBERS {
+            return Ok(None);
+        }
         // Another member may know of shards that this one has yet to hear of.
         let count = owners
             .values()
@@ -632,12 +708,16 @@ impl MemberCore {
             || self.records_since_plan >= PLAN_INTERVAL_RECORDS)
             && owners.keys().next() == Some(&self.id);
         let is_wanted = if is_leaving { owners.contains_key(&self.id) } else { next != owners || is_due };
-        Ok(is_wanted.then(|| Assignment {
+        if !is_wanted {
+            return Ok(None);
+        }
+        self.skipped_to.iter().for_each(|place| places.advance_to(place));
+        Ok(Some(Assignment {
             author: self.id,
             generation: self.log.generation,
             topic: self.topic.name().into(),
             owners: next.iter().map(|(id, shards)| (*id, shard_ranges(shards))).collect(),
-            places: Framed(places),
+            places: Framed(places.bookmark()),
             as_of: Framed(self.log.bookmark()),
         }))
     }
@@ -679,7 +759,10 @@ impl MemberCore {
 
     fn end(&mut self, client: &mut ClientCore, error: GroupError) {
         self.log.close(client);
-        [self.input.take(), self.start_search.take()].iter().flatten().for_each(|feed| feed.close(client));
+        [self.input.take().map(|input| input.reader), self.start_search.take()]
+            .iter()
+            .flatten()
+            .for_each(|feed| feed.close(client));
         self.lookup.take().inspect(|lookup| client.close(lookup.mailbox()));
         client.close(self.mailbox);
         (self.state, self.shards) = (MemberState::Ended(error), Vec::new());
@@ -691,6 +774,19 @@ impl Assignment {
         let kept = self.owners.iter().find(|(id, _)| *id == member).map_or(&[][..], |(_, ranges)| ranges);
         !shards.iter().all(|shard| sennit_wire::has_shard(kept, *shard))
     }
+}
+
+impl CommitResult {
+    fn new(sets: Vec<ShardSet>, entry: &impl AsEntry) -> Self {
+        let mut metadata = entry.metadata().cloned().unwrap_or_default();
+        // It may have been copied from an entry that was another group's result.
+        metadata.headers.retain(|(name, _)| name != COMMIT_HEADER);
+        Self { shards: choose_shards(sets, entry).to_vec(), metadata, data: entry.data().into() }
+    }
+}
+
+fn encode_record(record: GroupRecord) -> Vec<u8> {
+    Metadata::default().encode(&record.to_bytes())
 }
 
 fn poll_append(pending: &mut Pending, waker: &Waker) -> Poll<Result<Stamp, AppendError>> {

@@ -1,0 +1,227 @@
+//! Consumer groups (promise 14) with unusual input: atomic entries, many places, repeated commits and forged records.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use sennit::{
+    AppendError, Bookmark, Client, GroupError, GroupOptions, MAX_HEADERS_BYTES, Member, NewEntry, Start,
+    Topic, Until,
+};
+use sennit_sim::{Party, Process, Shape, World};
+use sennit_wire::{BookmarkPart, Epoch, Lane, Origin, Ranges, Response, Shard, Stamp, TopicId, Wire};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const RESULTS: u32 = 1;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn run<T: 'static>(world: &mut World, process: &Process, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let client = process.client();
+    world.block_on(process, async move { task(client).await })
+}
+
+async fn orders(client: &Client) -> Topic {
+    client.topic("orders").await.unwrap()
+}
+
+/// One region, with the topic `orders`.
+fn start(shards: u32) -> (World, Process) {
+    let mut shape = Shape::plain(1);
+    shape.client.timeout = ms(2000);
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async move |client| client.create_topic("orders", shards).await.unwrap());
+    (world, process)
+}
+
+async fn join(client: &Client, start: Start) -> Member {
+    let options = GroupOptions { start, ..GroupOptions::default() };
+    client.session().join_group("billing", &orders(client).await, options).await.unwrap()
+}
+
+async fn read_all(client: &Client, shard: impl Into<Shard>) -> (Vec<String>, Bookmark) {
+    let mut reader = client.session().read([shard.into()], Start::Beginning, Until::End).await.unwrap();
+    let mut texts = Vec::new();
+    while let Some(entry) = reader.next().await {
+        texts.push(String::from_utf8_lossy(&entry.unwrap().data).into());
+    }
+    (texts, reader.bookmark())
+}
+
+/// A member that makes a result of each entry, until its process dies.
+fn hire(world: &mut World) -> Process {
+    let process = world.new_process(EAST);
+    let client = process.client();
+    world.spawn(&process, async move {
+        let mut member = join(&client, Start::Beginning).await;
+        while let Some(order) = member.next().await {
+            member.commit_with([RESULTS], order.unwrap().data).await.unwrap();
+        }
+    });
+    process
+}
+
+#[test]
+fn an_atomic_entry_has_one_result_and_the_groups_place_passes_it_on_every_shard() {
+    let (mut world, clerk) = start(3);
+    let sell = |world: &mut World, sale: &'static str| {
+        run(world, &clerk, async move |client| {
+            client.session().append_atomic(orders(&client).await.shards(), sale).await.unwrap()
+        });
+    };
+    let workers = [(); 3].map(|()| hire(&mut world));
+    world.run_for(ms(1000));
+    sell(&mut world, "first");
+    world.run_for(ms(1000));
+    // Whoever takes over fails with `Trimmed` if some shard's place is still before the sale.
+    run(&mut world, &clerk, async |client| {
+        assert_eq!(client.describe_group("billing").await.unwrap().members.len(), 3);
+        for shard in orders(&client).await.shards() {
+            client.session().trim([shard], &read_all(&client, shard).await.1).await.unwrap();
+        }
+    });
+    workers.iter().for_each(|worker| world.kill_client(worker.id));
+    sell(&mut world, "second");
+    hire(&mut world);
+    world.run_for(ms(5000));
+    run(&mut world, &clerk, async |client| {
+        assert_eq!(read_all(&client, RESULTS).await.0, ["first", "second"]);
+        assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 0);
+    });
+}
+
+#[test]
+fn an_atomic_entry_does_not_come_again_from_a_shard_that_is_behind_its_home() {
+    let (mut world, process) = start(2);
+    run(&mut world, &process, async |client| {
+        let shards: Vec<_> = orders(&client).await.shards().collect();
+        let behind = read_all(&client, shards[1]).await.1;
+        client.session().append_atomic(&shards, "had").await.unwrap();
+        let ahead = read_all(&client, shards[0]).await.1;
+        client.session().append(shards[1], "new").await.unwrap();
+        let mut member = join(&client, Start::Bookmark(Bookmark::join([&ahead, &behind]).unwrap())).await;
+        assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 1);
+        assert_eq!(member.next().await.unwrap().unwrap().data, "new");
+    });
+}
+
+#[test]
+fn a_member_with_a_place_for_each_shard_makes_short_commits_beside_the_largest_headers() {
+    let (mut world, process) = start(500);
+    run(&mut world, &process, async |client| {
+        let (topic, mut pieces) = (orders(&client).await, Vec::new());
+        for shard in topic.shards() {
+            client.session().append(shard, "order").await.unwrap();
+            pieces.push(read_all(&client, shard).await.1);
+        }
+        // One shard is behind all the others.
+        pieces[0] = Bookmark::new(pieces[0].cluster, BookmarkPart::default().on(pieces[0].shards.clone()));
+        let mut member = join(&client, Start::Bookmark(Bookmark::join(&pieces).unwrap())).await;
+        member.next().await.unwrap().unwrap();
+        let result = NewEntry::new("result").header("n", "v".repeat(MAX_HEADERS_BYTES - 1));
+        member.commit_with([RESULTS], result).await.unwrap();
+
+        let mut results = client.session().read([RESULTS], Start::Beginning, Until::End).await.unwrap();
+        let result = results.next().await.unwrap().unwrap();
+        assert!(result.header(sennit::COMMIT_HEADER).unwrap().len() < 200);
+        assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 0);
+    });
+}
+
+#[test]
+fn the_outcome_of_a_commit_that_was_not_awaited_is_no_answer_for_another_result() {
+    let (mut world, process) = start(1);
+    run(&mut world, &process, async |client| {
+        client.session().append(&orders(&client).await, "order").await.unwrap();
+        let mut member = join(&client, Start::Beginning).await;
+        member.next().await.unwrap().unwrap();
+        assert!(member.commit_with([RESULTS], "A").now_or_never().is_none());
+        assert_eq!(member.commit_with([RESULTS], "B").await, Err(GroupError::NothingToCommit));
+        member.commit_with([RESULTS], "A").await.unwrap();
+        assert_eq!(read_all(&client, RESULTS).await.0, ["A"]);
+    });
+}
+
+#[test]
+fn a_commit_that_is_repeated_after_an_unknown_outcome_is_not_told_that_nothing_was_stored() {
+    let (mut world, process) = start(1);
+    let mut member = run(&mut world, &process, async |client| {
+        client.session().append(&orders(&client).await, "order").await.unwrap();
+        let mut member = join(&client, Start::Beginning).await;
+        member.next().await.unwrap().unwrap();
+        member
+    });
+    let party = Party::Client(process.id);
+    world.drop_messages(move |it| it.to == party && matches!(it.response(), Some(Response::Receipt { .. })));
+    run(&mut world, &process, async move |client| {
+        for _ in 0..2 {
+            let outcome = member.commit_with([RESULTS], "A").await;
+            assert!(matches!(outcome, Err(GroupError::Append(AppendError::Unknown(_)))), "{outcome:?}");
+        }
+        assert_eq!(read_all(&client, RESULTS).await.0, ["A"]);
+    });
+}
+
+#[test]
+fn regions_that_give_one_group_two_topics_in_a_split_agree_on_one_and_keep_its_place() {
+    let mut world = World::healthy(Shape::plain(2));
+    let processes = [EAST, WEST].map(|region| world.new_process(region));
+    world.isolate(WEST);
+    for (process, name) in processes.iter().zip(["orders", "refunds"]) {
+        run(&mut world, process, async move |client| {
+            let topic = client.create_topic(name, 1).await.unwrap();
+            client.session().append(&topic, "entry").await.unwrap();
+            let mut member =
+                client.session().join_group("billing", &topic, Default::default()).await.unwrap();
+            member.next().await.unwrap().unwrap();
+            member.commit().await.unwrap();
+            member.leave().await;
+        });
+    }
+    world.run_for(ms(2000));
+    world.mend_all();
+    world.run_for(ms(3000));
+    for process in &processes {
+        let group = run(&mut world, process, async |client| client.describe_group("billing").await.unwrap());
+        assert_eq!((&*group.topic, group.lag_entries), ("orders", 0));
+    }
+}
+
+/// The bytes of a plan for `orders`, by an author who had read the group's log as far as `as_of`.
+fn forge_plan(client: &Client, owners: Vec<(u64, Ranges)>, as_of: Stamp) -> Vec<u8> {
+    let [topic, log] = ["orders", "_group.billing"].map(|name| TopicId::of(name).unwrap());
+    let bookmark = |part: BookmarkPart| Bookmark::new(client.cluster().id, part).to_bytes();
+    let mut read = BookmarkPart::default().on(vec![(log.shard(0), log.shard(0))]);
+    read.delivered[EAST] = as_of;
+    let (variant, author, generation) = (1u64, 7u64, 0u64);
+    let places = bookmark(BookmarkPart::default().on(vec![topic.shard_range()]));
+    (((variant, author), (generation, "orders".to_string())), (owners, (places, bookmark(read))))
+        .to_bytes()
+        .into()
+}
+
+#[test]
+fn a_forged_plan_is_passed_over_unless_it_is_sound() {
+    let topic = TopicId::of("orders").unwrap();
+    let crowd = |count: u64, ranges: Ranges| (0..count).map(|id| (id, ranges.clone())).collect::<Vec<_>>();
+    let future = Stamp::new(Epoch(1 << 40), 1, Lane(0), EAST);
+    for (owners, as_of, members) in [
+        (crowd(1, vec![topic.shard_range()]), Stamp::ZERO, Some(1)),
+        (crowd(1, vec![topic.shard_range()]), future, Some(1)),
+        (crowd(1, vec![(Shard(2000), Shard(2000))]), Stamp::ZERO, None),
+        (crowd(2, vec![topic.shard_range()]), Stamp::ZERO, None),
+        (crowd(3000, Vec::new()), Stamp::ZERO, None),
+    ] {
+        let (mut world, process) = start(2);
+        run(&mut world, &process, async move |client| {
+            let log = client.create_topic("_group.billing", 1).await.unwrap();
+            client.session().append(&log, forge_plan(&client, owners, as_of)).await.unwrap();
+            assert_eq!(client.describe_group("billing").await.map(|it| it.members.len()).ok(), members);
+            client.session().append(&orders(&client).await, "order").await.unwrap();
+            assert_eq!(join(&client, Start::Beginning).await.next().await.unwrap().unwrap().data, "order");
+        });
+    }
+}
