@@ -152,7 +152,13 @@ fn replays_take_what_appends_leave_of_a_link() {
         waits[waits.len() / 2],
         waits.last()
     );
-    assert!(p90 < Duration::from_millis(20) && took < Duration::from_secs(8));
+    // Each replay picks its replica at random, so the busiest replica's link sets the time.
+    let served =
+        world.nodes_of(EAST).into_iter().map(|it| world.server(it).unwrap().report().totals.read_bytes);
+    let (busiest, one_replay) = (served.max().unwrap(), (ENTRIES * ENTRY_BYTES) as u64);
+    assert!(busiest < 11 * one_replay, "the replays did not spread");
+    let at_full_rate = Duration::from_secs_f64(busiest as f64 / (20 * MB) as f64);
+    assert!(p90 < Duration::from_millis(20) && took < at_full_rate.mul_f64(1.15), "{at_full_rate:?}");
     world.finish();
 }
 
