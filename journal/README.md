@@ -45,6 +45,7 @@ Older entries use earlier words:
 | 67 | [A slow lane was mistaken for a failed one](67-slow-is-not-dead.md) | In part: see [88](88-one-scheduler.md) |
 | 86 | [A region can go on without an excluded node](86-going-on-without-a-node.md) | In use |
 | 87 | [A region detects that it has started on empty disks, or on old ones](87-restored-regions.md) | In use |
+| 174 | [Histories are compared by ancestry, and never by number](174-histories-are-compared-by-ancestry.md) | In use |
 | 76 | [Nodes save and pass on the addresses that they learn](76-nodes-save-and-pass-on-addresses.md) | In use |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) | In use |
 

@@ -584,3 +584,15 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   in place of the error. Test: `status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region`.
 - **BUG-194, high** (outage, never released, was B4). **One full disk had thousands of appends refused while other nodes had room.** Plain appends waited for the lane to move, but atomic ones
   were refused at once, and their clients then paused the whole lane. Found with `targets/sick-disks.toml` (mutant 204).
+- **BUG-210, critical** (outage, then loss). **An excluded node that returned with a higher controller epoch stopped every lane,** and `status` said to wipe the nodes that had been serving.
+  Found by outside testing. Controller epochs are now [compared by ancestry](174-histories-are-compared-by-ancestry.md).
+  Tests: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`, `a_region_that_starts_with_two_histories_waits_for_an_operator_to_choose`.
+- **BUG-211, critical** (wrong answer). **A node served its copy of a lost history if that had had more controllers than the admitted one,** or if its lane's members had restarted. Found by
+  outside testing. Each node now saves where its copies changed controller epoch. Test: `a_node_with_a_copy_of_a_lost_history_serves_none_of_it`.
+- **BUG-212, critical** (wrong answer). **A bookmark that had delivered nothing, the older part of a joined one, and a guard from a bare stamp were not checked against the region's history.** Reads skipped entries, and
+  guards passed over changes. Found by outside testing. Tests: `a_bookmark_that_has_delivered_nothing_is_refused_in_another_history`, and the two after it.
+- **BUG-213, high** (outage). **A node that returned with lost records showed clients their clock,** after which those clients' appends were refused. Found by BUG-210's script, which tests it.
+  A node now shows only the clocks of logs that are verified.
+- **BUG-214, high** (outage). **A node whose log had diverged was given the lane again and again,** and as its head asked for an overrule. Found by BUG-210's script, which tests it. It now asks for no lanes.
+- **BUG-215, critical** (wrong answer). **Guarded appends to a topic without a key went to different shards, and all passed.** A tag on a named shard that the bookmark lacked was not guarded.
+  Found by outside testing. Both are now refused. Test: `conditions_that_would_guard_less_than_they_seem_to_are_refused`.

@@ -13,7 +13,7 @@ from ._native import Snapshot
 Shards: TypeAlias = int | _native.Topic | Iterable[int | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
 Tags: TypeAlias = str | tuple[int, str] | Iterable[str | tuple[int, str]]
-Guards: TypeAlias = str | tuple[int, str, _native.Stamp] | Iterable[str | tuple[int, str, _native.Stamp]]
+Guards: TypeAlias = str | Iterable[str]
 Headers: TypeAlias = Mapping[str, str]
 Start: TypeAlias = str | _native.Stamp | datetime
 Retain: TypeAlias = str | timedelta

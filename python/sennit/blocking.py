@@ -102,8 +102,7 @@ class Session(_base.Session):
 
         `tag` is one or several names for what the entry changes. With a bookmark as `unless_changed`, it raises
         Conflict if an entry of this region with one of those tags, or one in `guard`, follows the bookmark on
-        the shards that the two share. A tag `(shard, name)` is on one shard. A guard `(shard, name, since)` needs
-        no bookmark: `since` is the last entry from this region that you read on that shard.
+        the shards that the two share. A tag `(shard, name)` is on one shard, which the bookmark must have.
         """
         pending = self.submit(
             shards,

@@ -119,11 +119,7 @@ pub fn conditions(
         };
     }
     for item in guard.map(items).transpose()?.into_iter().flatten() {
-        all = match (item.extract::<String>(), item.extract::<(u64, String, Bound<'_, Stamp>)>()) {
-            (Ok(name), _) => all.guard(name),
-            (_, Ok((shard, name, since))) => all.guard_on(Shard(shard), name, since.get().0),
-            _ => return Err(mistyped(&item, "a guard must be a str or (shard, str, Stamp)")),
-        };
+        all = all.guard(item.extract::<String>().map_err(|_| mistyped(&item, "a guard must be a str"))?);
     }
     Ok(match unless_changed {
         Some(bookmark) => all.unless_changed(&parse(bookmark)?),

@@ -33,7 +33,10 @@ def test_rivals_that_read_check_and_append_never_overdraw(session, shard, other)
 
 def test_a_guard_fences_a_replaced_owner(session, shard, other):
     claimed = session.append(shard, "mine", tag="owner")
-    work = lambda: session.submit([shard, other], "result", guard=(shard, "owner", claimed))
+    with session.read(shard, start=claimed) as reader:
+        next(reader)
+        mine = reader.bookmark
+    work = lambda: session.submit([shard, other], "result", guard="owner", unless_changed=mine)
     assert len({pending.result() for pending in [work() for _ in range(20)]}) == 20
     replaced = session.append([shard, other], "no, mine", tag=[(shard, "owner"), "other"])
     with pytest.raises(sennit.Conflict) as caught:
@@ -56,10 +59,10 @@ def test_a_keyed_append_that_meets_a_conflict_is_not_called_refused(cluster, ses
 
 
 def test_bad_conditions_change_nothing(session, shard, other):
-    stamp = session.append(other, "")
+    mine = bookmark(session, shard)
     for conditions, error, complaint in [
         ({"tag": map(str, range(257))}, sennit.Refused, "256 tags"),
-        ({"guard": (other, "ann", stamp)}, sennit.Refused, f"shard {other}"),
+        ({"tag": [(shard, "ann"), (other, "bob")], "unless_changed": mine}, sennit.Refused, f"shard {other}"),
         ({"tag": "ann", "unless_changed": bookmark(session, other)}, sennit.Refused, "other shards"),
         ({"guard": "ann"}, sennit.Refused, "needs a bookmark"),
         ({"tag": "ann", "unless_changed": session.context}, ValueError, "not a bookmark"),

@@ -143,8 +143,12 @@ pub enum BadConditions {
     NoSharedShard,
     #[error("the bookmark comes from another cluster")]
     OtherCluster,
-    #[error("entry {0} is from another region, and guards count only this region's entries")]
-    OtherRegion(Stamp),
+    #[error("shard {0} has a tag but is not in the bookmark, so that tag would not be guarded; read it too")]
+    UnreadShard(Shard),
+    #[error(
+        "an entry with a tag or a guard needs a key to choose its shard of the topic, so that all entries with that tag meet"
+    )]
+    NoKey,
     #[error(
         "the bookmark is from a history that this region lost when it was restored; read again from the start"
     )]

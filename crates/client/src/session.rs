@@ -7,7 +7,7 @@ use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 use crate::machine::{self, Follow, OpenReader, TrimShards};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
-    NoRoom, Pending, ReadError, Reader, Start, TrimError, Until,
+    NoRoom, Pending, ReadError, Reader, Refused, Start, TrimError, Until,
 };
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
@@ -26,6 +26,14 @@ macro_rules! address {
             Err(mistake) => return $failed(Pending::failed(mistake)),
         }
     };
+    ($shards:expr, $data:expr, $failed:expr, $conditions:expr) => {{
+        let sets = Vec::from_iter($shards.into_iter().map(Into::into));
+        let has_key = $data.metadata().is_some_and(|metadata| metadata.key.is_some());
+        if let Err(mistake) = $conditions.check_placement(&sets, has_key) {
+            return $failed(Pending::failed(AppendError::Refused(Refused::BadConditions(mistake))));
+        }
+        address!(sets, $data, $failed)
+    }};
 }
 
 impl Session {
@@ -118,7 +126,7 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Pending {
-        let ((shards, data), shared) = (address!(shards, data, identity), self.client.shared());
+        let ((shards, data), shared) = (address!(shards, data, identity, conditions), self.client.shared());
         shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, &data, conditions)).await
     }
 
@@ -129,7 +137,7 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Pending, NoRoom> {
-        let ((shards, data), shared) = (address!(shards, data, Ok), self.client.shared());
+        let ((shards, data), shared) = (address!(shards, data, Ok, conditions), self.client.shared());
         shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, &data, conditions))
     }
 
@@ -175,7 +183,7 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> KeyedPending {
-        let ((shards, data), seen) = (address!(shards, data, KeyedPending), &self.seen);
+        let ((shards, data), seen) = (address!(shards, data, KeyedPending, conditions), &self.seen);
         let shared = self.client.shared();
         shared
             .submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, &data, conditions))

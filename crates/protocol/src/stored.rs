@@ -45,7 +45,9 @@ pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
-    HardState::load(bytes.clone()).map(|hard_state| black_box(hard_state.map.routes(cluster))).is_ok()
+    HardState::from_versioned_bytes(bytes.clone())
+        .map(|hard_state| black_box(hard_state.map.routes(cluster)))
+        .is_ok()
 }
 
 /// Lists what a server keeps on disk, for the test that holds a released format still.

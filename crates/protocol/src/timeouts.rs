@@ -110,6 +110,8 @@ pub const STANDSTILL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const FULL_DISK_HOLD_DOWN: Duration = Duration::from_secs(3);
 /// How long a silent member stays in the controller's Raft group.
 pub const CONTROLLER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node that showed another history of its region must be silent before that is forgotten.
+pub const DIVERGED_NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the leader measures each replica's traffic.
 pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the leader looks for lanes to move.

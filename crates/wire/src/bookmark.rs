@@ -3,7 +3,7 @@
 //! Any client can forge a bookmark. So the decoder checks that its ranges ascend and that its parts are disjoint, and
 //! every operation takes O(n log n) time in the number of ranges.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::{
     Anchor, ClusterId, Context, Decoder, Encoder, Malformed, Origin, PerOrigin, Shard, ShardSet, Stamp,
@@ -23,7 +23,7 @@ pub struct Bookmark {
     /// Where a reader that did not begin at the beginning began, for origins that have delivered
     /// nothing since. These are bounds and not entries, so no region waits to admit them.
     pub began: PerOrigin<Stamp>,
-    /// One for each stamp that was delivered. Version 0.2 wrote none.
+    /// For each origin, which history the place is in.
     pub anchors: Trailing<PerOrigin<Anchor>>,
     /// After a [join](Self::join), the shards that may be further on than the fields above say.
     pub ahead: Trailing<Vec<BookmarkPart>>,
@@ -85,16 +85,14 @@ impl BookmarkPart {
 
     /// Moves on past all that `other` has had, whichever shards that has.
     pub fn advance_to(&mut self, other: &Self) {
-        self.merge_delivered(&other.delivered, &other.anchors);
-        self.began.merge(&other.began);
-    }
-
-    fn merge_delivered(&mut self, delivered: &PerOrigin<Stamp>, anchors: &PerOrigin<Anchor>) {
-        for (origin, stamp) in delivered.iter() {
-            if stamp > self.delivered[origin] {
-                (self.delivered[origin], self.anchors[origin]) = (stamp, anchors[origin]);
+        let (mine, theirs) = (self.place(), other.place());
+        for (origin, anchor) in other.anchors.iter() {
+            if theirs[origin] > mine[origin] || self.anchors[origin] == Anchor::default() {
+                self.anchors[origin] = anchor;
             }
         }
+        self.delivered.merge(&other.delivered);
+        self.began.merge(&other.began);
     }
 }
 
@@ -251,8 +249,23 @@ impl Bookmark {
     /// All that its readers were given.
     pub fn context(&self) -> Context {
         let mut all = self.common_part();
-        self.ahead.0.iter().for_each(|part| all.merge_delivered(&part.delivered, &part.anchors));
+        self.ahead.0.iter().for_each(|part| all.advance_to(part));
         Context { cluster: self.cluster, seen: all.delivered, anchors: Trailing(all.anchors) }
+    }
+
+    /// Enough of its anchors to say which history every place is in: the furthest of each origin and controller epoch.
+    pub fn anchors_to_verify(&self) -> Vec<(Origin, Anchor)> {
+        let mut furthest = BTreeMap::new();
+        for part in self.parts() {
+            for (origin, stamp) in part.place().iter() {
+                let anchor = part.anchors[origin];
+                let known =
+                    furthest.entry((origin, anchor.position.generation.controller_epoch())).or_default();
+                *known = (stamp, anchor).max(*known);
+            }
+        }
+        let anchors = furthest.into_iter().map(|((origin, _), (_, anchor))| (origin, anchor));
+        anchors.filter(|(_, anchor)| anchor.position.index > 0).collect()
     }
 
     /// Leaves out what the entries that have been delivered make needless.

@@ -30,7 +30,7 @@ pub struct Anchor {
 pub struct Context {
     pub cluster: ClusterId,
     pub seen: PerOrigin<Stamp>,
-    /// One for each of those stamps. Version 0.2 wrote none.
+    /// One for each of those stamps.
     pub anchors: Trailing<PerOrigin<Anchor>>,
 }
 

@@ -53,6 +53,10 @@ pub struct ControllerReport {
     /// Whether this node knows the region to have been founded. One with an empty disk does not,
     /// until it hears from one that does.
     pub founded: bool,
+    /// The nodes that have another history of the region than this one.
+    pub diverged: Vec<NodeId>,
+    /// Whether this node serves nothing because of them.
+    pub is_stopped: bool,
     /// The regions that hold entries of this one which it has lost. While there are any, it serves
     /// no appends.
     pub regions_ahead: Vec<Origin>,

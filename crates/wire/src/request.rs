@@ -121,6 +121,8 @@ pub enum Response {
     End {
         id: u64,
         stream_state: Box<StreamState>,
+        /// Where the head's copies of the lane end, which [anchors](Anchor) all that it has admitted.
+        copies: Vec<(Origin, Position)>,
     },
     Report {
         id: u64,
@@ -186,7 +188,7 @@ pub enum Outage {
     )]
     Unfounded,
     #[error(
-        "the region has stopped, because another holds entries that it has lost, as after a restore from a \
+        "the region has stopped, because it has found two histories of itself, as after a restore from a \
          backup; see `sennit status`"
     )]
     Stopped,

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use sennit::{Client, ClientOptions, Conditions, GroupOptions, Until};
+use sennit::{Client, ClientOptions, Conditions, GroupOptions, Start, Until};
 
 use crate::terminal::{Dev, Terminal, files_under, read, snippets};
 
@@ -145,7 +145,9 @@ async fn the_rust_fragments_run() -> Result<(), Box<dyn Error>> {
 
     let session = client.session();
     let claimed = session.append_if([3], "worker 1 owns this", &Conditions::new().tag("owner")).await?;
-    let still_mine = Conditions::new().guard_on(3, "owner", claimed);
+    let mut reader = session.read([3], Start::Stamp(claimed), Until::End).await?;
+    reader.next().await.transpose()?; // the claim
+    let still_mine = Conditions::new().guard("owner").unless_changed(&reader.bookmark());
     session.append_if([3, 7], "a result", &still_mine).await?; // refused once another worker has claimed
     session.append_if([3], "worker 2 owns this", &Conditions::new().tag("owner")).await?;
     assert!(session.append_if([3, 7], "another", &still_mine).await.unwrap_err().conflict().is_some());

@@ -209,7 +209,11 @@ fn responses(samples: &mut Samples) {
         Response::Pong { clock: stamp(1), region_uuid: RegionUuid(2) },
         Response::Retry { lane: LANE },
         Response::Fenced { id: 1, writer_state: standing.into() },
-        Response::End { id: 1, stream_state: summary().into() },
+        Response::End {
+            id: 1,
+            stream_state: summary().into(),
+            copies: vec![(STREAM.origin, summary().position)],
+        },
         Response::Report { id: 1, report: report.into() },
         Response::AdminAck { id: 1 },
         Response::Refused { id: 1, refusal: Forbidden },

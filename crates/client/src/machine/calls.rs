@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
+use sennit_wire::{
+    Anchor, Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time,
+};
 
 use super::read_stream::{AnswerFate, Answered, ReadStream};
 use super::view::{Reach, SHORT_WAIT, View};
@@ -219,8 +221,15 @@ impl Calls {
     pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id)) else { return };
         match (&call.request, &response) {
-            (Some(Request::End { lane, .. }), Response::End { stream_state, .. }) => {
-                view.see_stream_state(*lane, stream_state)
+            (Some(Request::End { lane, .. }), Response::End { stream_state, copies, .. }) => {
+                view.see_stream_state(*lane, stream_state);
+                for &(origin, position) in copies {
+                    view.history.see_remote(
+                        origin,
+                        stream_state.deps[origin],
+                        Anchor { lane: *lane, position },
+                    );
+                }
             }
             (Some(Request::Fence { .. }), Response::Fenced { writer_state, .. }) => {
                 view.see(writer_state.fence)
@@ -255,10 +264,16 @@ impl Calls {
             AnswerFate::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
         if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.read_stream.answers.back() {
-            if let Target::Replica(lane) = call.target
-                && call.read_stream.origin == view.origin
-            {
-                view.see_stream_state(lane, &page.through);
+            match (call.target, call.read_stream.origin, &page.through) {
+                (Target::Replica(lane), origin, through) if origin == view.origin => {
+                    view.see_stream_state(lane, through)
+                }
+                (Target::Replica(lane), origin, through) => view.history.see_remote(
+                    origin,
+                    through.closed,
+                    Anchor { lane, position: through.position },
+                ),
+                _ => {}
             }
             // Any replica is good for history, but at the end it goes back to the one that it prefers.
             if page.at_end && (call.turn > 0 || !call.holders.is_empty()) {

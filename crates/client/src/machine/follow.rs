@@ -7,10 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Context, Epoch, EpochVector, Lane, Origin, Outage, Selection, Stamp, Time};
+use sennit_wire::{
+    Anchor, Bookmark, Context, Epoch, EpochVector, Lane, Origin, Outage, Selection, Stamp, Time,
+};
 
 use super::calls::CallId;
-use super::history::VerifyCall;
+use super::history::{VerifyCall, lowest_stamp};
 use super::view::{SHORT_WAIT, View};
 use super::{OpContext, Operation, SessionState};
 use crate::ContextError;
@@ -18,14 +20,22 @@ use crate::ContextError;
 /// Makes a session's later appends and reads come after a context from any region.
 pub struct Follow {
     session: SessionState,
-    context: Context,
+    pub(super) context: Context,
     asked: BTreeMap<Lane, CallId>,
     next_lane: Option<Lane>,
     ask_at: Time,
     turns: u32,
     has_answer: bool,
-    /// For each origin whose anchor has been sent to be verified, the verification until it has ended.
-    verifying: BTreeMap<Origin, Option<VerifyCall>>,
+    /// The anchors that have yet to be verified.
+    claims: Vec<Claim>,
+}
+
+/// That the region has the history which a stamp is from.
+struct Claim {
+    /// For a bound, which no region need ever admit, this is the origin's lowest stamp.
+    stamp: Stamp,
+    anchor: Anchor,
+    call: Option<VerifyCall>,
 }
 
 /// Whether `deps` admit the remote entry with this stamp.
@@ -35,17 +45,28 @@ pub(super) fn admits(deps: &EpochVector, stamp: Stamp) -> bool {
 
 impl Follow {
     pub fn new(session: &SessionState, context: Context) -> Self {
-        let (asked, ask_at) = (BTreeMap::new(), Time::default());
+        let claim = |(origin, stamp)| Claim { stamp, anchor: context.anchors.0[origin], call: None };
+        let claims = context.seen.iter().map(claim).filter(|it| it.anchor.position.index > 0).collect();
         Self {
             session: session.clone(),
             context,
-            asked,
+            asked: BTreeMap::new(),
             next_lane: None,
-            ask_at,
+            ask_at: Time::default(),
             turns: 0,
             has_answer: false,
-            verifying: BTreeMap::new(),
+            claims,
         }
+    }
+
+    /// Takes on what a bookmark's readers were given, and checks that all of its places are in the region's history.
+    pub fn bookmark(session: &SessionState, bookmark: &Bookmark) -> Self {
+        let mut follow = Self::new(session, bookmark.context());
+        let known = Vec::from_iter(follow.claims.iter().map(|it| (it.stamp.origin(), it.anchor)));
+        for (origin, anchor) in bookmark.anchors_to_verify().into_iter().filter(|it| !known.contains(it)) {
+            follow.claims.push(Claim { stamp: lowest_stamp(origin), anchor, call: None });
+        }
+        follow
     }
 
     fn check(&self, view: &View) -> Result<(), ContextError> {
@@ -54,16 +75,15 @@ impl Follow {
         }
         // Until a node has spoken, there may be regions that the cluster file does not list.
         let unknown = |origin: Origin| view.has_pong && origin.0 >= view.origins;
-        let impossible = |(origin, stamp): &(Origin, Stamp)| {
-            stamp.origin() != *origin
-                || unknown(*origin)
-                || stamp.lane().max(self.context.anchors.0[*origin].lane) > view.layout.epoch_lane()
+        let is_impossible = |origin, stamp: Stamp, lane| {
+            stamp.origin() != origin || unknown(origin) || lane > view.layout.epoch_lane()
         };
-        self.context
-            .seen
-            .iter()
-            .find(impossible)
-            .map_or(Ok(()), |(_, stamp)| Err(ContextError::Forged(stamp)))
+        let seen = self.context.seen.iter().map(|(origin, stamp)| (origin, stamp, stamp.lane()));
+        let claimed = self.claims.iter().map(|it| (it.stamp.origin(), it.stamp, it.anchor.lane));
+        match seen.chain(claimed).find(|(origin, stamp, lane)| is_impossible(*origin, *stamp, *lane)) {
+            Some((_, stamp, _)) => Err(ContextError::Forged(stamp)),
+            None => Ok(()),
+        }
     }
 
     /// A stamp of the context that the region is not yet known to be past.
@@ -81,7 +101,7 @@ impl Follow {
             self.has_answer = true;
             let is_unissued = answer.map_err(ContextError::Refused)?.clock < local && lane == local.lane();
             // A stamp from a lost history is not forged, and its anchor is about to show that.
-            if is_unissued && self.verifying.get(&ctx.view.origin).is_none_or(Option::is_none) {
+            if is_unissued && !self.claims.iter().any(|it| it.stamp == local && it.call.is_some()) {
                 return Err(ContextError::Forged(local));
             }
         }
@@ -90,30 +110,26 @@ impl Follow {
 
     /// Returns whether every anchor is verified. A remote one can be only once its stamp is admitted.
     fn verify(&mut self, ctx: &mut OpContext) -> Result<bool, ContextError> {
-        let mut is_verified = ctx.view.history.is_verified();
-        for (origin, stamp) in self.context.seen.iter() {
-            let (anchor, view) = (self.context.anchors.0[origin], &ctx.view);
-            let is_local = origin == view.origin;
-            if anchor.position.index == 0
-                || (is_local && anchor.position.generation.controller_epoch() == view.routes.version.0)
+        for mut claim in std::mem::take(&mut self.claims) {
+            let (Claim { stamp, anchor, .. }, view) = (&claim, &ctx.view);
+            let (origin, is_bound) = (stamp.origin(), *stamp == lowest_stamp(stamp.origin()));
+            if origin == view.origin && anchor.position.generation.controller_epoch() == view.routes.version.0
             {
                 continue;
-            } else if !view.has_pong || (!is_local && !admits(&view.deps, stamp)) {
-                is_verified = false;
-                continue;
-            }
-            let begin = || Some(VerifyCall::begin(ctx, stamp, anchor));
-            let verification = self.verifying.entry(origin).or_insert_with(begin);
-            match verification.as_mut().and_then(|it| it.poll(ctx)) {
-                Some(Ok(true)) => {
-                    return Err(ContextError::OtherHistory { region: ctx.view.region_name(origin) });
+            } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
+                let (stamp, anchor) = (*stamp, *anchor);
+                match claim.call.get_or_insert_with(|| VerifyCall::begin(ctx, stamp, anchor)).poll(ctx) {
+                    Some(Ok(true)) => {
+                        return Err(ContextError::OtherHistory { region: ctx.view.region_name(origin) });
+                    }
+                    Some(Ok(false)) => continue,
+                    Some(Err(refusal)) => return Err(ContextError::Refused(refusal)),
+                    None => {}
                 }
-                Some(Ok(false)) => *verification = None,
-                Some(Err(refusal)) => return Err(ContextError::Refused(refusal)),
-                None => is_verified &= verification.is_none(),
             }
+            self.claims.push(claim);
         }
-        Ok(is_verified)
+        Ok(self.claims.is_empty() && ctx.view.history.is_verified())
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, ContextError> {

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Outage, Refusal, Selection, Stamp, Time};
+use sennit_wire::{Anchor, Epoch, Lane, Origin, Outage, PerOrigin, Refusal, Selection, Stamp, Time};
 
 use super::calls::{CallId, Mailbox};
 use super::view::View;
@@ -17,6 +17,11 @@ use super::{ClientCore, OpContext};
 
 /// How many answers about guards' anchors are kept.
 const MAX_GUARD_ANCHORS: usize = 1024;
+
+/// Names an origin in a verification that need wait for none of its entries.
+pub(super) fn lowest_stamp(origin: Origin) -> Stamp {
+    Stamp::new(Epoch(0), 0, Lane(0), origin)
+}
 
 /// Asks whether the region's history has diverged from an anchor's.
 ///
@@ -52,10 +57,12 @@ pub struct HistoryCheck {
     /// The newest local stamp that has an anchor, and that anchor.
     newest: (Stamp, Anchor),
     state: CheckState,
+    /// For each other origin, the newest epoch that has an anchor, and that anchor.
+    remote: PerOrigin<(Epoch, Anchor)>,
     /// The anchors of guards' bookmarks that have been asked about under this controller epoch.
     guards: BTreeMap<Anchor, CheckState>,
     /// Those that have yet to be.
-    unasked: Vec<(Stamp, Anchor)>,
+    unasked: Vec<Anchor>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,6 +81,13 @@ impl HistoryCheck {
         }
     }
 
+    /// The anchor's record has closed this epoch of another origin.
+    pub fn see_remote(&mut self, origin: Origin, closed: Epoch, anchor: Anchor) {
+        if closed >= self.remote[origin].0 && anchor.position.index > 0 {
+            self.remote[origin] = (closed, anchor);
+        }
+    }
+
     pub fn is_verified(&self) -> bool {
         matches!(self.state, CheckState::Verified)
     }
@@ -84,16 +98,21 @@ impl HistoryCheck {
 }
 
 impl View {
-    /// Whether the region has the history that a local stamp is from. None has that asked, unless it has been.
-    pub(super) fn has_history_of(&mut self, stamp: Stamp, anchor: Anchor) -> Option<bool> {
+    /// The furthest record of the origin that the client has heard of.
+    pub(super) fn newest_anchor(&self, origin: Origin) -> Anchor {
+        if origin == self.origin { self.history.newest.1 } else { self.history.remote[origin].1 }
+    }
+
+    /// Whether the region has the history that a local anchor is in. None has that asked, unless it has been.
+    pub(super) fn has_history_of(&mut self, anchor: Anchor) -> Option<bool> {
         match self.history.guards.get(&anchor) {
             _ if anchor.position.generation.controller_epoch() == self.routes.version.0 => Some(true),
-            _ if anchor.lane > self.layout.epoch_lane() || stamp.origin() != self.origin => Some(false),
+            _ if anchor.lane > self.layout.epoch_lane() => Some(false),
             Some(CheckState::Verified) => Some(true),
             Some(CheckState::RolledBack) => Some(false),
             Some(CheckState::Verifying(..)) => None,
             None => {
-                self.history.unasked.push((stamp, anchor));
+                self.history.unasked.push(anchor);
                 None
             }
         }
@@ -103,13 +122,13 @@ impl View {
 impl ClientCore {
     /// Asks about the anchors that conditional appends are waiting for.
     pub(super) fn verify_guards(&mut self, now: Time) {
-        while let Some((stamp, anchor)) = self.view.history.unasked.pop() {
+        while let Some(anchor) = self.view.history.unasked.pop() {
             let guards = &mut self.view.history.guards;
             if guards.len() >= MAX_GUARD_ANCHORS {
                 guards.retain(|_, state| matches!(state, CheckState::Verifying(..)));
             }
             if !guards.contains_key(&anchor) {
-                let state = self.begin_verification(now, stamp, anchor);
+                let state = self.begin_verification(now, lowest_stamp(self.view.origin), anchor);
                 self.view.history.guards.insert(anchor, state);
             }
         }

@@ -37,7 +37,7 @@ impl TrimShards {
         let mut shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
         shards.sort_unstable();
         shards.dedup();
-        let stage = TrimStage::Following(Box::new(Follow::new(session, before.context())));
+        let stage = TrimStage::Following(Box::new(Follow::bookmark(session, &before)));
         Self { shards, before, lanes: BTreeMap::new(), stage }
     }
 

@@ -205,7 +205,8 @@ impl View {
     /// The controller epoch can fall, if every disk that knew of the last has been lost or
     /// rolled back. So one that no connected node offers any more is given up.
     pub fn reroute(&mut self) -> Vec<Lane> {
-        let Some(routes) = self.offers.values().max_by_key(|routes| routes.version).cloned() else {
+        let best = self.offers.values().max_by_key(|routes| (!routes.lanes.is_empty(), routes.version));
+        let Some(routes) = best.cloned() else {
             return Vec::new();
         };
         let is_older = routes.version.0 == self.routes.version.0 && routes.version < self.routes.version;

@@ -18,6 +18,8 @@ use crate::machine::region_name;
 /// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
 
+const TWO_HISTORIES: &str = "see \"Two histories in one region\" in docs/OPERATIONS.md";
+
 pub struct RegionReports<'a> {
     pub cluster: &'a Cluster,
     pub origin: Origin,
@@ -31,6 +33,7 @@ impl<'a> RegionReports<'a> {
     pub fn new(cluster: &'a Cluster, origin: Origin, nodes: &'a Reports) -> Self {
         let newest = nodes.iter().filter_map(|(_, report)| report.as_ref()).max_by_key(|report| {
             (
+                !report.controller.is_stopped,
                 report.routes.version,
                 report.controller.leader == Some(report.node),
                 report.controller.leader.is_some(),
@@ -136,7 +139,7 @@ impl<'a> RegionReports<'a> {
             for lane in report.iter().flat_map(|report| &report.history.diverged_lanes) {
                 let lane = self.lane_name(*lane);
                 status.warnings.push(format!(
-                    "{} holds records that {lane} has gone on without; wipe it once the region is healthy",
+                    "{} holds records that {lane} has gone on without, and may have their only copy; {TWO_HISTORIES}",
                     node.name
                 ));
             }
@@ -320,6 +323,15 @@ impl<'a> RegionReports<'a> {
                 self.name,
                 name(other),
                 name(about)
+            ));
+        }
+        for Report { node, controller, .. } in self.reports().filter(|it| it.controller.is_stopped) {
+            problems.push(format!(
+                "{} has stopped, because it has another history of {} than {}, and may have the only copy of some \
+                 entries; {TWO_HISTORIES}",
+                self.node_name(*node),
+                self.name,
+                self.node_names(&controller.diverged).join(" and ")
             ));
         }
         !witnesses.is_empty()

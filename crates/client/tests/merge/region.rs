@@ -153,7 +153,11 @@ impl Region {
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {
-                let response = Response::End { id, stream_state: Box::new(world.stream_state(local(lane))) };
+                let response = Response::End {
+                    id,
+                    stream_state: Box::new(world.stream_state(local(lane))),
+                    copies: Vec::new(),
+                };
                 self.post(world, || Message::Response(node, response.clone()));
             }
             Request::End { id, lane, selection } => {
@@ -180,7 +184,8 @@ impl Region {
             {
                 self.ends.push((id, stream, selection, clock));
             } else {
-                let response = Response::End { id, stream_state: Box::new(log.stream_state) };
+                let response =
+                    Response::End { id, stream_state: Box::new(log.stream_state), copies: Vec::new() };
                 self.post(world, || Message::Response(NODES[0], response.clone()));
             }
         }

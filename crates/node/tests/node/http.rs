@@ -634,6 +634,27 @@ async fn a_guarded_append_conflicts_until_its_bookmark_has_passed_the_rival() {
 }
 
 #[tokio::test]
+async fn conditions_that_would_guard_less_than_they_seem_to_are_refused() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.request(Method::PUT, "/v1/topics/bank?shards=8")).await;
+    let old = text(&success(port.get("/v1/read?topic=bank")).await["bookmark"]).to_owned();
+    for conditions in ["tag=ann".into(), format!("guard=ann&unless_changed={old}")] {
+        let (status, body) = answer(port.append(&format!("topic=bank&{conditions}"), "-100")).await;
+        assert!(status == 400 && text(&body["message"]).contains("needs a key"), "{conditions}: {body}");
+    }
+    let withdraw = |data| port.append(&format!("topic=bank&key=ann&tag=ann&unless_changed={old}"), data);
+    success(withdraw("-100")).await;
+    assert_eq!(answer(withdraw("-99")).await.0, 409);
+
+    let first: sennit::Bookmark =
+        text(&success(port.get("/v1/read?shards=1")).await["bookmark"]).parse().unwrap();
+    let conditions = sennit::Conditions::new().tag_on(1, "ann").tag_on(2, "bob").unless_changed(&first);
+    let resolved = conditions.resolve(first.cluster, sennit_wire::Origin(0), &[1.into(), 2.into()]);
+    assert_eq!(resolved, Err(sennit::BadConditions::UnreadShard(2.into())));
+}
+
+#[tokio::test]
 async fn topics_are_created_listed_and_granted_by_name() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let (owner, numbered) =

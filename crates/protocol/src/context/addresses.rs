@@ -14,8 +14,6 @@ use crate::state::{LearnedAddress, LearnedAddresses};
 #[derive(Default)]
 pub(crate) struct AddressBook {
     pub learned: LearnedAddresses,
-    /// `learned` has changed since it was last given to the store.
-    pub is_unsaved: bool,
 }
 
 fn listed(cluster: &Cluster, node: NodeId) -> Option<&NodeInfo> {
@@ -32,7 +30,7 @@ impl NodeContext {
         }
         let map = self.map.clone();
         map.nodes.values().for_each(|(info, _)| self.learn_address_if_unknown(self.origin, info));
-        self.addresses.is_unsaved = false;
+        self.is_hard_state_stale = false;
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<&NodeInfo> {
@@ -72,7 +70,7 @@ impl NodeContext {
         } else {
             self.addresses.learned.insert(info.id, LearnedAddress { origin, info: info.clone(), listed });
         }
-        self.addresses.is_unsaved = true;
+        self.is_hard_state_stale = true;
         self.outputs.push_back(Output::Meet(origin, info.clone()));
     }
 
@@ -85,10 +83,10 @@ impl NodeContext {
 
     /// Records all of a region's nodes, and drops those that it no longer has.
     pub fn learn_region(&mut self, origin: Origin, nodes: &[NodeInfo]) {
-        let AddressBook { learned, is_unsaved } = &mut self.addresses;
+        let learned = &mut self.addresses.learned;
         let before = learned.len();
         learned.retain(|id, it| it.origin != origin || nodes.iter().any(|node| node.id == *id));
-        *is_unsaved |= learned.len() < before;
+        self.is_hard_state_stale |= learned.len() < before;
         nodes.iter().for_each(|info| self.learn_address(origin, info));
     }
 }

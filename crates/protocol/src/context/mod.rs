@@ -26,7 +26,7 @@ pub(crate) use self::range_map::{NodeInventory, RangeMap, damage_at};
 use self::read_slots::ReadSlots;
 pub(crate) use self::read_slots::{QueuePlace, ReadClass};
 pub(crate) use self::regions::RemoteRegions;
-pub(crate) use self::remote_copies::{CopySpans, RemoteCopies};
+pub(crate) use self::remote_copies::RemoteCopies;
 use crate::config::Tuning;
 use crate::messages::{
     Channel, ConnectionId, FeedKey, HeadMessage, Message, Output, PeerMessage, ReplicaMessage, Replicate,
@@ -34,7 +34,7 @@ use crate::messages::{
 };
 use crate::scheduler::{Batching, Scheduler};
 use crate::shares::Shares;
-use crate::state::{ClusterMap, Member, RecentBoots};
+use crate::state::{Ancestry, ClusterMap, ControllerEpoch, Member, RecentBoots, SeenSuccessions, Timeline};
 
 pub(crate) struct NodeContext {
     pub now: Time,
@@ -52,7 +52,9 @@ pub(crate) struct NodeContext {
     pub regions: RemoteRegions,
     pub addresses: AddressBook,
     pub remote_copies: RemoteCopies,
-    pub copy_spans: CopySpans,
+    pub successions: SeenSuccessions,
+    /// The addresses or the successions have changed since they were last saved.
+    pub is_hard_state_stale: bool,
     pub ranges: RangeMap,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
@@ -140,6 +142,20 @@ impl NodeContext {
     pub fn knows_of_records(&self) -> bool {
         let has_record = |lane| self.store.last(lane).index > 0;
         self.region_uuid().is_known() && (self.map.has_history() || self.layout.all_lanes().any(has_record))
+    }
+
+    /// The map's, with what this node's logs add. They are ahead of it if damage has taken the newest map.
+    pub fn timeline(&self) -> Timeline {
+        let mut timeline = self.map.timeline();
+        for lane in self.layout.all_lanes() {
+            let logged = ControllerEpoch::of(self.store.last(lane).generation);
+            if logged > timeline.ancestry.newest() {
+                timeline.ancestry = Ancestry::beginning_at(logged);
+            }
+            timeline.committed =
+                timeline.committed.max(ControllerEpoch::of(self.tip(lane).position.generation));
+        }
+        timeline
     }
 
     /// The regions that hold records which this one has lost. One that is retired no longer counts.

@@ -2,13 +2,13 @@
 //!
 //! [`crate::rollback`] and [`crate::epoch`] act on it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, Lane, Origin, Position, Record, Stream, StreamState};
+use sennit_wire::{Epoch, Lane, Origin, Position, Stream};
 
 use super::NodeContext;
 use crate::messages::CopySpan;
-use crate::state::{ControllerEpoch, Succession};
+use crate::state::ControllerEpoch;
 
 /// What this process has heard of the other regions' copies of its region's streams.
 #[derive(Default)]
@@ -40,42 +40,30 @@ impl RemoteCopies {
     }
 }
 
-/// How many unadmitted controller epoches of a stream are remembered.
-const MAX_SPANS: usize = 16;
-
-/// The spans that this process has seen its copies leave behind.
-#[derive(Default)]
-pub(crate) struct CopySpans(pub BTreeMap<Stream, VecDeque<(CopySpan, Succession)>>);
-
-impl CopySpans {
-    /// `record` is about to be added to a copy that ends at `tip`.
-    pub fn handle_record(&mut self, stream: Stream, tip: &StreamState, record: &Record) {
-        let (controller_epoch, next) =
-            (ControllerEpoch::of(tip.position.generation), ControllerEpoch::of(record.position().generation));
-        if controller_epoch < next && tip.position.index > 0 {
-            // A bundle can hide where a controller epoch ends.
-            let is_final = record.generation_at(tip.position.index + 1).map(ControllerEpoch::of)
-                == Some(next)
-                && record.first_index() == tip.position.index + 1;
-            let spans = self.0.entry(stream).or_default();
-            let span = CopySpan { origin: stream.origin, controller_epoch, closed: tip.closed, is_final };
-            spans.push_back((span, Succession { origin: stream.origin, last: tip.position, next }));
-            if spans.len() > MAX_SPANS {
-                spans.pop_front();
-            }
-        }
-    }
-
-    pub fn spans(ctx: &NodeContext, lane: Lane) -> Vec<CopySpan> {
+impl NodeContext {
+    /// The stretches of a lane's copies that the region has yet to admit, one for each controller epoch.
+    pub fn copy_spans(&self, lane: Lane) -> Vec<CopySpan> {
         let mut spans = Vec::new();
-        for origin in ctx.remote_origins() {
-            let (stream, admitted) = (Stream { lane, origin }, ctx.tip(lane).deps[origin]);
-            let earlier = ctx.copy_spans.0.get(&stream).into_iter().flatten().map(|(span, _)| span);
-            spans.extend(earlier.filter(|it| it.closed >= admitted));
+        for origin in self.remote_origins() {
+            let (stream, admitted) = (Stream { lane, origin }, self.tip(lane).deps[origin]);
+            spans.extend(self.successions.of(stream).filter(|it| it.closed >= admitted).map(|it| CopySpan {
+                origin,
+                controller_epoch: ControllerEpoch::of(it.succession.last.generation),
+                closed: it.closed,
+                is_final: it.is_exact,
+            }));
             // What has been copied bounds the last span.
-            let controller_epoch = ControllerEpoch::of(ctx.copy_end(lane, origin).generation);
+            let controller_epoch = ControllerEpoch::of(self.copy_end(lane, origin).generation);
             spans.push(CopySpan { origin, controller_epoch, closed: Epoch(u64::MAX), is_final: false });
         }
         spans
+    }
+
+    /// Where each of the lane's copies ends, if it has all that the lane has admitted.
+    pub fn whole_copy_ends(&self, lane: Lane) -> impl Iterator<Item = (Origin, Position)> {
+        self.tip(lane).deps.iter().filter_map(move |(origin, admitted)| {
+            let tip = self.store.tip(Stream { lane, origin });
+            (tip.closed >= admitted).then_some((origin, tip.position))
+        })
     }
 }

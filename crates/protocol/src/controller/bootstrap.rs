@@ -15,6 +15,9 @@
 //! A promise is on disk before it is given. So whichever one disk survives, the next controller epoch is
 //! higher than any that a client, another region or an old copy of a disk has heard of.
 //!
+//! The new controller inherits the map with the highest number, unless that would abandon a controller epoch in which some
+//! node has committed records. Those nodes have [diverged](super::divergence), and no controller is formed from both.
+//!
 //! A node that loses its disk may still follow the old controller again. Promises are therefore
 //! gathered until two rounds in a row are answered by the same boot ids. Between those rounds there was
 //! a moment when all had promised, and the later round tells all that came before.
@@ -29,14 +32,16 @@ use super::consensus::Consensus;
 use super::{Controller, send};
 use crate::config::Tuning;
 use crate::context::NodeContext;
-use crate::messages::ControlMessage;
-use crate::state::{ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState};
+use crate::messages::{ControlMessage, Promise};
+use crate::state::{ClusterMap, Exclusion, MapVersion, Member, NodeState, Timeline};
 
 pub(super) struct Bootstrap {
     promised_by: BTreeSet<Member>,
     /// Those who promised in the round before.
     promised_before: BTreeSet<Member>,
     newest: ClusterMap,
+    /// The newest of theirs, with the newest controller epoch in which any has committed a record.
+    timeline: Timeline,
 }
 
 impl Bootstrap {
@@ -117,7 +122,9 @@ impl Controller {
             return;
         }
         if self.bootstrap.is_none() {
-            self.begin_round(ctx, BTreeSet::new(), ClusterMap::clone(&ctx.map));
+            let (promised_by, promised_before) = Default::default();
+            let (newest, timeline) = (ClusterMap::clone(&ctx.map), ctx.timeline());
+            self.begin_round(ctx, Bootstrap { promised_by, promised_before, newest, timeline });
         }
         // This node is asked each time, so that an answer comes even if the rest were forgotten.
         let promised_by = self.bootstrap.as_ref().map(Bootstrap::nodes).unwrap_or_default();
@@ -127,24 +134,22 @@ impl Controller {
         }
     }
 
-    fn begin_round(&mut self, ctx: &mut NodeContext, promised_before: BTreeSet<Member>, newest: ClusterMap) {
+    fn begin_round(&mut self, ctx: &mut NodeContext, last: Bootstrap) {
         let controller_epoch = self.promised.next(ctx.random.u16(..));
         assert!(controller_epoch > self.promised, "C1: a new controller epoch is above every promise");
         self.promise(ctx, controller_epoch);
-        self.bootstrap = Some(Bootstrap { promised_by: BTreeSet::new(), promised_before, newest });
+        self.bootstrap =
+            Some(Bootstrap { promised_by: BTreeSet::new(), promised_before: last.promised_by, ..last });
     }
 
-    pub(super) fn handle_promise(
-        &mut self,
-        ctx: &mut NodeContext,
-        from: Member,
-        controller_epoch: ControllerEpoch,
-        mut map: ClusterMap,
-    ) {
-        let Some(mut bootstrap) = self.bootstrap.take_if(|_| controller_epoch == self.promised) else {
-            return;
+    pub(super) fn handle_promise(&mut self, ctx: &mut NodeContext, from: NodeId, promise: Promise) {
+        let Promise { controller_epoch, boot_id, mut map, timeline } = promise;
+        let is_wanted = |it: &mut Bootstrap| {
+            controller_epoch == self.promised && !timeline.has_diverged_from(&it.timeline)
         };
-        bootstrap.promised_by.insert(from);
+        let Some(mut bootstrap) = self.bootstrap.take_if(is_wanted) else { return };
+        bootstrap.promised_by.insert(Member { node: from, boot_id });
+        bootstrap.timeline.merge(timeline);
         if map.version > bootstrap.newest.version {
             std::mem::swap(&mut bootstrap.newest, &mut map);
         }
@@ -152,19 +157,14 @@ impl Controller {
         if !self.required(ctx, &bootstrap.newest).is_subset(&bootstrap.nodes()) {
             self.bootstrap = Some(bootstrap);
         } else if bootstrap.promised_by.is_subset(&bootstrap.promised_before) {
-            let nodes = bootstrap.nodes();
-            self.finish_bootstrap(ctx, bootstrap.newest, &nodes);
+            self.finish_bootstrap(ctx, bootstrap);
         } else {
-            self.begin_round(ctx, bootstrap.promised_by, bootstrap.newest);
+            self.begin_round(ctx, bootstrap);
         }
     }
 
-    fn finish_bootstrap(
-        &mut self,
-        ctx: &mut NodeContext,
-        mut map: ClusterMap,
-        promised_by: &BTreeSet<NodeId>,
-    ) {
+    fn finish_bootstrap(&mut self, ctx: &mut NodeContext, bootstrap: Bootstrap) {
+        let (promised_by, mut map) = (&bootstrap.nodes(), bootstrap.newest);
         if !map.region_uuids.is_known(ctx.origin) {
             // The one node that knew the region may have lost its disk since its heartbeat.
             if !self.pending.found {
@@ -183,6 +183,7 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
+        map.ancestry = bootstrap.timeline.ancestry.with_child(self.promised);
         map.controllers = vec![ctx.me];
         for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {
             map.nodes.entry(info.id).or_insert_with(|| (info.clone(), NodeState::Serving));

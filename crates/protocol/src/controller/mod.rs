@@ -6,6 +6,7 @@
 mod balance;
 mod bootstrap;
 mod consensus;
+mod divergence;
 mod failure_detector;
 mod load;
 mod planner;
@@ -23,13 +24,14 @@ use sennit_wire::{AdminCommand, ControllerReport, NodeId, NodeInfo, Time, Wire};
 pub(crate) use self::bootstrap::may_exclude_automatically;
 use self::bootstrap::{Bootstrap, PendingCommands};
 use self::consensus::Consensus;
+use self::divergence::Divergence;
 use self::failure_detector::FailureDetector;
 use self::planner::Planner;
 use self::slow::{Prober, RecentWork};
 use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
-use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth};
-use crate::state::{ClusterMap, ControllerEpoch, Exclusion, FORMAT, HardState, Member, NodeState};
+use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
+use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, NodeState};
 use crate::timeouts::{HEARTBEAT_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK};
 
 /// How many failure timeouts without a leader make a node leaderless.
@@ -42,6 +44,9 @@ pub(crate) struct Controller {
     /// When that will be on disk.
     promise_lsn: Lsn,
     leader: Option<(NodeId, Time)>,
+    /// Whether this process has heard from a controller. Until then, its disk may be of a history that the region has left.
+    pub has_met_controller: bool,
+    pub divergence: Divergence,
     heartbeat_at: Time,
     detector: FailureDetector,
     consensus: Option<Consensus>,
@@ -60,6 +65,8 @@ impl Controller {
             promised: logged.fold(promised, ControllerEpoch::max),
             promise_lsn: Lsn::default(),
             leader: None,
+            has_met_controller: false,
+            divergence: Divergence::default(),
             heartbeat_at: ctx.now,
             detector: FailureDetector::new(ctx.now),
             consensus: None,
@@ -113,6 +120,7 @@ impl Controller {
             boot_id: ctx.me.boot_id,
             info: self.info.clone(),
             version: ctx.map.version,
+            timeline: ctx.timeline(),
             promised: self.promised,
             leaderless: leader.is_none(),
             founded: ctx.knows_of_records(),
@@ -121,9 +129,38 @@ impl Controller {
             region_uuids: ctx.regions.region_uuids,
         };
         let members = ctx.map.controllers.iter().map(|member| member.node).chain(leader);
-        for node in if leader.is_some() { members.collect() } else { Self::everyone(ctx, &ctx.map) } {
+        let mut nodes = match leader {
+            _ if self.divergence.is_stopped() => BTreeSet::new(),
+            Some(_) => members.collect(),
+            None => Self::everyone(ctx, &ctx.map),
+        };
+        nodes.extend(self.divergence.nodes());
+        for node in nodes {
             send(ctx, node, ControlMessage::Heartbeat(Box::new(heartbeat.clone())));
         }
+    }
+
+    /// C9: whether a message from another node may be acted on. Heartbeats and maps show their senders' histories.
+    pub fn accepts(&mut self, ctx: &mut NodeContext, from: NodeId, message: &Message) -> bool {
+        let (has_diverged, has_leader) = match message {
+            Message::Control(ControlMessage::Heartbeat(it)) => {
+                (it.timeline.has_diverged_from(&ctx.timeline()), !it.leaderless)
+            }
+            Message::Control(ControlMessage::Map(it)) => {
+                (it.timeline().has_diverged_from(&ctx.timeline()), false)
+            }
+            _ => return !self.divergence.ignores(from),
+        };
+        if !has_diverged {
+            self.divergence.remove(from);
+        } else if !ctx.map.is_forgotten(from) && self.divergence.add(ctx.now, from, has_leader) {
+            reached!("a node showed another history of its region");
+            tracing::error!(node = ctx.node_name(from), "a node has another history of this region");
+            self.handle_down(from);
+            self.send_heartbeat_by(ctx.now);
+        }
+        self.divergence.update(ctx.now, &ctx.map, self.leader(ctx).is_some());
+        !has_diverged && !self.divergence.is_stopped()
     }
 
     pub fn handle(&mut self, ctx: &mut NodeContext, from: NodeId, message: ControlMessage) {
@@ -131,7 +168,7 @@ impl Controller {
             ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(ctx, *map),
             ControlMessage::Leading(controller_epoch) if controller_epoch >= self.promised => {
-                self.leader = Some((from, ctx.now));
+                (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
             }
             ControlMessage::Raft(controller_epoch, message)
@@ -146,13 +183,13 @@ impl Controller {
                 // Otherwise it will be asked again.
                 if ctx.store.durable() >= self.promise_lsn {
                     assert_eq!(controller_epoch, self.promised, "C1: the promise that a node gives");
-                    let map = Box::new(ClusterMap::clone(&ctx.map));
-                    send(ctx, from, ControlMessage::Promise(controller_epoch, ctx.me.boot_id, map));
+                    let (boot_id, map, timeline) =
+                        (ctx.me.boot_id, ClusterMap::clone(&ctx.map), ctx.timeline());
+                    let promise = Promise { controller_epoch, boot_id, map, timeline };
+                    send(ctx, from, ControlMessage::Promise(Box::new(promise)));
                 }
             }
-            ControlMessage::Promise(controller_epoch, boot_id, map) => {
-                self.handle_promise(ctx, Member { node: from, boot_id }, controller_epoch, *map)
-            }
+            ControlMessage::Promise(promise) => self.handle_promise(ctx, from, *promise),
             ControlMessage::Probe(probe) => {
                 HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
                 self.prober.handle_probe(ctx, from, probe);
@@ -245,14 +282,23 @@ impl Controller {
             self.send_heartbeat_by(ctx.now);
         }
         self.detector.tick(ctx.now);
+        self.divergence.update(ctx.now, &ctx.map, self.leader(ctx).is_some());
+        if self.divergence.is_stopped() {
+            // Raft's state stays, as in a pause, since this process may already have voted.
+            self.bootstrap = None;
+            return;
+        }
         self.tick_consensus();
         self.try_bootstrap(ctx);
         self.prober.tick(ctx);
-        if ctx.addresses.is_unsaved {
-            HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
-        }
         if ctx.is_period_start(SILENT_NODE_MAP_INTERVAL) {
             self.send_map_to_silent_nodes(ctx);
+        }
+    }
+
+    pub fn save_if_stale(&self, ctx: &mut NodeContext) {
+        if ctx.is_hard_state_stale {
+            HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
         }
     }
 
@@ -283,6 +329,9 @@ impl Controller {
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext) {
+        if self.divergence.is_stopped() {
+            return self.stop_leading("the region has two histories");
+        }
         self.prober.advance(ctx);
         self.agree(ctx);
         let Some(consensus) = self.consensus.as_mut().filter(|consensus| consensus.is_leader()) else {
@@ -295,7 +344,7 @@ impl Controller {
         });
         if consensus.can_propose()
             && self.detector.take_dirty()
-            && let Some(map) = planner.plan(ctx, &self.detector, consensus.map())
+            && let Some(map) = planner.plan(ctx, &self.detector, &self.divergence, consensus.map())
         {
             consensus.map().assert_is_followed_by(
                 &map,
@@ -336,6 +385,8 @@ impl Controller {
             excluded: ctx.map.excluded_by(Exclusion::Manual).collect(),
             timed_out: ctx.map.excluded_by(Exclusion::Automatic).collect(),
             founded: self.is_founded(ctx),
+            diverged: self.divergence.nodes().collect(),
+            is_stopped: self.divergence.is_stopped(),
             regions_ahead: ctx.regions_ahead().collect(),
             replicas_wanted: possible.min(ctx.tuning.replicas.into()) as u8,
         }
@@ -349,9 +400,9 @@ fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
 impl HardState {
     pub(super) fn save(ctx: &mut NodeContext, promised: ControllerEpoch, map: ClusterMap) {
         let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.addresses.learned.clone());
-        let boots = ctx.boots.clone();
-        let state = Self { promised, map, baseline, addresses, boots }.to_versioned_bytes(ctx.version());
-        ctx.store.set_hard_state([&[FORMAT], &state[..]].concat().into());
-        ctx.addresses.is_unsaved = false;
+        let (boots, successions) = (ctx.boots.clone(), ctx.successions.clone());
+        let state = Self { promised, map, baseline, addresses, boots, successions };
+        ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));
+        ctx.is_hard_state_stale = false;
     }
 }

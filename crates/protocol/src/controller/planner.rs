@@ -9,6 +9,7 @@ use std::time::Duration;
 use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Time};
 
 use super::balance::Balance;
+use super::divergence::Divergence;
 use super::failure_detector::FailureDetector;
 use super::slow::{SlowNode, is_overloaded_without, is_usual, slow_nodes};
 use super::view::{ClusterView, min_members};
@@ -77,6 +78,7 @@ impl Planner {
         &mut self,
         ctx: &NodeContext,
         detector: &FailureDetector,
+        divergence: &Divergence,
         present: &ClusterMap,
     ) -> Option<ClusterMap> {
         let mut map = present.clone();
@@ -87,6 +89,8 @@ impl Planner {
             map.region_uuids.fill_from(&heartbeat.region_uuids);
             self.full_at.extend(heartbeat.health.disk_full.then_some((member.node, ctx.now)));
         }
+        map.diverged.extend(divergence.nodes());
+        map.diverged.retain(|node| detector.alive(ctx, *node).is_none());
         self.add_nodes_to_forget(ctx, &mut map);
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
         let overruled = self.apply_commands(ctx, &mut map);
@@ -506,7 +510,7 @@ impl Planner {
             None => "is silent",
             Some(heartbeat) if heartbeat.boot_id != member.boot_id => "has restarted",
             Some(_) if !view.is_running(member) => "does not hear the controller",
-            Some(heartbeat) if heartbeat.health.leaving => "is stopping",
+            Some(heartbeat) if heartbeat.health.leaving => "is stopping, or has diverged",
             Some(_) if !map.is_serving(member.node) => "is draining",
             Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
             Some(_) => "is set aside as slow",

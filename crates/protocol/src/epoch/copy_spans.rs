@@ -13,7 +13,7 @@ use crate::state::{ControllerEpoch, Succession, Successions};
 
 /// The newest epoch of `origin` through which the lanes' copies are of one history.
 ///
-/// A head that has restarted no longer knows where a controller epoch ended. If the origin died just after
+/// A head that leapt to the tip does not know where a controller epoch ended. If the origin died just after
 /// an ordinary power cut, the other lanes never catch up with it. So such a lane is trusted as far as
 /// `vouched`, which another region has admitted. Otherwise that region's entries would wait for ever.
 pub(super) fn agreed(lanes: &[LaneProgress], origin: Origin, vouched: Epoch) -> Epoch {
@@ -38,9 +38,8 @@ impl Successions {
     /// Those that this node has seen, that `deps` admit, and that have yet to be logged.
     pub fn unlogged(&self, ctx: &NodeContext, lane: Lane, deps: &EpochVector) -> Vec<Succession> {
         let is_new = |new: &Succession| self.0.iter().all(|it| it.origin != new.origin || it.next < new.next);
-        let streams =
-            ctx.remote_origins().filter_map(|origin| ctx.copy_spans.0.get(&Stream { lane, origin }));
-        let admitted = streams.flatten().filter(|(it, _)| it.is_final && it.closed < deps[it.origin]);
-        admitted.map(|(_, succession)| *succession).filter(is_new).collect()
+        let seen = ctx.remote_origins().flat_map(|origin| ctx.successions.of(Stream { lane, origin }));
+        let admitted = seen.filter(|it| it.is_exact && it.closed < deps[it.succession.origin]);
+        admitted.map(|it| it.succession).filter(is_new).collect()
     }
 }

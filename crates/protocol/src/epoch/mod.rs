@@ -23,7 +23,7 @@ use sennit_wire::{EpochVector, Lane, Stream};
 pub(crate) use self::advancer::EpochAdvancer;
 pub(crate) use self::catalogue::{create_topic, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
-use crate::context::{CopySpans, NodeContext};
+use crate::context::NodeContext;
 use crate::log::Log;
 use crate::messages::LaneProgress;
 use crate::state::ClusterMap;
@@ -39,7 +39,7 @@ impl LaneProgress {
             epoch: ctx.tip(log.lane).clock.epoch(),
             newest_entries,
             copied,
-            spans: CopySpans::spans(ctx, log.lane),
+            spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
         }
     }

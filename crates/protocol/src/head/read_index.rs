@@ -75,7 +75,8 @@ impl ReadIndex {
             if !held {
                 assert!(end.barrier <= passed_barrier, "Q1: lane {} gave its end before a barrier", log.lane);
                 self.shares.remove(end.principal, 1);
-                ctx.respond(end.from, Response::End { id: end.id, stream_state: Box::new(tip) });
+                let copies = ctx.whole_copy_ends(log.lane).collect();
+                ctx.respond(end.from, Response::End { id: end.id, stream_state: Box::new(tip), copies });
             }
             held
         });

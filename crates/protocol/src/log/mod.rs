@@ -11,7 +11,7 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Wire,
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Stream, Wire,
 };
 
 use self::key_fetch::RunFetcher;
@@ -21,7 +21,10 @@ use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
 pub(crate) use self::trims::{has_uncommitted_trim, undo_uncommitted_trim};
 use crate::context::NodeContext;
 use crate::messages::{CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage};
-use crate::state::{Admissions, Change, Comparison, GenerationHistory, LaneState, Placement, RunName};
+use crate::state::{
+    Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState,
+    Placement, RunName,
+};
 
 #[derive(Debug)]
 pub(crate) struct Log {
@@ -54,7 +57,7 @@ impl Log {
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.tuning))?;
             log.state.agreements.read_all()?;
-            log.diverged = log.has_lost_copy(ctx, &log.state);
+            log.diverged = log.has_lost_copy(ctx, &AdmittedHistories::default());
             for (name, body) in attachments {
                 log.state.keys.supply(RunName(name), body);
             }
@@ -91,11 +94,20 @@ impl Log {
         }
     }
 
-    /// Whether this node's copy of some remote stream is of another history than `state` has admitted.
-    fn has_lost_copy(&self, ctx: &NodeContext, state: &LaneState) -> bool {
+    fn admitted_histories(&self, ctx: &NodeContext) -> AdmittedHistories {
+        let (deps, mut newest) = (ctx.tip(self.lane).deps, PerOrigin::default());
+        for (origin, end) in ctx.whole_copy_ends(self.lane) {
+            newest[origin] = ControllerEpoch::of(end.generation);
+        }
+        AdmittedHistories { successions: self.state.successions.clone(), deps, newest }
+    }
+
+    /// Whether this node's copy of some remote stream is of another history than the region has admitted.
+    fn has_lost_copy(&self, ctx: &NodeContext, admitted: &AdmittedHistories) -> bool {
         ctx.remote_origins().any(|origin| {
-            let end = ctx.copy_end(self.lane, origin);
-            end.index > state.retention.trimmed_through(origin) && state.successions.contradict(origin, end)
+            let (stream, end) = (Stream { lane: self.lane, origin }, ctx.copy_end(self.lane, origin));
+            end.index > self.trimmed_through(origin)
+                && admitted.contradict(stream, end, &self.state.successions, &ctx.successions)
         })
     }
 
@@ -121,12 +133,13 @@ impl Log {
         let (generation_history, trims) =
             (self.state.generation_history.clone(), self.state.retention.trims.clone());
         let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.clone());
-        CommitInfo { generation_history, tip: ctx.tip(self.lane).position, trims, cutoffs, archives }
+        let (tip, admitted) = (ctx.tip(self.lane).position, self.admitted_histories(ctx));
+        CommitInfo { generation_history, tip, trims, cutoffs, archives, admitted }
     }
 
     /// Commits or drops the tail, verifies the rest of the log, and drops what the lane has trimmed.
     pub fn handle_commit_info(&mut self, ctx: &mut NodeContext, info: CommitInfo) {
-        let CommitInfo { generation_history, tip, trims, cutoffs, archives } = info;
+        let CommitInfo { generation_history, tip, trims, cutoffs, archives, admitted } = info;
         // An older account could be from a log that the lane has since gone on without.
         if ctx.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
@@ -134,6 +147,7 @@ impl Log {
         let before = (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
         self.end_tail(ctx, &generation_history, tip);
         match Comparison::of(ctx.tip(self.lane).position, &generation_history, tip) {
+            _ if self.has_lost_copy(ctx, &admitted) => return self.diverge(ctx),
             Comparison::Diverged => return self.diverge(ctx),
             Comparison::Newer(_) => return,
             Comparison::Prefix if tip > self.verified_log(ctx).1 => {
@@ -168,7 +182,9 @@ impl Log {
             self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
             self.apply_trims(ctx);
         }
-        if self.state.successions.newest() != succession && self.has_lost_copy(ctx, &self.state) {
+        if self.state.successions.newest() != succession
+            && self.has_lost_copy(ctx, &AdmittedHistories::default())
+        {
             self.diverge(ctx);
         }
         // Runs come and go only as the key clock advances.
@@ -295,6 +311,7 @@ impl Log {
             tip,
             state: (!has_tip).then(|| self.state.to_versioned_bytes(ctx.version())),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
+            admitted: self.admitted_histories(ctx),
         };
         self.send(ctx, to, generation, ReplicationMessage::CatchUp(Box::new(catch_up)));
     }
@@ -318,11 +335,12 @@ impl Log {
 
     /// Only records that the sender's log replaces are dropped, and those were never committed.
     pub fn accept(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
-        let CatchUp { generation_history, tip, state, tail } = catch_up;
+        let CatchUp { generation_history, tip, state, tail, admitted } = catch_up;
         let mine = ctx.tip(self.lane).position;
         let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
         if (mine.index <= tip.position.index && generation_history.contradicts(mine))
             || tail.iter().any(replaced)
+            || self.has_lost_copy(ctx, &admitted)
         {
             return self.diverge(ctx);
         }
@@ -330,9 +348,6 @@ impl Log {
         if ctx.tip(self.lane).position.index < tip.position.index {
             let Some(state) = state else { return };
             let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
-            if self.has_lost_copy(ctx, &decoded) {
-                return self.diverge(ctx);
-            }
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sennit_wire::{BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
-use crate::state::{ClusterMap, Comparison, ControllerEpoch, MapVersion, RegionUuids};
+use crate::state::{ClusterMap, Comparison, ControllerEpoch, MapVersion, RegionUuids, Timeline};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ControlMessage {
@@ -15,7 +15,7 @@ pub enum ControlMessage {
     Raft(ControllerEpoch, Box<RaftMessage>),
     /// Asks for a promise to have done with all earlier controller epoches.
     Prepare(ControllerEpoch),
-    Promise(ControllerEpoch, BootId, Box<ClusterMap>),
+    Promise(Box<Promise>),
     /// To a node that is set aside: write something, and send this back once it is durable.
     Probe(Probe),
     ProbeAck {
@@ -25,10 +25,19 @@ pub enum ControlMessage {
 }
 
 #[derive(Clone, Debug, Wire)]
+pub(crate) struct Promise {
+    pub controller_epoch: ControllerEpoch,
+    pub boot_id: BootId,
+    pub map: ClusterMap,
+    pub timeline: Timeline,
+}
+
+#[derive(Clone, Debug, Wire)]
 pub(crate) struct Heartbeat {
     pub boot_id: BootId,
     pub info: NodeInfo,
     pub version: MapVersion,
+    pub timeline: Timeline,
     pub promised: ControllerEpoch,
     pub leaderless: bool,
     /// It [knows of records](crate::context::NodeContext::knows_of_records), so the region has been founded.
@@ -41,6 +50,7 @@ pub(crate) struct Heartbeat {
 /// What a node says of its own condition.
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct NodeHealth {
+    /// It wants no lanes: it is stopping, or has records that some lane has gone on without.
     pub leaving: bool,
     /// How long its present write to disk has taken.
     pub disk_busy_ms: u64,

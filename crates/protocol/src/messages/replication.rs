@@ -8,7 +8,7 @@ use sennit_wire::{
 };
 
 use super::retention::RetentionMessage;
-use crate::state::{Archives, GenerationHistory, RecentBoots, RunName, TrimPoint};
+use crate::state::{AdmittedHistories, Archives, GenerationHistory, RecentBoots, RunName, TrimPoint};
 
 /// Between the replicas of one lane. A replica ignores generations older than its own.
 #[derive(Clone, Debug, Wire)]
@@ -100,6 +100,7 @@ pub(crate) struct CatchUp {
     /// The state at `tip`, unless the receiver can work it out from its own records.
     pub state: Option<Bytes>,
     pub tail: Vec<Record>,
+    pub admitted: AdmittedHistories,
 }
 
 /// A member's account of the committed log, for a node outside the lane.
@@ -110,4 +111,5 @@ pub(crate) struct CommitInfo {
     pub trims: BTreeMap<Origin, TrimPoint>,
     pub cutoffs: BTreeMap<Origin, Cutoffs>,
     pub archives: Archives,
+    pub admitted: AdmittedHistories,
 }

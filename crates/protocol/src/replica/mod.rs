@@ -440,7 +440,7 @@ impl Replica {
         match &self.role {
             _ if self.is_active(ctx) => self.as_head().and_then(|head| head.stall(ctx)),
             _ if self.log.has_diverged() => {
-                Some("its disk holds records that the lane has gone on without; wipe it".into())
+                Some("its disk holds records that the lane has gone on without".into())
             }
             Role::Idle => Some(self.why_idle(ctx)),
             Role::Recovering(recovery) => Some(recovery.why_waiting(ctx, &self.log)),

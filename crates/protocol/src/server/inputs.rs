@@ -27,10 +27,11 @@ impl Server {
                 if self.ctx.map.nodes.contains_key(&from) {
                     self.ctx.scheduler.handle_timing(now.time, from, message.timing);
                 }
-                message
-                    .open(self.ctx.region_uuid())
-                    .into_iter()
-                    .for_each(|message| self.handle_message(from, message))
+                if let Some(message) = message.open(self.ctx.region_uuid())
+                    && self.controller.accepts(&mut self.ctx, from, &message)
+                {
+                    self.handle_message(from, message);
+                }
             }
             Input::PeerUp(node) => {
                 self.ctx.scheduler.forget(node);
@@ -69,7 +70,11 @@ impl Server {
         let ctx = &mut self.ctx;
         match message {
             Message::Control(message) => {
+                let had_met_controller = self.controller.has_met_controller;
                 self.controller.handle(ctx, from, message);
+                if self.controller.has_met_controller != had_met_controller {
+                    self.clients.clone().into_iter().for_each(|client| self.send_pong(client));
+                }
                 self.follow_map();
             }
             // It may be a straggler from a controller that was lost in a restore, and would seal this replica for good.
@@ -155,6 +160,12 @@ impl Server {
         }
         match request {
             Request::Ping => self.send_pong(from),
+            Request::Report { id } => {
+                let report = Box::new(self.report());
+                self.ctx.respond(from, Response::Report { id, report });
+            }
+            // Its routes say why, and the client asks another node.
+            _ if self.controller.divergence.is_stopped() => {}
             Request::Append(Append { lane, .. }) if ctx.now < self.verify_until && !ctx.is_verified() => {
                 reached!("an append waited for the other regions after a cold start");
                 ctx.respond(from, Response::Retry { lane })
@@ -238,10 +249,6 @@ impl Server {
                 ctx.respond(from, response);
             }
             Request::Cancel { cursor, lane } => self.reads.cancel(from, lane, cursor),
-            Request::Report { id } => {
-                let report = Box::new(self.report());
-                self.ctx.respond(from, Response::Report { id, report });
-            }
             Request::Admin { id, command } => {
                 self.controller.handle_command(ctx, command);
                 ctx.respond(from, Response::AdminAck { id });
@@ -249,15 +256,28 @@ impl Server {
         }
     }
 
+    /// A client appends after every clock that it is shown, so a clock of a lost history would have its appends refused.
     pub(super) fn send_pong(&mut self, to: ConnectionId) {
-        let ctx = &mut self.ctx;
-        let clock = ctx.layout.all_lanes().map(|lane| ctx.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
-        ctx.respond(to, Response::Pong { clock, region_uuid: ctx.region_uuid() });
+        let ctx = &self.ctx;
+        let is_current = self.controller.has_met_controller && !self.controller.divergence.is_stopped();
+        let verified = self.replicas.iter().filter(|replica| is_current && replica.is_verified(ctx));
+        let clock = verified.map(|replica| ctx.tip(replica.log().lane).clock).fold(Stamp::ZERO, Stamp::max);
+        let region_uuid = ctx.region_uuid();
+        self.ctx.respond(to, Response::Pong { clock, region_uuid });
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let routes = Box::new(Routes { outage: self.outage(), ..self.ctx.map.routes(&self.ctx.cluster) });
+        let routes = Box::new(self.routes());
         self.ctx.respond(to, Response::Routes(routes));
+    }
+
+    /// A node that has stopped routes nothing, since its map may have the higher number.
+    pub(super) fn routes(&self) -> Routes {
+        let mut routes = Routes { outage: self.outage(), ..self.ctx.map.routes(&self.ctx.cluster) };
+        if self.controller.divergence.is_stopped() {
+            routes.lanes.clear();
+        }
+        routes
     }
 
     /// A finished write only raises the store's durable LSN. Heads, followers and mirrors see that as they advance.

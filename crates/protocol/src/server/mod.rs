@@ -88,8 +88,11 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let HardState { promised, map, baseline, addresses, boots } =
-            recovered.hard_state.and_then(|bytes| HardState::load(bytes).ok()).unwrap_or_default();
+        let HardState { promised, map, baseline, addresses, boots, mut successions } = recovered
+            .hard_state
+            .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
+            .unwrap_or_default();
+        successions.truncate(|stream| store.tip(stream).position.index);
         let mut ctx = NodeContext {
             now: now.time,
             wall_ms: now.wall_ms,
@@ -108,7 +111,8 @@ impl Server {
             regions: RemoteRegions::default(),
             addresses: AddressBook::default(),
             remote_copies: RemoteCopies::default(),
-            copy_spans: Default::default(),
+            successions,
+            is_hard_state_stale: false,
             ranges: RangeMap::default(),
             store,
             uncommitted_bytes: 0,
@@ -265,6 +269,7 @@ impl Server {
     /// Why no node of the region takes appends, as far as this one knows.
     fn outage(&self) -> Option<Outage> {
         match self.controller.is_founded(&self.ctx) {
+            _ if self.controller.divergence.is_stopped() => Some(Outage::Stopped),
             true => self.ctx.is_rolled_back().then_some(Outage::Stopped),
             false => Some(Outage::Unfounded),
         }
@@ -336,6 +341,7 @@ impl Server {
 
     /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.
     fn write(&mut self) {
+        self.controller.save_if_stale(&mut self.ctx);
         if self.ctx.store.wants_checkpoint() {
             self.checkpoint();
         }

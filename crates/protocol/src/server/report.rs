@@ -24,7 +24,8 @@ impl Server {
             .iter()
             .filter(|it| ctx.store.last(it.log().lane).index > 0 || it.as_head().is_some());
         NodeHealth {
-            leaving: self.lifecycle != Lifecycle::Serving,
+            leaving: self.lifecycle != Lifecycle::Serving
+                || self.replicas.iter().any(|it| it.log().has_diverged()),
             disk_busy_ms: self.disk_busy_ms(),
             disk_full: ctx.is_disk_full(),
             delays_us: ctx.commit_delays.report(ctx.now),
@@ -101,7 +102,7 @@ impl Server {
             version: ctx.version(),
             max_version: PROTOCOL_VERSION,
             wall_ms: ctx.wall_ms,
-            routes: ctx.map.routes(&ctx.cluster),
+            routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport { busy_ms: self.disk_busy_ms(), full: ctx.is_disk_full(), ..ctx.store.report() },
             bucket: self.archiver.report(ctx),

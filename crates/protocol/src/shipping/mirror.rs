@@ -95,7 +95,9 @@ impl Mirror {
                 !contradicts(&record, ctx.store.tip(stream).position),
                 "M3: {stream:?} mixes two histories"
             );
-            ctx.copy_spans.handle_record(stream, ctx.store.tip(stream), &record);
+            let admitted = ctx.tip(stream.lane).deps[stream.origin];
+            ctx.is_hard_state_stale |=
+                ctx.successions.handle_record(ctx.store.tip(stream), &record, admitted);
             ctx.store.add(record);
         }
         bytes

@@ -6,8 +6,11 @@ use sennit_wire::{
     BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, RegionUuid, Route, Routes, Wire,
 };
 
+use super::ancestry::{Ancestry, Timeline};
+
 /// One life of a region's controller. It is the high bits of every generation that it issues: a
-/// count, and then some random bits so that two lives never share a number.
+/// count, and then some random bits so that two lives never share a number. The higher need not
+/// descend from the lower: see [`Ancestry`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub(crate) struct ControllerEpoch(u64);
 
@@ -188,6 +191,8 @@ pub(crate) enum NodeState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct ClusterMap {
     pub version: MapVersion,
+    /// It ends with the version's controller epoch.
+    pub ancestry: Ancestry,
     /// The members of the controller.
     pub controllers: Vec<Member>,
     pub nodes: BTreeMap<NodeId, (NodeInfo, NodeState)>,
@@ -197,6 +202,8 @@ pub(crate) struct ClusterMap {
     pub retired: BTreeSet<Origin>,
     /// Nodes that are down, and are not waited for. A node leaves this list when it returns.
     pub excluded: BTreeMap<NodeId, Exclusion>,
+    /// Nodes that have shown another history of the region. One leaves this list when it shows ours.
+    pub diverged: BTreeSet<NodeId>,
     /// Nodes that have slowed their lanes down. They get none until they have passed probes.
     pub set_aside: BTreeSet<NodeId>,
     /// The regions whose copies of our streams have been compared with our logs since this
@@ -262,6 +269,11 @@ impl ClusterMap {
 
     pub fn has_history(&self) -> bool {
         self.lanes.iter().any(|placement| placement.active > Generation(0))
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        let active = self.lanes.iter().map(|placement| placement.active).max().unwrap_or_default();
+        Timeline { ancestry: self.ancestry.clone(), committed: ControllerEpoch::of(active) }
     }
 
     pub fn nodes_in(&self, state: NodeState) -> impl Iterator<Item = NodeId> {

@@ -9,13 +9,13 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Decoder, Encoder, Generation, Index, Malformed, Position, Schema, Wire};
+use sennit_wire::{Generation, Index, Position, Wire};
 
 /// Of each kind.
 const REMEMBERED_GENERATIONS: usize = 256;
 
 /// Each generation is listed by its first committed record.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct GenerationHistory {
     recent: VecDeque<Position>,
     forks: VecDeque<Position>,
@@ -58,26 +58,6 @@ fn push(generations: &mut VecDeque<Position>, first: Position) {
 
 fn newest_at(generations: &VecDeque<Position>, index: Index) -> Option<Generation> {
     generations.iter().rfind(|first| first.index <= index).map(|first| first.generation)
-}
-
-/// One list, as in version 0.2. If there are forks, they follow a position of zero.
-impl Wire for GenerationHistory {
-    fn describe(schema: &mut Schema) {
-        schema.group("lineage", "", Vec::<Position>::describe);
-    }
-
-    fn encode(&self, out: &mut Encoder) {
-        let separator = (!self.forks.is_empty()).then(Position::default);
-        let all: Vec<_> =
-            self.recent.iter().copied().chain(separator).chain(self.forks.iter().copied()).collect();
-        all.encode(out);
-    }
-
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let mut all = Vec::<Position>::decode(input)?.into_iter();
-        let recent = all.by_ref().take_while(|position| *position != Position::default()).collect();
-        Ok(Self { recent, forks: all.collect() })
-    }
 }
 
 /// How the end of another region's copy relates to a replica's committed log.

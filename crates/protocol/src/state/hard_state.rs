@@ -3,23 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_wire::{BootId, Malformed, NodeId, NodeInfo, Origin, Trailing, Wire};
+use sennit_wire::{BASE_VERSION, BootId, NodeId, NodeInfo, Origin, Wire};
 
-use super::cluster_map::{
-    ClusterMap, ControllerEpoch, MapVersion, Member, NodeState, Placement, RegionUuids,
-};
-
-/// The first byte on disk. Version 0.2 began with an [`ControllerEpoch`], which is never 1.
-pub(crate) const FORMAT: u8 = 1;
+use super::ancestry::Ancestry;
+use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
+use super::successions::SeenSuccessions;
 
 #[derive(Default, Wire)]
 pub(crate) struct HardState {
     pub promised: ControllerEpoch,
     pub map: ClusterMap,
-    /// These three are not the controller's, but the store keeps only one note.
+    /// The rest are not the controller's, but the store keeps only one note.
     pub baseline: Baseline,
     pub addresses: LearnedAddresses,
     pub boots: RecentBoots,
+    pub successions: SeenSuccessions,
 }
 
 /// The last few processes of a node that have used one disk, oldest first. An empty disk begins afresh.
@@ -50,43 +48,12 @@ impl HardState {
     ) -> Bytes {
         let map = ClusterMap {
             version: MapVersion { controller_epoch: promised, number: 1 },
+            ancestry: Ancestry::beginning_at(promised),
             region_uuids,
             retired,
             ..ClusterMap::default()
         };
-        (FORMAT, Self { promised, map, ..Self::default() }).to_bytes()
-    }
-
-    pub fn load(bytes: Bytes) -> Result<Self, Malformed> {
-        match bytes.first() {
-            Some(&FORMAT) => Self::from_versioned_bytes(bytes.slice(1..)),
-            _ => HardStateV1::from_bytes(bytes).map(Self::from),
-        }
-    }
-}
-
-/// The same as version 0.2 wrote it.
-#[derive(Wire)]
-struct HardStateV1 {
-    promised: ControllerEpoch,
-    version: MapVersion,
-    controllers: Vec<Member>,
-    nodes: BTreeMap<NodeId, (NodeInfo, NodeState)>,
-    /// Each with the member that was about to leave it.
-    lanes: Vec<(Placement, Option<NodeId>)>,
-    region_uuids: RegionUuids,
-    retired: BTreeSet<Origin>,
-    baseline: Trailing<Baseline>,
-}
-
-impl From<HardStateV1> for HardState {
-    fn from(old: HardStateV1) -> Self {
-        let HardStateV1 { promised, version, controllers, nodes, lanes, region_uuids, retired, baseline } =
-            old;
-        let lanes = lanes.into_iter().map(|(placement, _)| placement).collect();
-        let map =
-            ClusterMap { version, controllers, nodes, lanes, region_uuids, retired, ..ClusterMap::default() };
-        Self { promised, map, baseline: baseline.0, ..Self::default() }
+        Self { promised, map, ..Self::default() }.to_versioned_bytes(BASE_VERSION)
     }
 }
 

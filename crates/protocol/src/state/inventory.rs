@@ -15,7 +15,7 @@ pub(crate) struct Inventory {
 pub(crate) struct Holding {
     /// The newest generation of the lane that these ranges were verified against.
     pub verified: Generation,
-    /// The node has records that its lane has lost, so it can hold nothing of the lane until it is wiped.
+    /// The node has records that its lane has lost, so it can hold nothing of the lane until it starts on an empty folder.
     pub has_diverged: bool,
     /// How far the node knows the lane to have trimmed the stream.
     pub trimmed: Index,

@@ -7,7 +7,7 @@ use sennit_wire::{
     Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionUuid, Stamp, Wire,
 };
 
-use super::admissions::{Admission, Admissions, Succession, Successions};
+use super::admissions::{Admission, Admissions};
 use super::agreements::{AgreementBatch, AgreementLog};
 use super::catalogue::{Catalogue, CatalogueChange};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
@@ -15,6 +15,7 @@ use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 use super::retention::{RetentionChange, RetentionState};
+use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
 use crate::config::Tuning;
 

@@ -9,6 +9,7 @@
 
 mod admissions;
 mod agreements;
+mod ancestry;
 mod catalogue;
 mod cluster_map;
 mod dedup;
@@ -20,25 +21,26 @@ mod keys;
 mod lane;
 mod retention;
 mod seeded_map;
+mod successions;
 mod tags;
 
-pub(crate) use self::admissions::{Admission, Admissions, KEPT_ADMISSIONS, Sources, Succession, Successions};
+pub(crate) use self::admissions::{Admission, Admissions, KEPT_ADMISSIONS, Sources};
 pub(crate) use self::agreements::{
     AgreementWriter, AtomicEntry, Attempt, Decision, LoggedAt, OpenAgreements, Reservation,
 };
+pub(crate) use self::ancestry::{Ancestry, Timeline};
 pub(crate) use self::catalogue::{Catalogue, CatalogueChange, CatalogueEntry, bit};
 pub(crate) use self::cluster_map::{
     ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Placement, RegionUuids, ReplicaSet,
 };
 pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
-pub(crate) use self::hard_state::{
-    Baseline, FORMAT, HardState, LearnedAddress, LearnedAddresses, RecentBoots,
-};
+pub(crate) use self::hard_state::{Baseline, HardState, LearnedAddress, LearnedAddresses, RecentBoots};
 pub(crate) use self::inventory::{Holding, Inventory, InventoryVersion, RangeState};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
 };
+pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};

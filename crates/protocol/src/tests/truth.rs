@@ -78,7 +78,7 @@ impl Truth {
         match effect {
             Effect::Commit(commit) => return self.commit(commit),
             Effect::Respond(Response::Receipt { id, receipt, .. }) => return self.answer(*id, *receipt),
-            Effect::Respond(Response::End { id, stream_state }) => {
+            Effect::Respond(Response::End { id, stream_state, .. }) => {
                 require!(
                     stream_state.clock.tick() >= *id,
                     "the end {} is stale: tick {id} was readable",

@@ -27,7 +27,7 @@ impl Ends {
     }
 
     pub fn judge(&self, commits: &Commits, to: ConnectionId, response: &Response) {
-        let Response::End { id, stream_state } = response else { return };
+        let Response::End { id, stream_state, .. } = response else { return };
         let (stream, selection, truth) = &self.0[&(to, *id)];
         assert!(
             stream_state.position >= truth.position,

@@ -1,6 +1,6 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
-use sennit_wire::{Anchor, Bookmark, ClusterId, Guard, Origin, Shard, Stamp, Tag, Tagging};
+use sennit_wire::{Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Tag, Tagging, has_shard};
 
 use super::key;
 use crate::BadConditions;
@@ -40,7 +40,6 @@ pub struct Conditions {
     tags: Vec<(Option<Shard>, TagName)>,
     /// Guarded at the bookmark, as the tags are.
     guards: Vec<TagName>,
-    stamped_guards: Vec<(Shard, TagName, Stamp)>,
     bookmark: Option<Box<Bookmark>>,
 }
 
@@ -62,7 +61,7 @@ impl Conditions {
         self
     }
 
-    /// Tags the entry on one of its shards.
+    /// Tags the entry on one of its shards. A bookmark for [`Self::unless_changed`] must then have that shard.
     pub fn tag_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>) -> Self {
         self.tags.push((Some(shard.into()), hash(name)));
         self
@@ -77,16 +76,6 @@ impl Conditions {
         self
     }
 
-    /// Guards a tag on one of the entry's shards from a stamp, with no bookmark.
-    ///
-    /// `since` is the last entry from this region that you have read *on that shard*, or your own last
-    /// append under this guard. Never take it from a context: that is the newest stamp on any shard, and
-    /// this one may have entries below it that you have not seen.
-    pub fn guard_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>, since: Stamp) -> Self {
-        self.stamped_guards.push((shard.into(), hash(name), since));
-        self
-    }
-
     /// Appends only if no entry of this region follows the bookmark with one of the entry's tags, or one
     /// given to [`Self::guard`], on the shards that the entry and the bookmark share.
     pub fn unless_changed(mut self, bookmark: &Bookmark) -> Self {
@@ -96,13 +85,29 @@ impl Conditions {
 
     /// Whether there are none, so that an append under them is like any other.
     pub fn is_empty(&self) -> bool {
-        self.tags.len() + self.guards.len() + self.stamped_guards.len() == 0 && self.bookmark.is_none()
+        self.tags.is_empty() && self.guards.is_empty() && self.bookmark.is_none()
     }
 
-    /// The bookmark's newest stamp from the region `here`, if it has an anchor to say which history that is from.
-    pub(super) fn anchored_stamp(&self, here: Origin) -> Option<(Stamp, Anchor)> {
-        let context = self.bookmark.as_ref()?.context();
-        Some((context.seen[here], context.anchors.0[here])).filter(|(_, anchor)| anchor.position.index > 0)
+    /// What says which history the bookmark's places in the region `here` are in.
+    pub(super) fn anchors(&self, here: Origin) -> Vec<Anchor> {
+        let anchors = self.bookmark.iter().flat_map(|bookmark| bookmark.anchors_to_verify());
+        anchors.filter_map(|(origin, anchor)| (origin == here).then_some(anchor)).collect()
+    }
+
+    /// Refuses to tag or guard a shard of a topic that only the entry's data has chosen. The next entry with the
+    /// same tag would go to another shard, where no guard sees it.
+    pub(crate) fn check_placement(&self, sets: &[ShardSet], has_key: bool) -> Result<(), BadConditions> {
+        let is_conditional =
+            |(first, last): (Shard, Shard)| {
+                let read = self.bookmark.iter().flat_map(|bookmark| &bookmark.shards);
+                self.tags.iter().any(|(shard, _)| shard.is_none_or(|shard| (first..=last).contains(&shard)))
+                    || { read }.any(|range| range.0 <= last && first <= range.1)
+            };
+        let is_spread = |set: &&ShardSet| !has_key && matches!(set, ShardSet::Topic { shards: 2.., .. });
+        match sets.iter().filter(is_spread).any(|set| is_conditional(set.range())) {
+            true => Err(BadConditions::NoKey),
+            false => Ok(()),
+        }
     }
 
     /// What they come to for an append to `shards`, in the region `here`.
@@ -129,6 +134,10 @@ impl Conditions {
             } else if self.tags.is_empty() && self.guards.is_empty() {
                 return Err(BadConditions::NothingToGuard);
             }
+            let mut named = self.tags.iter().filter_map(|(shard, _)| *shard);
+            if let Some(shard) = named.find(|shard| !has_shard(&bookmark.shards, *shard)) {
+                return Err(BadConditions::UnreadShard(shard));
+            }
             let mut guarded = tagging.tags.clone();
             for name in &self.guards {
                 for shard in shards {
@@ -143,12 +152,6 @@ impl Conditions {
             }
         } else if !self.guards.is_empty() {
             return Err(BadConditions::NoBookmark);
-        }
-        for &(shard, name, since) in &self.stamped_guards {
-            if since != Stamp::ZERO && since.origin() != here {
-                return Err(BadConditions::OtherRegion(since));
-            }
-            tagging.guards.push(Guard { tag: tag(shard, name)?, since });
         }
         Ok(tagging)
     }

@@ -126,7 +126,7 @@ impl LaneWriter {
         self.last_bytes = open.encoded.len();
         self.batches.waiting.push_back(Batch {
             body: Body::Batch(open.encoded.into()),
-            guarded_from: None,
+            guarded_from: Vec::new(),
             number: open.number,
             entries: open.entries,
             bytes: open.room_bytes,

@@ -225,7 +225,7 @@ impl ClientCore {
         self.appends.budget.take_for_atomic(lane, &shards, bytes)?;
         let batch = Batch {
             body: Body::Atomic { shards, key, tagging, data: Bytes::copy_from_slice(data) },
-            guarded_from: conditions.and_then(|it| it.anchored_stamp(self.view.origin)),
+            guarded_from: conditions.map_or_else(Vec::new, |it| it.anchors(self.view.origin)),
             number,
             entries: 1,
             bytes,

@@ -39,6 +39,7 @@ use self::scope::Scope;
 use self::seek::ResumeSearch;
 use super::read_stream::Answered;
 use super::trim::{FindCutoffs, skip_cutoffs};
+use super::view::View;
 use super::{ClientCore, Mailbox, OpContext, PendingOp, SessionState};
 use crate::ReadError;
 
@@ -55,8 +56,10 @@ pub struct ReaderCore {
     merge: Merge,
     /// Merged, and not yet taken.
     ready: VecDeque<Entry>,
-    /// For the last entry that was merged from each origin.
+    /// For the last entry that was merged from each origin, or else for where the reader began.
     anchors: PerOrigin<Anchor>,
+    /// For each origin whose copy here was short of the reader's place: the controller epoch that the copy was in.
+    awaited: PerOrigin<u64>,
     /// It moves only as entries are taken.
     bookmark: Bookmark,
     /// It wants the oldest entries that are left and has merged none, so it may still move its start.
@@ -103,6 +106,7 @@ impl ReaderCore {
             until,
             ready: VecDeque::new(),
             anchors: bookmark.anchors.0,
+            awaited: PerOrigin::default(),
             bookmark,
             is_seeking: false,
             find_cutoffs: None,
@@ -114,6 +118,15 @@ impl ReaderCore {
             reopening: None,
             resume_search: None,
         })
+    }
+
+    /// Records which history the reader's start is in. The client has seen a record at or beyond it.
+    fn anchor_start(&mut self, view: &View) {
+        let parts = self.bookmark.ahead.0.iter().map(|part| &part.began).chain([&self.bookmark.began]);
+        for (origin, _) in parts.flat_map(PerOrigin::iter) {
+            self.anchors[origin] = view.newest_anchor(origin);
+        }
+        self.bookmark.anchors.0 = self.anchors;
     }
 
     pub fn mailbox(&self) -> Mailbox {
@@ -252,6 +265,9 @@ impl ReaderCore {
             Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
             Some(Stop::Failed(error)) => Err(error),
         };
+        if self.is_seeking {
+            self.anchor_start(ctx.view);
+        }
         if let Ok(Some(has_news)) = outcome {
             return has_news;
         }
@@ -300,7 +316,7 @@ impl ReaderCore {
         }
         let mut start = self.merge.position;
         has_news |= self.take_answers(ctx, &mut start)?;
-        if self.resume_search.is_some() {
+        if self.resume_search.is_some() || self.reopening.is_some() {
             return Ok(true);
         }
         if start != self.merge.position {
@@ -348,6 +364,16 @@ impl ReaderCore {
                     ReadAnswer::Page(page) => {
                         if origin == here {
                             keep_newer(newest, &page.through);
+                        } else if page.through.position.index > 0 {
+                            // A history forks only with a controller epoch. Opening checks the bookmark again.
+                            let controller_epoch = page.through.position.generation.controller_epoch();
+                            if (1..controller_epoch).contains(&self.awaited[origin]) {
+                                self.resume(self.until);
+                                return Ok(true);
+                            } else if page.at_end && page.through.closed < self.bookmark.began[origin].epoch()
+                            {
+                                self.awaited[origin] = controller_epoch;
+                            }
                         }
                         let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
                         // The way to the end of a reservation can be long, and is not the lane's silence.

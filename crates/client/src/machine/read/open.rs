@@ -141,23 +141,22 @@ impl OpenReader {
 
     fn prepare(&mut self, view: &View) -> Result<(), ReadError> {
         (self.lanes, self.origins) = (self.scope.lanes(view)?, view.origins);
-        let context = match &self.start {
+        self.follow = match &self.start {
             Start::Bookmark(bookmark) => {
                 self.place = self.scope.adopt(view, bookmark)?;
-                Some(bookmark.context())
+                Some(Follow::bookmark(&self.session, bookmark))
             }
             Start::Stamp(stamp) if stamp.tick() == 0 => return Err(ReadError::UnknownStamp(*stamp)),
             Start::Stamp(stamp) => {
                 let mut seen = PerOrigin::default();
                 seen[stamp.origin()] = *stamp;
                 self.find_deps = Some(FindDeps::new(*stamp));
-                Some(Context { seen, ..self.place.context() })
+                Some(Follow::new(&self.session, Context { seen, ..self.place.context() }))
             }
             _ => None,
         };
         let mut seen = self.session.context().seen;
-        context.inspect(|context| seen.merge(&context.seen));
-        self.follow = context.map(|context| Follow::new(&self.session, context));
+        self.follow.iter().for_each(|follow| seen.merge(&follow.context.seen));
         let is_start = self.starts_from_end();
         self.search =
             (is_start || self.until == Until::End).then(|| EndSearch::new(&self.lanes, seen, is_start));
@@ -238,7 +237,10 @@ impl OpenReader {
 
     fn build(&mut self, ctx: &mut OpContext) -> Result<ReaderCore, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
-        let reader = ReaderCore::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
+        let mut reader = ReaderCore::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
+        if !matches!(self.start, Start::Bookmark(_)) {
+            reader.anchor_start(ctx.view);
+        }
         let is_seeking = matches!(self.start, Start::Oldest);
         Ok(ReaderCore { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
     }

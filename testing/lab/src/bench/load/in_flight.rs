@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sennit::{AppendError, Client, Conditions, NoRoom, Pending};
-use sennit_wire::{Layout, Origin, Shard, Stamp};
+use sennit_wire::{Bookmark, BookmarkPart, Layout, Origin, Stamp, shard_ranges};
 
 use super::chooser::Choice;
 use crate::bench::actor::Actor;
@@ -142,8 +142,10 @@ impl<'run> InFlight<'run> {
         let (session, payload) = (&actor.session, &self.payload[..]);
         let conditions = self.since.as_ref().map(|since| {
             let name = Tag::checksum_of(payload).to_le_bytes();
-            let guard = |all: Conditions, shard: &Shard| all.guard_on(*shard, name, since[shard.0 as usize]);
-            shards.iter().fold(Conditions::new().tag(name), guard)
+            let mut place = BookmarkPart { shards: shard_ranges(shards), ..BookmarkPart::default() };
+            place.began[actor.origin] =
+                shards.iter().map(|shard| since[shard.0 as usize]).fold(Stamp::ZERO, Stamp::max);
+            Conditions::new().tag(name).unless_changed(&Bookmark::new(session.client().cluster().id, place))
         });
         let pending = if let Some(conditions) = &conditions {
             session.try_submit_if(shards.iter().copied(), payload, conditions)

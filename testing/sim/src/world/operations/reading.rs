@@ -206,6 +206,7 @@ impl World {
                 Poll::Ready(Some(Ok(entry))) => entry,
                 Poll::Ready(ending) => {
                     self.end_reading(id, ending.transpose().map(drop));
+                    self.reading_mut(id).bookmark = Some(reader.bookmark());
                     let Some(next) = self.go_on(id, reader) else { return false };
                     *current = next;
                     continue;

@@ -1,0 +1,345 @@
+//! Two histories of one region, where the lost one has had more controllers, and so has the higher numbers.
+
+use std::time::Duration;
+
+use sennit::machine::{Start, Until};
+use sennit::{AppendError, BadConditions, Conditions, ContextError, ReadError, Refused};
+use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
+use sennit_wire::{AdminCommand, Bookmark, Lane, NodeId, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const FAR: Origin = Origin(2);
+const LANE: Lane = Lane(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Each in an epoch of its own.
+fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> {
+    let one = |_| {
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        world.run_for(SECOND / 30);
+        append
+    };
+    (0..count).map(one).collect()
+}
+
+/// By a client that then dies, so that it is no witness to these entries.
+fn append_and_die(world: &mut World, region: Origin, count: usize) -> Vec<AppendId> {
+    let session = world.new_session(region);
+    let appended = append(world, session, count);
+    world.kill_client(world.client_of(session));
+    appended
+}
+
+/// What a follower from the beginning gets.
+fn visible(world: &mut World, region: Origin) -> Vec<AppendId> {
+    let session = world.new_session(region);
+    let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
+    world.run_for(3 * SECOND);
+    let delivered = world.reading(reader).delivered.clone();
+    world.kill_client(world.client_of(session));
+    delivered
+}
+
+/// Cuts the region's power, and starts these nodes.
+fn restart_only(world: &mut World, region: Origin, nodes: &[NodeId]) {
+    for node in world.nodes_of(region) {
+        if world.server(node).is_some() {
+            world.kill(node, Death::PowerLoss);
+        }
+    }
+    nodes.iter().for_each(|node| world.start(*node));
+}
+
+fn power_cut(world: &mut World, region: Origin) {
+    restart_only(world, region, &world.nodes_of(region));
+    world.run_for(4 * SECOND);
+}
+
+fn exclude(world: &mut World, node: NodeId) {
+    for _ in 0..20 {
+        world.order(EAST, AdminCommand::Exclude(node));
+        world.run_for(SECOND / 5);
+    }
+}
+
+fn set_link(world: &mut World, one: Origin, other: Origin, change: fn(&mut World, Party, Party)) {
+    for ours in world.nodes_of(one).into_iter().map(Party::Node) {
+        for theirs in world.nodes_of(other).into_iter().map(Party::Node) {
+            change(world, ours, theirs);
+            change(world, theirs, ours);
+        }
+    }
+}
+
+/// A region that has gone on without the only node that had some entries.
+struct Excluded {
+    world: World,
+    absent: NodeId,
+    /// What the other nodes have, and what the absent one has.
+    kept: Vec<AppendId>,
+    lost: Vec<AppendId>,
+}
+
+/// The absent node's history has had so many controllers since the two parted.
+fn exclude_the_only_copy(controllers: usize) -> Excluded {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let [wiped, absent, stale] = world.nodes_of(EAST)[..] else { unreachable!() };
+    let shared = append_and_die(&mut world, EAST, 3);
+    world.run_for(SECOND);
+    world.crash(stale);
+    for _ in 0..controllers {
+        restart_only(&mut world, EAST, &[wiped, absent]);
+        exclude(&mut world, stale);
+    }
+    let lost = [shared.clone(), append_and_die(&mut world, EAST, 100)].concat();
+    world.run_for(SECOND);
+    restart_only(&mut world, EAST, &[]);
+    world.roll_back(&[(wiped, Default::default())]);
+    world.start(stale);
+    exclude(&mut world, absent);
+    let kept = [shared, append_and_die(&mut world, EAST, 3)].concat();
+    Excluded { world, absent, kept, lost }
+}
+
+/// What `status` says of the nodes that hold another history. It must never ask for a wipe.
+fn complaints(world: &mut World) -> Vec<String> {
+    let status = world.status();
+    let all = Vec::from_iter(status.problems.iter().chain(&status.warnings).cloned());
+    assert!(all.iter().all(|it| !it.contains("wipe")), "{all:?}");
+    all.into_iter().filter(|it| it.contains("only copy")).collect()
+}
+
+#[test]
+fn an_excluded_node_that_returns_with_another_history_disturbs_nothing() {
+    for controllers in 0..4 {
+        let Excluded { mut world, absent, mut kept, .. } = exclude_the_only_copy(controllers);
+        let session = world.new_session(EAST);
+        kept.extend(append(&mut world, session, 1));
+        world.start(absent);
+        for _ in 0..2 {
+            world.run_for(3 * SECOND);
+            kept.extend(append(&mut world, session, 3));
+            assert_eq!(visible(&mut world, EAST), kept, "after {controllers} controllers");
+            let complaints = complaints(&mut world);
+            assert!(!complaints.is_empty() && complaints.iter().all(|it| it.starts_with("east-2 ")));
+            power_cut(&mut world, EAST);
+        }
+
+        world.wipe(absent);
+        world.start(absent);
+        world.outwait(|world| world.status().problems.pop());
+        assert_eq!(visible(&mut world, EAST), kept);
+    }
+}
+
+#[test]
+fn a_region_that_starts_with_two_histories_waits_for_an_operator_to_choose() {
+    for (controllers, keeps_absent) in [(1, false), (3, false), (1, true), (3, true)] {
+        let Excluded { mut world, absent, kept, lost } = exclude_the_only_copy(controllers);
+        power_cut(&mut world, EAST);
+        assert_eq!(world.leader(EAST), None);
+        assert_eq!(complaints(&mut world).len(), 3);
+        let session = world.new_session(EAST);
+        let refused = world.append(session, &[0]);
+        assert!(world.await_append(refused).is_err());
+        world.kill_client(world.client_of(session));
+
+        let mut dropped = world.nodes_of(EAST);
+        dropped.retain(|node| (*node == absent) != keeps_absent);
+        dropped.iter().for_each(|node| world.wipe(*node));
+        world.run_for(3 * SECOND);
+        dropped.iter().for_each(|node| world.start(*node));
+        world.outwait(|world| world.status().problems.pop());
+        assert_eq!(visible(&mut world, EAST), if keeps_absent { lost } else { kept });
+    }
+}
+
+/// Has one of central's nodes copy three entries of east, which nothing admits, and then crash.
+fn strand_a_copy(world: &mut World) -> NodeId {
+    const STREAM: Stream = Stream { lane: LANE, origin: EAST };
+    let (east, members) = (world.nodes_of(EAST), world.replicas(CENTRAL, LANE));
+    let entries = |world: &World, node| world.server(node).unwrap().store().tip(STREAM).entries;
+    let before = entries(world, members[0]);
+    append_and_die(world, EAST, 3);
+    world.drop_messages(move |it| {
+        let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
+        it.shipment().is_some_and(|it| it.stream.origin == EAST && !(is_from_east && it.stream == STREAM))
+    });
+    let holder = |world: &World| members.iter().copied().find(|it| entries(world, *it) == before + 3);
+    world.run_until("a copy", |world| holder(world).is_some());
+    world.run_for(SECOND / 20);
+    let holder = holder(world).unwrap();
+    world.crash(holder);
+    world.drop_messages(|it| it.shipment().is_some());
+    holder
+}
+
+#[test]
+fn a_node_with_a_copy_of_a_lost_history_serves_none_of_it() {
+    for (lost_controllers, members_restart) in [(0, false), (2, false), (0, true), (2, true)] {
+        let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+        world.allow_unfired_faults();
+        let mut history = append_and_die(&mut world, EAST, 3);
+        world.run_for(3 * SECOND);
+        let backups = world.back_up_region(EAST);
+        world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == EAST));
+        (0..lost_controllers).for_each(|_| power_cut(&mut world, EAST));
+        let holder = strand_a_copy(&mut world);
+        let mut others = world.nodes_of(CENTRAL);
+        others.retain(|node| *node != holder);
+        world.run_for(2 * SECOND);
+        world.roll_back(&backups);
+        world.run_for(SECOND);
+        if members_restart {
+            // They copy the start of the new history, and restart before any of it is admitted.
+            world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != LANE));
+            history.extend(append_and_die(&mut world, EAST, 3));
+            world.run_for(3 * SECOND);
+            restart_only(&mut world, CENTRAL, &others);
+            for _ in 0..20 {
+                world.order(CENTRAL, AdminCommand::Exclude(holder));
+                world.run_for(SECOND / 5);
+            }
+        }
+        world.clear_filter();
+        world.run_for(5 * SECOND);
+        history.extend(append_and_die(&mut world, EAST, 20));
+        assert_eq!(visible(&mut world, CENTRAL), history);
+
+        world.start(holder);
+        (0..4).for_each(|_| assert_eq!(visible(&mut world, CENTRAL), history));
+        assert_eq!(world.server(holder).unwrap().report().history.diverged_lanes, [LANE]);
+        others.iter().for_each(|node| world.crash(*node));
+        assert!(history.starts_with(&visible(&mut world, CENTRAL)));
+    }
+}
+
+/// The other way round: the node has copied the restored history, and its region has since admitted the lost one.
+#[test]
+fn a_node_with_a_copy_of_a_restored_history_serves_none_of_it_where_the_other_was_admitted() {
+    let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
+    world.allow_unfired_faults();
+    let mut history = append_and_die(&mut world, EAST, 3);
+    world.run_for(3 * SECOND);
+    let backups = world.back_up_region(EAST);
+    [EAST, FAR].into_iter().for_each(|other| set_link(&mut world, CENTRAL, other, World::cut));
+    history.extend(append_and_die(&mut world, EAST, 60));
+    world.run_for(SECOND);
+    set_link(&mut world, EAST, FAR, World::cut);
+    world.roll_back(&backups);
+    world.drop_messages(|it| it.shipment().is_some());
+    set_link(&mut world, EAST, CENTRAL, World::mend);
+    world.run_for(3 * SECOND);
+    let holder = strand_a_copy(&mut world);
+    world.destroy_region(EAST);
+    set_link(&mut world, CENTRAL, FAR, World::mend);
+    world.run_for(SECOND);
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    assert_eq!(visible(&mut world, CENTRAL), history);
+
+    world.start(holder);
+    (0..4).for_each(|_| assert_eq!(visible(&mut world, CENTRAL), history));
+    assert_eq!(world.server(holder).unwrap().report().history.diverged_lanes, [LANE]);
+}
+
+/// The bookmark of a reader that has delivered nothing.
+fn bookmark_of(world: &mut World, region: Origin, start: Start) -> Bookmark {
+    let session = world.new_session(region);
+    let reader = world.read_sets(session, vec![0.into()], (start, None), Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, []);
+    world.kill_client(world.client_of(session));
+    world.reading(reader).bookmark.clone().unwrap()
+}
+
+fn ending_of_read(world: &mut World, region: Origin, bookmark: &Bookmark) -> Result<(), ReadError> {
+    let session = world.new_session(region);
+    let reader =
+        world.read_sets(session, vec![0.into()], (Start::Bookmark(bookmark.clone()), None), Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    world.reading(reader).ending.clone().unwrap()
+}
+
+fn other_history() -> ContextError {
+    ContextError::OtherHistory { region: "east".into() }
+}
+
+#[test]
+fn a_bookmark_that_has_delivered_nothing_is_refused_in_another_history() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    append_and_die(&mut world, EAST, 3);
+    world.run_for(SECOND);
+    let kept = [EAST, CENTRAL].map(|region| bookmark_of(&mut world, region, Start::End));
+    let backups = world.back_up_region(EAST);
+    append_and_die(&mut world, EAST, 30);
+    world.run_for(SECOND);
+    let mut lost = Vec::from([EAST, CENTRAL].map(|region| bookmark_of(&mut world, region, Start::End)));
+    let session = world.new_session(EAST);
+    world.trim(session, vec![0.into()], lost[0].clone());
+    world.run_for(3 * SECOND);
+    lost.push(bookmark_of(&mut world, EAST, Start::Oldest));
+    set_link(&mut world, EAST, CENTRAL, World::cut);
+    world.roll_back(&backups);
+    world.run_for(3 * SECOND);
+
+    // The change is stamped below the lost places, and the region then goes beyond them.
+    let (session, tagged) = (world.new_session(EAST), || Conditions::new().tag("account"));
+    let change = world.append_if(session, None, &[0], tagged());
+    world.await_append(change).unwrap();
+    append(&mut world, session, 90);
+    let all = visible(&mut world, EAST);
+    kept.iter().for_each(|bookmark| assert_eq!(ending_of_read(&mut world, EAST, bookmark), Ok(())));
+    for bookmark in &lost {
+        assert_eq!(ending_of_read(&mut world, EAST, bookmark), Err(ReadError::Bookmark(other_history())));
+        let guarded = world.append_if(session, None, &[0], tagged().unless_changed(bookmark));
+        let refused = Refused::BadConditions(BadConditions::OtherHistory);
+        assert_eq!(world.await_append(guarded), Err(AppendError::Refused(refused)));
+        world.trim(session, vec![0.into()], bookmark.clone());
+        assert_eq!(visible(&mut world, EAST), all);
+    }
+}
+
+#[test]
+fn a_joined_bookmark_is_refused_if_its_older_part_is_of_another_history() {
+    let mut world = World::healthy(Shape::of(&[3], 2, 2));
+    let backups = world.back_up_region(EAST);
+    append_and_die(&mut world, EAST, 30);
+    let lost = bookmark_of(&mut world, EAST, Start::End);
+    world.roll_back(&backups);
+    append_and_die(&mut world, EAST, 90);
+
+    let session = world.new_session(EAST);
+    let other = world.read(session, &[1], Start::End, Until::End);
+    world.run_until("the read to end", |world| world.reading(other).ending.is_some());
+    let joined = Bookmark::join([&lost, world.reading(other).bookmark.as_ref().unwrap()]).unwrap();
+    let reader =
+        world.read_sets(session, vec![0.into(), 1.into()], (Start::Bookmark(joined), None), Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Bookmark(other_history()))));
+}
+
+#[test]
+fn a_reader_that_waits_for_its_place_to_be_copied_is_told_if_another_history_comes() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    append_and_die(&mut world, EAST, 3);
+    world.run_for(SECOND);
+    let backups = world.back_up_region(EAST);
+    world.drop_messages(|it| it.shipment().is_some());
+    append_and_die(&mut world, EAST, 30);
+    let start = Start::Bookmark(bookmark_of(&mut world, EAST, Start::End));
+    let session = world.new_session(CENTRAL);
+    let reader = world.read_sets(session, vec![0.into()], (start, None), Until::Forever);
+    world.run_for(SECOND);
+    assert_eq!(world.reading(reader).ending, None);
+
+    world.roll_back(&backups);
+    world.run_for(SECOND);
+    world.clear_filter();
+    append_and_die(&mut world, EAST, 90);
+    world.run_for(SECOND);
+    assert_eq!(world.reading(reader).delivered, []);
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Bookmark(other_history()))));
+}
