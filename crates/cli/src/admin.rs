@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use sennit::{AdminCommand, Client, Cluster, Lane, NodeId, Origin, Status};
+use sennit::{AdminCommand, Client, Cluster, Lane, NodeId, NodeInfo, Origin, RegionSettings, Report, Status};
+use sennit_node::provision;
 
 use crate::exit::Exit;
 use crate::progress::Progress;
+use crate::settings::{self, SettingsFlags};
 use crate::status::POLL_EVERY;
 use crate::target::{Target, origin_named};
 
@@ -26,7 +28,17 @@ pub struct Admin {
 #[derive(Subcommand)]
 enum Command {
     /// Start a new, empty log in each new region, or only in --region. Run it once, when all nodes are up
-    Found,
+    ///
+    /// A new region gets the settings of the regions that exist, or else those given to `sennit init`. Flags override them.
+    Found(SettingsFlags),
+    /// Change the retention or the bucket of every region, or only of --region
+    Set {
+        #[command(flatten)]
+        settings: SettingsFlags,
+        /// Every object has been copied to the new bucket
+        #[arg(long, requires = "bucket")]
+        copied: bool,
+    },
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
     /// Move every lane and all history off a node, without ever having fewer copies
@@ -51,7 +63,8 @@ impl Admin {
         let cluster = target.cluster()?;
         let connect = async |origin| anyhow::Ok(Client::connect(target.options(origin)?).await?);
         match &self.order {
-            Command::Found => found(target, self.yes).await?,
+            Command::Found(flags) => found(target, flags, self.yes).await?,
+            Command::Set { settings, copied } => set(target, settings, *copied).await?,
             Command::Exclude { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
@@ -194,7 +207,7 @@ async fn newest_common_version(clients: &[Client]) -> anyhow::Result<u32> {
 }
 
 /// Founds the regions whose nodes all have empty disks, unless another region knows better, or might.
-async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
+async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow::Result<()> {
     let only = target.region.as_deref().map(|name| origin_named(&target.cluster()?, name)).transpose()?;
     let clients = target.start_all()?;
     let is_wanted = |client: &&Client| only.is_none_or(|only| only == client.origin());
@@ -208,9 +221,14 @@ async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
             clients.iter().flat_map(answers).flat_map(|it| &it.regions).filter(move |it| it.origin == origin)
         };
         let (mut new, mut silent) = (Vec::new(), Vec::new());
+        let is_retired = |client: &Client| views_of(client.origin()).any(|it| it.retired);
         for client in clients.iter().filter(is_wanted) {
             let (origin, name) = (client.origin(), client.region_name(client.origin()));
-            if answers(client).any(|it| it.controller.founded) || views_of(origin).any(|it| it.retired) {
+            if is_retired(client) {
+                continue;
+            } else if answers(client).any(|it| it.controller.founded) {
+                // A founding that was cut short has yet to give the region its settings.
+                new.extend(answers(client).all(|it| it.settings.revision == 0).then_some(client));
                 continue;
             }
             if !views_of(origin).any(|view| view.met) {
@@ -225,18 +243,27 @@ async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
             }
         }
         // A region of which no node answers may be the one that knows the name.
-        let unheard = clients.iter().filter(|it| {
-            !insists && answers(it).next().is_none() && !views_of(it.origin()).any(|view| view.retired)
-        });
+        let unheard = clients.iter().filter(|it| !insists && answers(it).next().is_none() && !is_retired(it));
         let unheard: Vec<_> = unheard.map(|client| client.region_name(client.origin())).collect();
         if new.is_empty() {
+            ensure!(
+                flags.is_empty(),
+                "there is nothing to found; to change settings, use `sennit admin set`"
+            );
             eprintln!("there is nothing to found");
             return Ok(());
         } else if silent.is_empty() && unheard.is_empty() {
+            let peers = clients.iter().zip(&reports).filter(|(client, _)| !is_retired(client));
+            let first = first_settings(target, flags, peers.map(|(_, reports)| &reports[..]))?;
             let orders = new.into_iter().map(async |client| {
                 client.order(AdminCommand::Found).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
-                Ok(())
+                let give = |present: &mut RegionSettings| {
+                    if present.revision == 0 {
+                        *present = first.clone();
+                    }
+                };
+                settings::change(client, give, false).await
             });
             return futures::future::join_all(orders).await.into_iter().collect();
         } else if Instant::now() >= deadline && silent.is_empty() {
@@ -250,6 +277,51 @@ async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
         }
         tokio::time::sleep(POLL_EVERY).await;
     }
+}
+
+/// What a new region begins with: the settings that its peers share, or else those given to `sennit init`.
+fn first_settings<'a>(
+    target: &Target,
+    flags: &SettingsFlags,
+    regions: impl Iterator<Item = &'a [(NodeInfo, Option<Report>)]>,
+) -> anyhow::Result<RegionSettings> {
+    let newest = |reports: &[(NodeInfo, Option<Report>)]| {
+        reports
+            .iter()
+            .filter_map(|(_, it)| Some(&it.as_ref()?.settings))
+            .max_by_key(|it| it.revision)
+            .cloned()
+    };
+    let mut peers: Vec<_> = regions.filter_map(newest).filter(|settings| settings.revision > 0).collect();
+    if peers.is_empty() {
+        let written = target.file().ok().map(|file| provision::founding_settings(&file)).transpose()?;
+        peers.push(written.flatten().unwrap_or_default().into());
+    }
+    peers.iter_mut().for_each(|settings| flags.apply(settings));
+    ensure!(
+        peers.iter().all(|settings| settings.is_like(&peers[0])),
+        "the other regions' settings differ, as `sennit status` shows; choose the new region's with --retain-age, \
+         --retain-bytes and --bucket"
+    );
+    Ok(peers.swap_remove(0))
+}
+
+/// Changes every region that it can, even if one of them cannot be changed.
+async fn set(target: &Target, flags: &SettingsFlags, is_bucket_copied: bool) -> anyhow::Result<()> {
+    if flags.is_empty() {
+        return Err(Exit::usage("name a setting to change; `sennit status` shows the present ones"));
+    }
+    let mut clients = target.start_all()?;
+    if target.region.is_some() {
+        let only = target.origin(&target.cluster()?)?;
+        clients.retain(|client| client.origin() == only);
+    } else {
+        let regions = Status::gather(&clients).await.regions;
+        clients.retain(|client| !regions[usize::from(client.origin().0)].retired);
+    }
+    let changes =
+        clients.iter().map(|client| settings::change(client, |it| flags.apply(it), is_bucket_copied));
+    futures::future::join_all(changes).await.into_iter().collect()
 }
 
 /// Fails with the reason of a lane that still waits.

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use clap::Args;
-use humantime::{format_duration, parse_duration};
+use humantime::parse_duration;
 use sennit_lab::cluster::{CLUSTER_FILE, ClusterError, Link, LocalCluster, MAX_PROXIED_NODES, Plan};
 use sennit_node::provision::ADMIN_TOKEN_FILE;
 
 use crate::exit::{self, Exit};
+use crate::settings::{self, SettingsFlags};
 use crate::target::{DEV_CLUSTER_FILE, Target};
 use crate::{control, status};
 
@@ -48,15 +49,8 @@ pub struct Dev {
     /// The nodes' ports count up from here, and 0 takes any [default: 7400, 7410, … by region, if free]
     #[arg(long, value_name = "N", env = "SENNIT_DEV_PORT")]
     port: Option<u16>,
-    /// Drop entries older than this, such as 10m
-    #[arg(long, value_name = "AGE", value_parser = parse_duration)]
-    retain_age: Option<Duration>,
-    /// Drop a region's oldest entries when its log is larger than this, such as 1GiB
-    #[arg(long, value_name = "SIZE")]
-    retain_bytes: Option<ByteSize>,
-    /// Keep history and a backup in s3://BUCKET/PREFIX, or in a folder that exists
-    #[arg(long, value_name = "URL")]
-    bucket: Option<String>,
+    #[command(flatten)]
+    settings: SettingsFlags,
     /// Give each node a disk of only this size
     #[arg(long, value_name = "SIZE")]
     max_bytes: Option<ByteSize>,
@@ -97,21 +91,14 @@ impl Dev {
             prefer_usual_ports: self.port.is_none(),
             rtt: self.rtt,
             tls: self.tls,
+            settings: self.settings.to_config(),
             links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
             ..usual
         };
         plan.proxy_all = !self.direct && plan.regions.len().saturating_mul(plan.nodes) <= MAX_PROXIED_NODES;
         plan.node_config.insert("dev_socket".into(), format!("../{}", control::NAME).into());
-        if let Some(bucket) = &self.bucket {
-            plan.set("storage", "bucket", sennit_node::provision::bucket_of(bucket, "dev")?);
-        }
-        if let Some(age) = self.retain_age {
-            plan.set("storage", "retain_age", format_duration(age).to_string());
-        }
-        for (key, size) in [("retain_bytes", self.retain_bytes), ("max_bytes", self.max_bytes)] {
-            if let Some(size) = size {
-                plan.set("storage", key, i64::try_from(size.as_u64()).unwrap_or(i64::MAX));
-            }
+        if let Some(size) = self.max_bytes {
+            plan.set("storage", "max_bytes", i64::try_from(size.as_u64()).unwrap_or(i64::MAX));
         }
         Ok(plan)
     }
@@ -120,7 +107,11 @@ impl Dev {
     async fn attend(&self, cluster: &LocalCluster, started: Instant) -> anyhow::Result<()> {
         let target =
             Target { cluster: Some(cluster.cluster_file()), token: cluster.token(), ..Target::default() };
-        let status = status::wait_for_health(&target, READY_TIMEOUT, false).await?;
+        // Regions that are resumed keep their settings, but for those that have a flag.
+        for client in if self.settings.is_empty() { Vec::new() } else { target.start_all()? } {
+            settings::change(&client, |it| self.settings.apply(it), false).await?;
+        }
+        let status = status::wait_for_health(&target, READY_TIMEOUT, Default::default()).await?;
         let headline = match status.healthy {
             true => format!("Ready in {:.1} s.", started.elapsed().as_secs_f64()),
             false => format!("{status}\nRunning, but not healthy yet."),

@@ -99,7 +99,10 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         ],
     ),
     ("fault", &["sennit fault split east far", "sennit fault heal", "sennit fault restart east-1 --wipe"]),
-    ("admin", &["sennit admin drain east-2", "sennit admin enlist east-2", "sennit admin finalize --yes"]),
+    (
+        "admin",
+        &["sennit admin drain east-2", "sennit admin set --retain-age 7d", "sennit admin finalize --yes"],
+    ),
     ("bench", &["sennit bench testing/workloads/light.toml --report report.html"]),
     ("check", &["sennit check history.jsonl"]),
     (

@@ -4,11 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
+use sennit::status::SettingsStatus;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
 use sennit_node::restore::{RegionPoint, RestoreOptions, restore};
 use sennit_wire::Cluster;
 
 use crate::progress::Progress;
+use crate::settings::SettingsFlags;
 use crate::target::Target;
 
 #[derive(Args)]
@@ -25,9 +27,8 @@ pub struct Init {
     /// How many lanes share them out; allow two for each node of the largest region to come [default: two for each node, and at least 16]
     #[arg(long)]
     lanes: Option<u16>,
-    /// Keep history and a backup in s3://BUCKET/PREFIX or a shared folder; {region} stands for a region's name
-    #[arg(long, value_name = "URL")]
-    bucket: Option<String>,
+    #[command(flatten)]
+    settings: SettingsFlags,
 }
 
 #[derive(Args)]
@@ -62,7 +63,8 @@ impl Init {
     pub fn run(self) -> anyhow::Result<()> {
         let nodes = self.regions.iter().map(|(_, sites)| sites.len()).max().unwrap_or(0);
         let lanes = self.lanes.unwrap_or(Cluster::default_lanes(self.shards, nodes));
-        let cluster = provision::init(&self.dir, self.shards, lanes, &self.regions, self.bucket.as_deref())?;
+        let cluster =
+            provision::init(&self.dir, self.shards, lanes, &self.regions, &self.settings.to_config())?;
         print_next_steps(&self.dir, &cluster);
         eprintln!("  sennit admin found    # once, when every node is up");
         eprintln!("  sennit status");
@@ -91,6 +93,11 @@ impl Restore {
                 "  shard {shard} lacks entries that were trimmed after that point, before they were uploaded"
             );
         }
+        let settings = SettingsStatus::new(&restored.settings, "{region}");
+        eprintln!(
+            "Every region has {}'s retention, until `sennit admin set` changes it: {settings}",
+            restored.source
+        );
         print_next_steps(dir, &restored.cluster);
         eprintln!("  sennit status --wait 60    # its regions are founded already");
         Ok(())

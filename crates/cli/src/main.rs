@@ -26,6 +26,7 @@ mod kept;
 mod memory;
 mod progress;
 mod read;
+mod settings;
 mod shards;
 mod snapshot;
 mod status;

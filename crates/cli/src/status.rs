@@ -22,17 +22,27 @@ pub struct Status {
     /// Wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait: Option<Duration>,
-    /// Call the cluster healthy even if full disks make it refuse appends
-    #[arg(long)]
-    excuse_full_disks: bool,
+    #[command(flatten)]
+    excuses: Excuses,
     /// Print it all as one JSON object
     #[arg(long)]
     json: bool,
 }
 
+/// What a rolling restart need not wait for, since it is the cure.
+#[derive(Args, Clone, Copy, Default)]
+pub struct Excuses {
+    /// Call the cluster healthy even if full disks make it refuse appends
+    #[arg(long)]
+    excuse_full_disks: bool,
+    /// Call the cluster healthy even if the nodes' files differ, as they do during a rolling restart
+    #[arg(long)]
+    excuse_differing_files: bool,
+}
+
 impl Status {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
-        let status = wait_for_health(target, self.wait.unwrap_or_default(), self.excuse_full_disks).await?;
+        let status = wait_for_health(target, self.wait.unwrap_or_default(), self.excuses).await?;
         let text = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
         // The exit status is an answer too, even for a reader that has stopped listening.
         let _ = writeln!(io::stdout(), "{text}");
@@ -48,7 +58,7 @@ impl Status {
 pub async fn wait_for_health(
     target: &Target,
     wait: Duration,
-    excuse_full_disks: bool,
+    excuses: Excuses,
 ) -> anyhow::Result<sennit::Status> {
     let (start, mut progress) = (Instant::now(), Progress::start());
     // A `dev` that was started a moment ago may not have written the file, or begun to listen.
@@ -60,7 +70,10 @@ pub async fn wait_for_health(
     let clients = target.start_all()?;
     loop {
         let mut status = sennit::Status::gather(&clients).await;
-        if excuse_full_disks {
+        if excuses.excuse_differing_files {
+            status.excuse_differing_files();
+        }
+        if excuses.excuse_full_disks {
             status.excuse_full_disks();
         }
         let timeout = if status.may_be_moving_lanes() { wait.max(MOVE_TIMEOUT) } else { wait };

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ring::rand::SystemRandom;
-use sennit_wire::{AdminCommand, Cluster, EpochVector, NodeInfo, Origin, Report, Stamp, Token};
+use sennit_wire::{
+    AdminCommand, Cluster, EpochVector, NodeInfo, Origin, RegionSettings, Rejection, Report, Stamp, Token,
+};
 
 use crate::connection::{self, Dialer};
-use crate::machine::{self, FindDeps, GatherReports, OpenWriter, RunAdminCommand};
-use crate::shared::{LockedState, Shared};
+use crate::machine::{self, FindDeps, GatherReports, OpenWriter, RunAdminCommand, SetSettings};
+use crate::shared::{ConnectionFailure, LockedState, SendQueue, Shared};
 use crate::{
     AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError, driver,
 };
@@ -47,9 +49,10 @@ impl Client {
             let all_failed = state.send_queues.values().all(|line| line.failure.is_some());
             let is_down = began.elapsed() >= refused_timeout
                 && !state.send_queues.is_empty()
-                && state.send_queues.values().all(|line| {
-                    line.failure.as_ref().is_some_and(crate::shared::ConnectionFailure::is_refusal)
-                });
+                && state
+                    .send_queues
+                    .values()
+                    .all(|line| line.failure.as_ref().is_some_and(ConnectionFailure::is_refusal));
             let is_settled =
                 state.machine.has_met_region() || is_down || all_failed && lasting_failure(&state).is_some();
             if is_settled { Poll::Ready(()) } else { Poll::Pending }
@@ -123,10 +126,50 @@ impl Client {
         self.shared().run(GatherReports::default()).await
     }
 
+    /// The name of each node that has lately turned this client away, and why.
+    pub(crate) fn rejections(&self) -> Vec<(String, Rejection)> {
+        let state = self.shared().state.lock();
+        let rejection = |line: &SendQueue| match &line.failure {
+            Some(ConnectionFailure::Rejected(rejection)) => Some((line.name.clone(), rejection.clone())),
+            _ => None,
+        };
+        state.send_queues.values().filter_map(rejection).collect()
+    }
+
     /// Gives the region's controller an order, and waits until a report shows that it was taken.
     pub async fn order(&self, order: AdminCommand) -> Result<(), OrderError> {
         self.check_order(order).await?;
         self.shared().run(RunAdminCommand::new(order)).await
+    }
+
+    /// The region's committed settings. It needs the admin grant. [Reports](Self::reports) have each node's copy.
+    pub async fn settings(&self) -> Result<RegionSettings, OrderError> {
+        self.shared().run(SetSettings::new(RegionSettings::default(), false)).await
+    }
+
+    /// Changes the region's settings, and returns them once that is committed. It needs the admin grant.
+    ///
+    /// It refuses to leave a bucket that has the only copy of anything, unless `is_bucket_copied` says that every
+    /// object has been copied to the new one.
+    pub async fn change_settings(
+        &self,
+        change: impl Fn(&mut RegionSettings),
+        is_bucket_copied: bool,
+    ) -> Result<RegionSettings, OrderError> {
+        let mut present = self.settings().await?;
+        // Another operator's change may come between, and this one is then made on top of it.
+        loop {
+            let mut wanted = present.clone();
+            change(&mut wanted);
+            if present.revision > 0 && wanted.is_like(&present) {
+                return Ok(present);
+            }
+            wanted.revision = present.revision + 1;
+            present = self.shared().run(SetSettings::new(wanted.clone(), is_bucket_copied)).await?;
+            if present == wanted {
+                return Ok(present);
+            }
+        }
     }
 
     /// Says whether the order makes sense, without giving it.

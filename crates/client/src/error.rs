@@ -4,7 +4,9 @@
 
 use std::path::PathBuf;
 
-use sennit_wire::{BadTopic, Lane, Malformed, Outage, Refusal, Rejection, Retain, Shard, Stamp};
+use sennit_wire::{
+    BadTopic, Lane, Malformed, Outage, Refusal, Rejection, Retain, SettingsRefusal, Shard, Stamp,
+};
 use thiserror::Error;
 
 use crate::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
@@ -650,6 +652,10 @@ pub enum OrderError {
     NodeIsRunning,
     #[error("the node has been forgotten, which is for good; add the machine again under a new name")]
     NodeIsForgotten,
+    #[error(transparent)]
+    Settings(SettingsRefusal),
+    #[error(transparent)]
+    Outage(Outage),
     #[error(transparent)]
     Refused(Refusal),
 }

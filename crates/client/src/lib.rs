@@ -71,7 +71,8 @@ pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, EpochVector, Lane, Malformed,
-    NodeId, NodeInfo, Origin, Outage, Refusal, Report, Retain, Shard, ShardSet, Stamp, TopicId,
+    NodeId, NodeInfo, Origin, Outage, Refusal, RegionSettings, Report, Retain, SettingsRefusal, Shard,
+    ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use sennit_protocol::Tuning;
-use sennit_storage::{Bucket, Options};
-use sennit_wire::{Cluster, NodeInfo, Origin};
+use sennit_storage::Options;
+use sennit_wire::{Cluster, FileSetting, NodeFile, NodeInfo, Origin, RegionSettings};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::error::{NodeError, read_text};
@@ -47,6 +46,7 @@ pub struct NodeConfig {
     pub dial: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub storage: StorageConfig,
+    /// All nodes of a region must have the same, but for `round`, `relay_above_bytes_per_s` and `unsynced_copy_bytes`. `status` checks that.
     #[serde(default, skip_serializing_if = "is_default")]
     pub tuning: Tuning,
 }
@@ -73,14 +73,8 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
-    /// Where to keep history and a backup: `s3://BUCKET/PREFIX`, or a folder that all of the region's nodes share.
-    pub bucket: Option<String>,
     #[serde(deserialize_with = "size")]
     pub local_bytes: Option<u64>,
-    #[serde(with = "humantime_serde")]
-    pub retain_age: Option<Duration>,
-    #[serde(deserialize_with = "size")]
-    pub retain_bytes: Option<u64>,
     #[serde(deserialize_with = "size")]
     pub max_bytes: Option<u64>,
     #[serde(deserialize_with = "size")]
@@ -93,13 +87,34 @@ pub struct StorageConfig {
     pub compact_after: Option<Duration>,
 }
 
+/// A region's first settings, as `sennit init` and workloads write them down. No node reads this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RegionConfig {
+    /// The region keeps each entry for at least this long after it is appended or admitted there.
+    #[serde(with = "humantime_serde")]
+    pub retain_age: Option<Duration>,
+    /// The region keeps at least this much of its newest log, counting each record once and no padding.
+    #[serde(deserialize_with = "size")]
+    pub retain_bytes: Option<u64>,
+    /// Where it keeps history and a backup: `s3://BUCKET/PREFIX`, or a folder that all of its nodes share. `{region}` stands for its name.
+    pub bucket: Option<String>,
+}
+
+impl From<RegionConfig> for RegionSettings {
+    fn from(RegionConfig { retain_age, retain_bytes, bucket }: RegionConfig) -> Self {
+        let mut settings = Self { retain_bytes, bucket, ..Self::default() };
+        settings.set_retain_age(retain_age);
+        settings
+    }
+}
+
 /// A config that has been checked against its cluster file, with its paths resolved.
 pub struct Settings {
     pub config: NodeConfig,
     pub cluster: Cluster,
     pub origin: Origin,
     pub info: NodeInfo,
-    pub bucket: Option<Arc<dyn Bucket>>,
 }
 
 impl NodeConfig {
@@ -142,11 +157,9 @@ impl StorageConfig {
             cache_bytes: self.cache_bytes.unwrap_or(usual.cache_bytes),
             reserve_bytes: self.reserve_bytes.unwrap_or(usual.reserve_bytes),
             max_bytes: self.max_bytes,
-            retain_bytes: self.retain_bytes,
-            retain_age: self.retain_age,
             compact_after: self.compact_after.or(usual.compact_after),
-            has_bucket: self.bucket.is_some(),
             local_bytes: self.local_bytes,
+            ..usual
         }
     }
 
@@ -155,8 +168,6 @@ impl StorageConfig {
             Err("segment_bytes must be from 4KiB to 2GiB".into())
         } else if self.compact_after.is_some_and(|after| after < Duration::from_millis(100)) {
             Err("compact_after must be 100ms or more".into())
-        } else if self.local_bytes.is_some() && self.bucket.is_none() {
-            Err("local_bytes needs a bucket; without one, use retain_bytes".into())
         } else if self.local_bytes.is_some_and(|bytes| bytes < 1 << 20) {
             Err("local_bytes must be 1MiB or more".into())
         } else if self.max_bytes.is_some_and(|max_bytes| max_bytes <= self.reserve_bytes.unwrap_or(0)) {
@@ -169,8 +180,10 @@ impl StorageConfig {
 
 impl Settings {
     pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let text = read_text(path)?;
+        refuse_region_settings(&text).map_err(|mistake| NodeError::mistake(path, mistake))?;
         let mut config: NodeConfig =
-            toml::from_str(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))?;
+            toml::from_str(&text).map_err(|error| NodeError::mistake(path, error))?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let optional = config.tokens.iter_mut().chain(&mut config.dev_socket).chain(tls);
         for named in [&mut config.cluster, &mut config.data].into_iter().chain(optional) {
@@ -184,12 +197,35 @@ impl Settings {
             return Err(NodeError::mistake(path, mistake));
         };
         config.check(&cluster).map_err(|mistake| NodeError::mistake(path, mistake))?;
-        let bucket =
-            config.storage.bucket.as_ref().map(|it| crate::bucket::open(it, &beside(path, Path::new(""))));
-        let bucket =
-            bucket.transpose().map_err(|error| NodeError::mistake(path, format!("[storage] {error}")))?;
-        Ok(Self { origin, info: info.clone(), bucket, config, cluster })
+        Ok(Self { origin, info: info.clone(), config, cluster })
     }
+}
+
+/// These were once in each node's file. A node must not start as if they were in force.
+fn refuse_region_settings(text: &str) -> Result<(), String> {
+    let config = text.parse::<toml::Table>().unwrap_or_default();
+    let is_given = |key: &&str| config.get("storage").is_some_and(|storage| storage.get(key).is_some());
+    match ["retain_age", "retain_bytes", "bucket"].into_iter().find(is_given) {
+        Some(key) => Err(format!(
+            "[storage] {key} is a setting of the whole region; remove it from this file, and use `sennit admin set --{}`",
+            key.replace('_', "-")
+        )),
+        None => Ok(()),
+    }
+}
+
+/// What nodes are compared by. A cluster file's lists of nodes are left out, since nodes learn of each other.
+pub(crate) fn file_settings(cluster: &Cluster, tuning: &Tuning) -> Vec<FileSetting> {
+    /// These suit a machine, and no promise rests on them.
+    const OWN_TUNING: [&str; 3] = ["relay_above_bytes_per_s", "round", "unsynced_copy_bytes"];
+
+    let regions: Vec<_> = cluster.regions.iter().map(|region| region.name.as_str()).collect();
+    let regions = FileSetting { file: NodeFile::Cluster, name: "regions".into(), value: regions.join(", ") };
+    let tuning = toml::Table::try_from(tuning).unwrap_or_default().into_iter();
+    let tuning = tuning.filter(|(key, _)| !OWN_TUNING.contains(&key.as_str())).map(|(key, value)| {
+        FileSetting { file: NodeFile::Config, name: format!("tuning.{key}"), value: value.to_string() }
+    });
+    tuning.chain([regions]).collect()
 }
 
 pub fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {

@@ -49,7 +49,7 @@ mod transport;
 
 #[doc(hidden)]
 pub use alarm::Alarm;
-pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
+pub use config::{LogFormat, NodeConfig, RegionConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::{Node, WrapDisk};
 #[doc(hidden)]

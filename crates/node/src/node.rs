@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
 
-use crate::config::Settings;
+use crate::config::{Settings, file_settings};
 use crate::dispatch::serve;
 use crate::engine::Engine;
 use crate::engine::disks::{BucketThreads, Disks};
@@ -59,7 +59,7 @@ impl Node {
         wrap_disk: WrapDisk,
     ) -> Result<Self, NodeError> {
         let tls = Tls::load(&settings)?;
-        let Settings { config, cluster, origin, info, bucket } = settings;
+        let Settings { config, cluster, origin, info } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;
         let may_be_exposed = insecure || (tls.is_some() && config.tokens.is_some());
         let address = resolve(config.listen.as_ref().unwrap_or(&info.address), may_be_exposed)?;
@@ -76,6 +76,7 @@ impl Node {
             Store::open(&*disk, identity, config.storage.options(), seed, clock::wall_ms())
                 .map_err(unusable)?;
         let rounds = Rounds::new(config.tuning.round);
+        let file_settings = file_settings(&cluster, &config.tuning);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
         let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
@@ -97,6 +98,7 @@ impl Node {
             io_threads,
             tls,
             tokens,
+            file_settings,
             dev_socket: config.dev_socket,
             metrics,
             leaving: false.into(),
@@ -111,10 +113,7 @@ impl Node {
             let disk = disk.clone();
             node.spawn(name, move |shared| jobs.run(&*disk, &shared.inbox))?;
         }
-        let bucket = bucket
-            .map(|it| BucketThreads::spawn(&node.shared, &it))
-            .transpose()
-            .map_err(NodeError::System)?;
+        let bucket = BucketThreads::spawn(&node.shared).map_err(NodeError::System)?;
         let mut engine = Box::new(Engine::new(node.shared.clone(), server, started, disks, bucket, end));
         for ThreadSpec { name, number, is_paced, engine: engine_thread, commands } in specs {
             let runner = engine_thread.map(|thread| engine.add_thread(thread));

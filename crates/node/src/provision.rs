@@ -5,6 +5,7 @@
 //! tokens.toml                   for every node
 //! east-1/                       for that node: node.toml, node.pem, node.key
 //! authority.key  admin.token    for the operator alone
+//! founding.toml                 for `sennit admin found`: the regions' first settings
 //! ```
 
 use std::error::Error;
@@ -17,9 +18,9 @@ use rcgen::{
 };
 use rustls::pki_types::DnsName;
 use sennit::{AdminCommand, Client, ClientOptions};
-use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region};
+use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region, RegionSettings};
 
-use crate::config::{NodeConfig, StorageConfig, TlsConfig, read_cluster};
+use crate::config::{NodeConfig, RegionConfig, TlsConfig, read_cluster};
 use crate::error::{NodeError, read_text};
 use crate::files::{Secrecy, write_file};
 use crate::resources::random;
@@ -29,10 +30,14 @@ use crate::security::tokens::TokensFile;
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const TOKENS_FILE: &str = "tokens.toml";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
+const FOUNDING_FILE: &str = "founding.toml";
 const CONFIG_FILE: &str = "node.toml";
 pub const DATA_FOLDER: &str = "data";
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
+
+const FOUNDING_NOTE: &str =
+    "# `sennit admin found` gives these settings to the first regions. After that, use `sennit admin set`.\n";
 
 /// HTTP is served this far above a node's own port.
 pub const HTTP_PORT_OFFSET: u16 = 1000;
@@ -67,14 +72,13 @@ impl FromStr for Site {
     }
 }
 
-/// Makes a new cluster's authority, certificates, configs and first token in `folder`. In `bucket`, `{region}` stands
-/// for the name of each node's region.
+/// Makes a new cluster's authority, certificates, configs and first token in `folder`.
 pub fn init(
     folder: &Path,
     shards: u32,
     lanes: u16,
     regions: &[(String, Vec<Site>)],
-    bucket: Option<&str>,
+    settings: &RegionConfig,
 ) -> Result<Cluster, NodeError> {
     expect_no_cluster(folder)?;
     let mut cluster = Cluster {
@@ -88,7 +92,16 @@ pub fn init(
     };
     enlist_all(&mut cluster, regions)
         .map_err(|mistake| NodeError::mistake(&folder.join(CLUSTER_FILE), mistake))?;
-    write_cluster(folder, &mut cluster, bucket).map(|()| cluster)
+    let text = toml::to_string(settings).map_err(|error| NodeError::mistake(folder, error))?;
+    write_file(&folder.join(FOUNDING_FILE), &format!("{FOUNDING_NOTE}{text}"), Secrecy::Public)?;
+    write_cluster(folder, &mut cluster).map(|()| cluster)
+}
+
+/// The settings that [`init`] wrote beside this cluster file, if it did.
+pub fn founding_settings(cluster_file: &Path) -> Result<Option<RegionConfig>, NodeError> {
+    let path = cluster_file.with_file_name(FOUNDING_FILE);
+    let read = || toml::from_str(&read_text(&path)?).map_err(|error| NodeError::mistake(&path, error));
+    path.exists().then(read).transpose()
 }
 
 pub fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
@@ -105,25 +118,20 @@ pub fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Res
     cluster.check().map_err(|mistake| mistake.0)
 }
 
-pub fn write_cluster(folder: &Path, cluster: &mut Cluster, bucket: Option<&str>) -> Result<(), NodeError> {
-    let location = |region: &Region| bucket.map(|bucket| bucket_of(bucket, &region.name)).transpose();
-    let buckets = cluster.regions.iter().map(location).collect::<Result<Vec<_>, _>>()?;
+pub fn write_cluster(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
     secure(folder, cluster)?;
-    for (origin, node) in cluster.nodes() {
-        write_node_files_with(folder, cluster.id, node, buckets[usize::from(origin.0)].clone())?;
-    }
+    cluster.nodes().try_for_each(|(_, node)| write_node_files(folder, cluster.id, node))?;
     write_file(&folder.join(CLUSTER_FILE), &cluster.to_toml(), Secrecy::Public)
 }
 
-/// What a region's configs should call a bucket. A folder is made absolute, since their paths are relative to them.
-pub fn bucket_of(pattern: &str, region: &str) -> Result<String, NodeError> {
-    let location = pattern.replace("{region}", region);
+/// Checks the form of a bucket's URL, as a region's settings will have it. A folder is made absolute.
+pub fn bucket_url(given: &str) -> Result<String, NodeError> {
     let resolved =
-        crate::bucket::open(&location, Path::new("")).and_then(|_| match location.contains("://") {
-            true => Ok(location.clone()),
-            false => std::path::absolute(&location).map(|path| path.to_string_lossy().into_owned()),
+        crate::bucket::open(&given.replace("{region}", "region")).and_then(|_| match given.contains("://") {
+            true => Ok(given.into()),
+            false => std::path::absolute(given).map(|path| path.to_string_lossy().into_owned()),
         });
-    resolved.map_err(|cause| NodeError::Bucket { location, cause })
+    resolved.map_err(|cause| NodeError::Bucket { location: given.into(), cause })
 }
 
 /// Makes a cluster's authority and its first token in `folder`, and names the authority in `cluster`.
@@ -138,18 +146,13 @@ pub fn secure(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
     write_file(&folder.join(ADMIN_TOKEN_FILE), &format!("{token}\n"), Secrecy::Secret)
 }
 
-/// Adds a node to a region that [`init`] made, or to a new region. It gets the bucket of its region's
-/// other nodes, if their configs are here.
+/// Adds a node to a region that [`init`] made, or to a new region.
 pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeInfo, NodeError> {
     let folder = cluster_file.parent().unwrap_or(Path::new(""));
     let mut cluster = read_cluster(cluster_file)?;
     let node =
         enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
-    let peers = cluster.regions.iter().filter(|it| it.name == region).flat_map(|it| &it.nodes);
-    let configs = peers.filter_map(|peer| read_text(&folder.join(&peer.name).join(CONFIG_FILE)).ok());
-    let bucket =
-        configs.filter_map(|text| toml::from_str::<NodeConfig>(&text).ok()?.storage.bucket).next_back();
-    write_node_files_with(folder, cluster.id, &node, bucket)?;
+    write_node_files(folder, cluster.id, &node)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
@@ -188,15 +191,6 @@ fn authority(cluster: ClusterId) -> CertificateParams {
 
 /// Writes a node's folder inside the one that [`secure`] was given.
 pub fn write_node_files(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
-    write_node_files_with(folder, cluster, node, None)
-}
-
-fn write_node_files_with(
-    folder: &Path,
-    cluster: ClusterId,
-    node: &NodeInfo,
-    bucket: Option<String>,
-) -> Result<(), NodeError> {
     let key_path = folder.join(AUTHORITY_KEY_FILE);
     let key = KeyPair::from_pem(&read_text(&key_path)?);
     let issuer = Issuer::new(authority(cluster), key.map_err(|error| NodeError::mistake(&key_path, error))?);
@@ -222,7 +216,6 @@ fn write_node_files_with(
     let config = NodeConfig {
         tls: Some(files),
         tokens: Some(Path::new("..").join(TOKENS_FILE)),
-        storage: StorageConfig { bucket, ..StorageConfig::default() },
         ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), DATA_FOLDER)
     };
     write_file(&folder.join(CONFIG_FILE), &config.to_toml(), Secrecy::Public)
@@ -233,10 +226,14 @@ pub fn tls_files() -> TlsConfig {
     TlsConfig { certificate: "node.pem".into(), key: "node.key".into() }
 }
 
-/// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that is
-/// on their disks. It is for programs that start nodes themselves, and may be called from any thread.
-pub fn found(options: ClientOptions) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let order = async { Ok(Client::start(options)?.order(AdminCommand::Found).await?) };
+/// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that and its settings
+/// are on their disks. It is for programs that start nodes themselves, and may be called from any thread.
+pub fn found(options: ClientOptions, settings: RegionSettings) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let order = async {
+        let client = Client::start(options)?;
+        client.order(AdminCommand::Found).await?;
+        Ok(client.change_settings(|it| *it = settings.clone(), false).await.map(drop)?)
+    };
     let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(order);
     std::thread::scope(|scope| scope.spawn(run).join().expect("the client does not panic"))
 }

@@ -41,7 +41,7 @@ pub fn room_for_clients() -> usize {
     (file_limit() / 8 * 5).min(USUAL_MAX_CLIENTS) as usize
 }
 
-/// Fills in what the protocol cannot know.
+/// Says what the process uses.
 pub fn describe(report: &mut Report) {
     report.pid = process::id();
     report.cpu_ms = cpu_time().as_millis() as u64;

@@ -9,7 +9,7 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use sennit_protocol::restore::{Backup, Restore, RestoredStream};
 use sennit_storage::{Bucket, FileDisk, Identity, read_manifest};
-use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, Shard, Stream};
+use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, RegionSettings, Shard, Stream};
 
 use crate::error::NodeError;
 use crate::provision::{self, DATA_FOLDER, Site};
@@ -28,7 +28,7 @@ pub struct RestoreOptions<'a> {
     pub from: &'a str,
     /// Whose uploads to use, as a region's name or its folder's. By default, those with the newest record.
     pub source: Option<&'a str>,
-    /// The new cluster's bucket, as for [`crate::provision::init`].
+    /// The new cluster's bucket, in which `{region}` stands for each region's name.
     pub bucket: &'a str,
     pub folder: &'a Path,
     /// Each region that was not retired, with its new nodes.
@@ -39,6 +39,8 @@ pub struct Restored {
     pub cluster: Cluster,
     /// The region whose uploads were used.
     pub source: String,
+    /// What every region begins with.
+    pub settings: RegionSettings,
     /// One for each region.
     pub point: Vec<RegionPoint>,
     /// The shards that lack entries from before that point, because a later trim took them before they were uploaded.
@@ -65,21 +67,22 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     provision::expect_no_cluster(folder)?;
     let plan = backup.plan(&*old, u64::from_le_bytes(random()), clock::wall_ms()).map_err(about(from))?;
 
-    let mut targets = Vec::new();
+    let bucket = provision::bucket_url(bucket)?;
+    let (settings, mut targets) = (plan.settings(&bucket), Vec::new());
     for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
-        let location = provision::bucket_of(bucket, &region.name)?;
+        let location = settings.bucket_in(&region.name).expect("a restored region has a bucket");
         let new = open(&location)?;
         expect_unused(&*new, &plan, origin).map_err(about(&location))?;
         targets.push((origin, new));
     }
     let streams = copy(&plan, &*old, &targets, progress).map_err(NodeError::Restore)?;
 
-    provision::write_cluster(folder, &mut cluster, Some(bucket))?;
+    provision::write_cluster(folder, &mut cluster)?;
     for (origin, _) in targets {
         let node = &cluster.regions[usize::from(origin.0)].nodes[0];
         let path = folder.join(&node.name).join(DATA_FOLDER);
         let identity = Identity { cluster: cluster.id, node: node.id, origin, layout: cluster.layout() };
-        let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams));
+        let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams, &bucket));
         seeded.map_err(|cause| NodeError::Unwritable { path, cause })?;
     }
     let point = |(origin, region): (Origin, &Region)| {
@@ -94,11 +97,11 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     };
     let point = cluster.origins().zip(&cluster.regions).map(point).collect();
     let overtaken = streams.values().flat_map(|it| it.overtaken.keys().copied()).collect();
-    Ok(Restored { source: region_of(plan.backup()).into(), point, overtaken, cluster })
+    Ok(Restored { source: region_of(plan.backup()).into(), settings, point, overtaken, cluster })
 }
 
 fn open(location: &str) -> Result<Arc<dyn Bucket>, NodeError> {
-    bucket::open(location, Path::new("")).map_err(about(location))
+    bucket::open(location).map_err(about(location))
 }
 
 fn about(location: &str) -> impl FnOnce(io::Error) -> NodeError {

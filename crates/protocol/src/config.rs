@@ -15,7 +15,8 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// Settings with good defaults. Give all nodes of a region the same.
+/// Settings with good defaults. All nodes of a region must have the same, but for `round`, `relay_above_bytes_per_s` and
+/// `unsynced_copy_bytes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {

@@ -20,6 +20,7 @@
 //! | `log` | How is a record built, committed, and handed to another replica? |
 //! | `atomic` | How do several lanes agree on one stamp? |
 //! | `epoch` | When does a region admit another's entries? |
+//! | `settings` | What does a region keep, and where, and how does each node learn that? |
 //! | `retention` | What may a lane drop? |
 //! | `head` | How does an append become a committed record? |
 //! | `replica` | Which role does this node have in a lane, and how does a new generation take over? |
@@ -60,6 +61,7 @@ mod retention;
 mod rollback;
 mod scheduler;
 mod server;
+mod settings;
 mod shares;
 mod shipping;
 mod state;

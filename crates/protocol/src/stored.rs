@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Schema, Wire};
+use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Record, RegionSettings, Schema, Wire};
 
 use crate::archive::LaneManifest;
 use crate::config::Tuning;
@@ -42,6 +42,12 @@ pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
         recovered.state.clone().and_then(|it| LaneState::from_versioned_bytes(it).ok()).unwrap_or_default();
     recovered.records.iter().all(|record| state.apply_record(record, &Tuning::default()).is_ok())
         && state.keys.missing_runs().all(|name| recovered.attachments.contains_key(&name.0))
+}
+
+/// For a simulator's checks: the region's settings, if the record changes them.
+pub fn settings_in(record: &Record) -> Option<RegionSettings> {
+    let settings = |change| if let Change::Settings(settings) = change { Some(*settings) } else { None };
+    Change::all_in(record).flatten().filter_map(settings).last()
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {

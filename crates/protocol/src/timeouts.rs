@@ -210,6 +210,8 @@ pub const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 // Retention
 
+/// How often the epoch lane's head repeats the region's settings, in case a node missed a change.
+pub const SETTINGS_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a head measures its lane, and looks for something to trim.
 pub const TRIM_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a message of retention that may have been lost is sent again.

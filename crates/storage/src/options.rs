@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use sennit_wire::RegionSettings;
+
 use crate::format::BLOCK_BYTES;
 
 const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
@@ -53,6 +55,11 @@ impl Default for Options {
 }
 
 impl Options {
+    pub(crate) fn follow(&mut self, settings: &RegionSettings) {
+        (self.retain_age, self.retain_bytes) = (settings.retain_age(), settings.retain_bytes);
+        self.has_bucket = settings.bucket.is_some();
+    }
+
     pub(crate) fn full_segment_bytes(&self) -> u64 {
         let limits =
             [self.retain_bytes, self.max_bytes, self.local_bytes.map(|bytes| bytes.max(MIN_LOCAL_BYTES))]
@@ -70,7 +77,7 @@ impl Options {
     }
 
     pub(crate) fn max_extent_bytes(&self) -> Option<u64> {
-        self.retain_bytes.map(|bytes| bytes / EXTENTS_IN_RETAINED_BYTES)
+        max_extent_bytes(self.retain_bytes)
     }
 
     /// Whether `compact_after` lies between two readings of the wall clock, which may have jumped back.
@@ -85,4 +92,8 @@ impl Options {
     pub(crate) fn retain_ms(&self) -> Option<u64> {
         self.retain_age.map(|age| age.as_millis().try_into().unwrap_or(u64::MAX))
     }
+}
+
+pub(crate) fn max_extent_bytes(retain_bytes: Option<u64>) -> Option<u64> {
+    retain_bytes.map(|bytes| bytes / EXTENTS_IN_RETAINED_BYTES)
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Origin, Position, Record, Stream, take_number};
+use sennit_wire::{Index, Lane, Origin, Position, Record, RegionSettings, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
 use crate::format::MAX_NUMBER;
@@ -16,6 +16,7 @@ use crate::format::index::{Location, Outline, Row};
 use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
+use crate::options::max_extent_bytes;
 use crate::tail::{Fit, Placed, Tail};
 use crate::tip::Tip;
 use crate::{Disk, Lsn, Recovered, Trim};
@@ -37,6 +38,7 @@ pub struct LogReplay {
     pub damage: u64,
     /// The highest that the log has named.
     pub version: u32,
+    pub settings: Option<RegionSettings>,
 }
 
 impl LogReplay {
@@ -77,16 +79,20 @@ impl LogReplay {
                     tip.move_to(&record);
                 }
             }
-            Item::MetaRecord(meta) => self.learn(*meta),
+            Item::MetaRecord(meta) => self.learn(id, *meta),
         }
     }
 
-    fn learn(&mut self, meta: MetaRecord) {
+    fn learn(&mut self, id: SegmentId, meta: MetaRecord) {
         match meta {
             MetaRecord::Opening(label) => {
                 self.version = self.version.max(take_number(&mut &label[..]).unwrap_or(0))
             }
             MetaRecord::Version(version) => self.version = self.version.max(version),
+            MetaRecord::Settings(settings) => {
+                self.catalog.segment(id.number).max_extent_bytes = max_extent_bytes(settings.retain_bytes);
+                self.settings = Some(settings);
+            }
             MetaRecord::HardState(note) => self.recovered.hard_state = Some(note),
             MetaRecord::Commit(lane, position) => self.prove(lane, position),
             MetaRecord::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {

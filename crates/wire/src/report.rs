@@ -1,6 +1,8 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
-use crate::{Damage, Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, StreamState, Wire};
+use crate::{
+    Damage, Epoch, Generation, Lane, NodeId, Origin, RegionSettings, Routes, Shard, StreamState, Wire,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Report {
@@ -10,10 +12,13 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These three are filled in by the process around the protocol.
+    /// These four are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
+    pub files: Vec<FileSetting>,
+    /// The region's settings, as this node has learned them.
+    pub settings: RegionSettings,
     pub routes: Routes,
     pub controller: ControllerReport,
     pub disk: DiskReport,
@@ -34,6 +39,23 @@ impl Report {
         let missing = self.replicas.iter().filter_map(|replica| replica.oldest_after(region.admitted));
         missing.map(|oldest| oldest.age_ms).max().unwrap_or(0)
     }
+}
+
+/// Something in one of a node's files that must be the same on other nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct FileSetting {
+    pub file: NodeFile,
+    /// These two are for people, as in `tuning.replicas` and `3`.
+    pub name: String,
+    pub value: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub enum NodeFile {
+    /// It must agree with those of the node's region. The other two must agree in the whole cluster.
+    Config,
+    Cluster,
+    Tokens,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

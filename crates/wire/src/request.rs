@@ -2,8 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, RegionUuid, Report, Selection, SharedCutoff, Stamp, Stream, StreamState,
-    TopicDefinition, TopicId, TopicListing, TopicRetention, Wire, WriterId, WriterState,
+    Receipt, Refusal, RegionSettings, RegionUuid, Report, Selection, SettingsRefusal, SharedCutoff, Stamp,
+    Stream, StreamState, TopicDefinition, TopicId, TopicListing, TopicRetention, Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -83,6 +83,14 @@ pub enum Request {
         stream: Stream,
         selection: Selection,
     },
+    /// To the epoch lane's head: changes the region's settings, if these are their next revision. Either way the answer
+    /// has the present ones. So a request that was long delayed cannot undo a later one.
+    SetSettings {
+        id: u64,
+        settings: Box<RegionSettings>,
+        /// The operator has copied every object to the new bucket.
+        is_bucket_copied: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -161,6 +169,12 @@ pub enum Response {
     Cutoffs {
         id: u64,
         cutoffs: Vec<SharedCutoff>,
+    },
+    Settings {
+        id: u64,
+        settings: Box<RegionSettings>,
+        /// Why they were not changed, if the request had their next revision.
+        refusal: Option<SettingsRefusal>,
     },
 }
 

@@ -12,7 +12,8 @@ use sennit::machine::{
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
 use sennit_storage::{Identity, MemoryDisk, Options, Scratch, Store};
 use sennit_wire::{
-    BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, Principal, Region, Request, Response, Shard, Time,
+    BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, Principal, Region, RegionSettings, Request,
+    Response, Shard, Time,
 };
 
 const ROUND: Duration = Duration::from_millis(10);
@@ -48,12 +49,7 @@ pub fn open(node: u16, disk: &MemoryDisk) -> Option<(Store, sennit_storage::Reco
         origin: Origin(node as u8 / 2),
         layout: file().layout(),
     };
-    let options = Options {
-        segment_bytes: 128 << 10,
-        cache_bytes: 0,
-        retain_bytes: Some(1 << 20),
-        ..Options::default()
-    };
+    let options = Options { segment_bytes: 128 << 10, cache_bytes: 0, ..Options::default() };
     Store::open(disk, identity, options, node.into(), 0).ok()
 }
 
@@ -95,6 +91,14 @@ impl Rig {
         }
         rig.replace_users(seed);
         rig.await_acknowledgements(tap);
+        let settings =
+            Box::new(RegionSettings { revision: 1, retain_bytes: Some(1 << 20), ..Default::default() });
+        for (server, _) in &mut rig.nodes {
+            let request = Request::SetSettings { id: 0, settings: settings.clone(), is_bucket_copied: false };
+            tap.request(NodeId(0), &request);
+            server
+                .handle(rig.now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
+        }
         rig
     }
 

@@ -139,7 +139,9 @@ impl Victim {
         let (folder, leases) = (TempDir::new().unwrap(), [lease(), lease()]);
         let [address, http] = leases.each_ref().map(|lease| lease.local_addr().unwrap().to_string());
         let site = Site { address, http: Some(http), zone: String::new() };
-        let cluster = provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])], None).unwrap();
+        let cluster =
+            provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])], &Default::default())
+                .unwrap();
         let token: String = fs::read_to_string(folder.path().join(ADMIN_TOKEN_FILE)).unwrap().trim().into();
 
         let path = folder.path().join("east-1/node.toml");
@@ -154,7 +156,7 @@ impl Victim {
         let trust = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
         let node = Node::start(&path, false).unwrap();
         let options = ClientOptions::from_file(folder.path().join(provision::CLUSTER_FILE)).unwrap();
-        provision::found(options.token(&token)).unwrap();
+        provision::found(options.token(&token), Default::default()).unwrap();
         let victim = Self { _node: node, cluster, token, trust, _folder: folder, _leases: leases };
         victim.assert_unharmed();
         victim

@@ -92,7 +92,7 @@ impl Samples {
         }
         self.add("file", cluster.to_toml());
         self.add("file", NodeConfig::new("east-1", "cluster.toml", "data").to_toml());
-        self.add("file", "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\nretain_age = '7d'\nretain_bytes = '100GiB'\n[tuning]\nepoch = '10ms'\n");
+        self.add("file", "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\ncompact_after = '7s'\nmax_bytes = '100GiB'\n[tuning]\nepoch = '10ms'\n");
         self.add("history", HISTORY);
         let (mut framer, messages) = (Framer::default(), self.kinds["peer"].clone());
         for message in messages.into_iter().filter_map(|bytes| PeerMessage::from_bytes(bytes).ok()) {

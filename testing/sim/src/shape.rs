@@ -6,10 +6,13 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::Tuning;
 use sennit_storage::Options;
-use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region};
+use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region, RegionSettings};
 
 use crate::Limits;
 use crate::rng::{RngExt, ms};
+
+/// A world has one bucket, whatever a region calls it.
+pub(crate) const BUCKET_URL: &str = "s3://simulated";
 
 const REGION_NAMES: [&str; 4] = ["east", "central", "far", "south"];
 
@@ -18,6 +21,7 @@ pub struct Shape {
     /// Its nodes must be numbered from zero, without gaps.
     pub cluster: Cluster,
     pub tuning: Tuning,
+    /// Its retention and its bucket are given to each region as [settings](Self::settings), and not to its nodes.
     pub storage: Options,
     pub client: sennit::machine::Tuning,
     /// A message inside a region takes from half of this to all of it.
@@ -38,6 +42,20 @@ impl Shape {
     /// Regions of three nodes with the default settings, and six shards in three lanes.
     pub fn plain(regions: usize) -> Self {
         Self::of(&vec![3; regions], 3, 6)
+    }
+
+    /// What the operator gives each region once it is founded.
+    pub fn settings(&self) -> RegionSettings {
+        let Options { retain_age, retain_bytes, has_bucket, .. } = self.storage;
+        let bucket = has_bucket.then(|| BUCKET_URL.into());
+        let mut settings = RegionSettings { retain_bytes, bucket, ..RegionSettings::default() };
+        settings.set_retain_age(retain_age);
+        settings
+    }
+
+    /// What a node's own file says.
+    pub(crate) fn node_storage(&self) -> Options {
+        Options { retain_age: None, retain_bytes: None, has_bucket: false, ..self.storage.clone() }
     }
 
     /// Regions of these sizes, with the default settings.

@@ -309,16 +309,24 @@ fn a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write() {
     (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
     shape.storage.compact_after = Some(Duration::from_secs(1));
     let mut world = World::healthy(shape);
-    let (mut appends, node) = (append(&mut world, EAST, 200).0, world.nodes_of(CENTRAL)[0]);
-
-    // These are copied, and cannot be admitted without the epoch lane's records.
-    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != STREAM.lane));
-    appends.extend(append(&mut world, EAST, 200).0);
-    world.run_until("compaction to join them to the extent after the gap", |world| {
+    let (mut appends, node) = (Vec::new(), world.nodes_of(CENTRAL)[0]);
+    let are_joined = |world: &World| {
         let store = world.server(node).unwrap().store();
         let admitted = store.tip(Stream { lane: Lane(1), origin: CENTRAL }).deps[EAST];
         store.pieces(STREAM, 0..=u64::MAX).next().is_some_and(|it| it.first > 1 && it.end.closed > admitted)
-    });
+    };
+    // Whether compaction joins them depends on where the segments end, so this goes on until it has.
+    for round in 0.. {
+        assert!(round < 20, "compaction never joined them to the extent after the gap");
+        appends.extend(append(&mut world, EAST, 200).0);
+        // These are copied, and cannot be admitted without the epoch lane's records.
+        world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != STREAM.lane));
+        appends.extend(append(&mut world, EAST, 200).0);
+        if world.run_at_most(Duration::from_secs(5), are_joined) {
+            break;
+        }
+        world.clear_filter();
+    }
     assert_eq!(holders(&world, 1), 0);
     // As if the origin had trimmed them.
     world.set_bucket_fault(EAST, BucketFault::DOWN);

@@ -207,6 +207,23 @@ fn size_retention_goes_on_around_a_topic_that_is_kept_forever() {
 }
 
 #[test]
+fn a_topic_that_goes_back_to_the_regions_retention_gets_the_present_one() {
+    let mut shape = shape(&[3]);
+    shape.storage.retain_age = Some(ms(500));
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let orders = create(&mut world, session, Retain::Forever);
+    let order = world.append_to(session, &[orders], Metadata::default());
+    world.run_for(AMPLE);
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(ms(3_600_000)))).unwrap();
+    world.set_retention(world.client_of(session), "orders", Retain::Default);
+    world.run_for(AMPLE);
+    assert_eq!(retention_in(&mut world, EAST), Retain::Default);
+    assert_eq!(read(&mut world, EAST, orders, Start::Beginning).0, Ok(vec![order]));
+    world.finish();
+}
+
+#[test]
 fn regions_that_change_a_retention_in_a_split_end_with_the_longer() {
     let mut world = World::healthy(shape(&[3, 3]));
     let sessions = [EAST, WEST].map(|region| world.new_session(region));

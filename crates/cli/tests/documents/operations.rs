@@ -112,9 +112,12 @@ fn every_recipe_works_as_it_is_written() {
     operator.follow(&overrule);
 
     operator.suffer("destroy", "far-{1..3}");
-    for recipe in [retire, recreate, introduce] {
+    operator.follow(&retire);
+    operator.terminal.run("sennit admin set --retain-bytes 1TiB");
+    for recipe in [recreate, introduce] {
         operator.follow(&recipe);
     }
+    operator.terminal.run("[ $(sennit status | grep -c 'retain-bytes 1TiB') = 3 ]");
     operator.assert_nothing_is_lost("east");
     operator.assert_nothing_is_lost("south");
 

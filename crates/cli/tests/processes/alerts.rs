@@ -321,7 +321,7 @@ async fn unreadable_disk() -> Prometheus {
 
 async fn absent_bucket() -> Prometheus {
     let rig = Rig::one_region(|plan| {
-        plan.set("storage", "bucket", "not-mounted");
+        plan.settings.bucket = Some("/not/mounted".into());
         plan.set("tuning", "upload_after", "100ms");
     })
     .await;

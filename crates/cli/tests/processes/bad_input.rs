@@ -144,7 +144,7 @@ async fn a_node_refuses_a_mistaken_config_and_a_folder_that_is_not_its_own() {
         ("east-1", "missing.toml", folder, "", "missing.toml"),
         ("east-1", ours, folder, "colour = 1", "unknown field `colour`"),
         ("east-1", ours, folder, "[tuning]\nmin_replicas = 9", "min_replicas"),
-        ("east-1", ours, folder, "[storage]\nretain_age = 'long'", "retain_age"),
+        ("east-1", ours, folder, "[storage]\nretain_age = 'long'", "`sennit admin set --retain-age`"),
     ] {
         let config = format!("name = '{name}'\ncluster = '{cluster}'\ndata = '{data}'\n{more}");
         fs::write(shell.path("node.toml"), config).unwrap();

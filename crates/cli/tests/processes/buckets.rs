@@ -52,7 +52,7 @@ async fn history_outgrows_the_disks_and_replays_from_a_folder() {
     let bucket = folder.shell().path("mount");
     let rig = Rig::one_region(|plan| {
         small_disks(plan);
-        plan.set("storage", "bucket", bucket.to_str().unwrap());
+        plan.settings.bucket = Some(bucket.to_str().unwrap().into());
     })
     .await;
     // Until the folder exists, as if it were not mounted, nothing may leave the disks.
@@ -79,7 +79,7 @@ async fn s3_lets_a_split_outlast_the_disks() {
         small_disks(plan);
         s3.serve(plan, "shared");
         // With this, a split refuses appends once what is not in the bucket takes a third of a disk.
-        plan.set("storage", "retain_age", "1h");
+        plan.settings.retain_age = Some(Duration::from_secs(3600));
     })
     .await;
     rig.split(EAST, CENTRAL);
@@ -164,7 +164,7 @@ async fn s3_holds_what_retention_keeps_and_no_more() {
     let rig = Rig::one_region(|plan| {
         small_disks(plan);
         s3.serve(plan, "log");
-        plan.set("storage", "retain_bytes", "48MiB");
+        plan.settings.retain_bytes = Some(48 << 20);
     })
     .await;
     let stamps = pour(&rig, EAST, 128).await;

@@ -14,7 +14,7 @@ const MIB: u64 = 1 << 20;
 
 fn keep_by_size(plan: &mut Plan) {
     plan.set("storage", "segment_bytes", "1MiB");
-    plan.set("storage", "retain_bytes", "4MiB");
+    plan.settings.retain_bytes = Some(4 << 20);
 }
 
 /// Appends a mebibyte to shard 1.
@@ -69,7 +69,7 @@ async fn retention_by_size_frees_disk_and_a_trimmed_bookmark_is_refused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long; .ci/run runs it"]
 async fn retention_by_age_empties_an_idle_cluster_which_then_goes_on() {
-    let rig = Rig::one_region(|plan| plan.set("storage", "retain_age", "2s")).await;
+    let rig = Rig::one_region(|plan| plan.settings.retain_age = Some(Duration::from_secs(2))).await;
     let actor = rig.actor(EAST);
     for _ in 0..4 {
         pour(&rig, EAST).await;
@@ -177,7 +177,7 @@ const KEPT_LINES: usize = 15_000;
 async fn replacing_every_disk_in_turn_keeps_the_retained_history() {
     let rig = Rig::one_region(|plan| {
         plan.nodes = 3;
-        plan.set("storage", "retain_bytes", "16MiB");
+        plan.settings.retain_bytes = Some(16 << 20);
     })
     .await;
     fill(&rig, 40_000).await;
@@ -200,7 +200,7 @@ async fn replacing_every_disk_in_turn_keeps_the_retained_history() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long; .ci/run runs it"]
 async fn a_new_node_trims_no_more_than_the_others_and_a_drained_one_frees_its_disk() {
-    let rig = Rig::one_region(|plan| plan.set("storage", "retain_bytes", "16MiB")).await;
+    let rig = Rig::one_region(|plan| plan.settings.retain_bytes = Some(16 << 20)).await;
     fill(&rig, 40_000).await;
     let drained = rig.view(EAST).await.replicas(Lane(0)).remove(0);
     rig.cluster.add_node("east").unwrap();

@@ -108,7 +108,7 @@ async fn regions_that_create_one_name_in_a_split_end_with_one_topic_and_all_of_i
 async fn topics_outlive_retention_and_every_disk_and_reach_a_region_that_joins_later() {
     let mut rig = Rig::one_region(|plan| {
         plan.nodes = 3;
-        plan.set("storage", "retain_age", "1s");
+        plan.settings.retain_age = Some(Duration::from_secs(1));
     })
     .await;
     // More than one answer holds.

@@ -108,7 +108,7 @@ async fn a_topic_s_retention_is_set_at_its_creation_or_later() {
 async fn a_small_topic_that_is_kept_forever_does_not_keep_its_lane_on_disk() {
     let rig = Rig::one_region(|plan| {
         compact_soon(plan);
-        plan.set("storage", "retain_bytes", "8MiB");
+        plan.settings.retain_bytes = Some(8 << 20);
     })
     .await;
     let ledger = rig.client(EAST).create_topic_with("ledger", 6, Retain::Forever).await.unwrap();
@@ -133,7 +133,7 @@ async fn a_small_topic_that_is_kept_forever_does_not_keep_its_lane_on_disk() {
 async fn a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed() {
     let rig = Rig::one_region(|plan| {
         compact_soon(plan);
-        plan.set("storage", "retain_bytes", "8MiB");
+        plan.settings.retain_bytes = Some(8 << 20);
         plan.set("storage", "max_bytes", "24MiB");
     })
     .await;
@@ -208,7 +208,7 @@ async fn a_region_that_joins_after_a_trim_is_told_and_reads_what_is_left() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long; .ci/run runs it"]
 async fn an_idle_group_keeps_its_place_for_as_long_as_its_topic_keeps_entries() {
-    let rig = Rig::one_region(|plan| plan.set("storage", "retain_age", "1s")).await;
+    let rig = Rig::one_region(|plan| plan.settings.retain_age = Some(Duration::from_secs(1))).await;
     let run = async |words: &str| rig.shell.run(words).await;
     run("topic create ledger --shards 2 --retain forever").await.succeeds();
     run("append --topic ledger --shard 0 a").await.succeeds();

@@ -1,9 +1,9 @@
-//! An operator's operations: asking every node for its report, and giving the controller an order.
+//! An operator's operations: asking every node for its report, giving the controller an order, and changing settings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{AdminCommand, NodeId, NodeInfo, Refusal, Report, Request, Response, Time};
+use sennit_wire::{AdminCommand, NodeId, NodeInfo, Refusal, RegionSettings, Report, Request, Response, Time};
 
 use super::calls::{CallId, Target};
 use super::{OpContext, Operation};
@@ -137,6 +137,43 @@ impl Operation for RunAdminCommand {
         }
         ctx.wake_at(self.repeat_at);
         None
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(OrderError::Unconfirmed)
+    }
+}
+
+/// Commits the region's settings if these are their next revision, and gives the present ones. Revision 0 only asks.
+pub struct SetSettings {
+    settings: RegionSettings,
+    is_bucket_copied: bool,
+    call: Option<CallId>,
+}
+
+impl SetSettings {
+    pub fn new(settings: RegionSettings, is_bucket_copied: bool) -> Self {
+        Self { settings, is_bucket_copied, call: None }
+    }
+}
+
+impl Operation for SetSettings {
+    type Output = Result<RegionSettings, OrderError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.outage {
+            return Some(Err(OrderError::Outage(outage)));
+        }
+        let (lane, is_bucket_copied) = (ctx.view.layout.epoch_lane(), self.is_bucket_copied);
+        let request =
+            |id| Request::SetSettings { id, settings: self.settings.clone().into(), is_bucket_copied };
+        let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
+        Some(match ctx.calls.take(call)? {
+            Response::Settings { refusal: Some(refusal), .. } => Err(OrderError::Settings(refusal)),
+            Response::Settings { settings, .. } => Ok(*settings),
+            Response::Refused { refusal, .. } => Err(OrderError::Refused(refusal)),
+            _ => unreachable!("a call takes only answers that fit it"),
+        })
     }
 
     fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {

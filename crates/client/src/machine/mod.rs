@@ -34,7 +34,7 @@ use sennit_wire::{
     ShardRanges, Stamp, Time,
 };
 
-pub use self::admin::{GatherReports, RunAdminCommand};
+pub use self::admin::{GatherReports, RunAdminCommand, SetSettings};
 use self::append::Appends;
 pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
 use self::calls::Calls;
@@ -141,6 +141,7 @@ impl ClientCore {
             | Response::AdminAck { id }
             | Response::Topics { id, .. }
             | Response::Trimmed { id }
+            | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }

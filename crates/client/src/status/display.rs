@@ -71,6 +71,7 @@ impl Status {
             None if !region.founded => writeln!(f, "not founded")?,
             None => writeln!(f, "no controller")?,
         }
+        region.settings.iter().try_for_each(|settings| writeln!(f, "  settings: {settings}"))?;
         if !region.trimmed.is_empty() {
             let parts: Vec<_> = region
                 .trimmed

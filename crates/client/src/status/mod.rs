@@ -3,16 +3,18 @@
 mod display;
 mod lag;
 mod region;
+mod settings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sennit_wire::{Cluster, NodeInfo, Origin, Report};
+use sennit_wire::{Cluster, NodeInfo, Origin, Rejection, Report};
 use serde::Serialize;
 
 pub use self::lag::Lag;
 use self::region::RegionReports;
+pub use self::settings::SettingsStatus;
 use crate::json::TopicJson;
 use crate::{Client, GroupError, GroupStatus};
 
@@ -31,10 +33,14 @@ const NO_ROOM: &str = ", and too few disks have room for another";
 /// Follows a region's name, among the problems.
 const LAGGING: &str = " lacks entries that ";
 
+/// Follows the name of a node's file, among the problems.
+const FILE_DIFFERS: &str = " differs from ";
+
 /// Each is part of a problem that any move of a lane causes for a moment.
 const WAITING: &str = " is waiting: ";
 const CATCHING_UP: &str = " is catching up on ";
 const UNSURE: &str = " has yet to learn where ";
+const UNLEARNED: &str = " has yet to hear of ";
 
 /// What `sennit status` prints. Regions and nodes go by their names.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -84,6 +90,8 @@ pub struct RegionStatus {
     /// That count still rests on the last word of a node that does not answer, which may have released some since.
     #[serde(skip)]
     counts_on_a_silent_node: bool,
+    /// None unless the head of its epoch lane answers.
+    pub settings: Option<SettingsStatus>,
     /// None if it has no bucket.
     pub bucket: Option<BucketStatus>,
 }
@@ -168,7 +176,27 @@ impl Status {
     pub async fn gather(clients: &[Client]) -> Self {
         let reports =
             join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
-        clients.first().map_or_else(Self::default, |client| Self::from_reports(client.cluster(), &reports))
+        let Some(first) = clients.first() else { return Self::default() };
+        let mut status = Self::from_reports(first.cluster(), &reports);
+        clients
+            .iter()
+            .flat_map(Client::rejections)
+            .for_each(|(node, why)| status.explain_silence(&node, why));
+        status
+    }
+
+    /// A node that turns us away gives no report, and would pass for one that is down.
+    fn explain_silence(&mut self, node: &str, rejection: Rejection) {
+        let cause = match rejection {
+            Rejection::Unauthenticated => "its tokens.toml lacks this token",
+            Rejection::OtherLayout => "its cluster.toml has other shards, lanes, stagger or max_entry_bytes",
+            Rejection::OtherCluster => "its cluster.toml is that of another cluster",
+            _ => return,
+        };
+        if let Some(problem) = self.problems.iter_mut().find(|it| it.starts_with(&format!("{node} is down")))
+        {
+            *problem = format!("{node} is running, but turns this client away: {cause}");
+        }
     }
 
     /// Lists the topics, which reports do not carry. A region that is slow to answer is left out.
@@ -241,6 +269,9 @@ impl Status {
                 status.lag.push(lag);
             }
         }
+        let living: Vec<_> = regions.iter().filter(|region| !is_retired(region.origin)).collect();
+        status.problems.extend(settings::unset_regions(&living));
+        status.problems.extend(settings::differing_files(&living));
         status.warnings.extend(status.describe_upgrade());
         status.judge();
         status
@@ -288,8 +319,9 @@ impl Status {
     /// Whether nothing is wrong but what a move of a lane causes, for about a tenth of a second. The controller
     /// moves lanes to balance a healthy region, so look again before you believe such a status.
     pub fn may_be_moving_lanes(&self) -> bool {
-        let is_transient =
-            |problem: &String| [WAITING, CATCHING_UP, UNSURE].iter().any(|it| problem.contains(it));
+        let is_transient = |problem: &String| {
+            [WAITING, CATCHING_UP, UNSURE, UNLEARNED].iter().any(|it| problem.contains(it))
+        };
         !self.problems.is_empty() && self.problems.iter().all(is_transient)
     }
 
@@ -301,6 +333,12 @@ impl Status {
             let is_excused = |problem: &mut String| is_full_disk(problem) || problem.contains(LAGGING);
             self.warnings.extend(self.problems.extract_if(.., is_excused));
         }
+        self.judge();
+    }
+
+    /// Counts files that differ only as warnings, for a rolling restart that is changing them.
+    pub fn excuse_differing_files(&mut self) {
+        self.warnings.extend(self.problems.extract_if(.., |problem| problem.contains(FILE_DIFFERS)));
         self.judge();
     }
 

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report,
-    Route,
+    Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport, RegionSettings,
+    ReplicaReport, Report, Route,
 };
 
 use super::{
     BucketStatus, CATCHING_UP, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING, RegionStatus, Reports,
-    Status, UNSURE, WAITING,
+    SettingsStatus, Status, UNLEARNED, UNSURE, WAITING,
 };
 use crate::machine::region_name;
 
@@ -44,6 +44,21 @@ impl<'a> RegionReports<'a> {
 
     pub fn reports(&self) -> impl Iterator<Item = &'a Report> + use<'a> {
         self.nodes.iter().filter_map(|(_, report)| report.as_ref())
+    }
+
+    /// The nodes that answer and are not forgotten, by name.
+    pub fn members(&self) -> impl Iterator<Item = (&'a str, &'a Report)> {
+        let is_forgotten = |node| self.newest.is_some_and(|it| it.controller.forgotten.contains(node));
+        let nodes = self.nodes.iter().filter(move |(info, _)| !is_forgotten(&info.id));
+        nodes.filter_map(|(info, report)| Some((info.name.as_str(), report.as_ref()?)))
+    }
+
+    /// Those that the epoch lane's head has committed.
+    pub fn settings(&self) -> Option<&'a RegionSettings> {
+        let lane = self.cluster.layout().epoch_lane();
+        let head = *self.route(lane)?.replicas.first()?;
+        self.replica(head, lane).filter(|replica| replica.head && replica.waiting.is_none())?;
+        Some(&self.report(head)?.settings)
     }
 
     fn report(&self, node: NodeId) -> Option<&'a Report> {
@@ -173,6 +188,9 @@ impl<'a> RegionReports<'a> {
             self.describe_history(&controller, &mut problems);
             if problems.is_empty() {
                 self.describe_unknown_history(&mut problems);
+                let behind =
+                    self.members().filter(|(_, it)| self.settings().is_some_and(|ours| *ours != it.settings));
+                problems.extend(behind.map(|(node, _)| format!("{node}{UNLEARNED}{}'s settings", self.name)));
             }
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
@@ -197,6 +215,7 @@ impl<'a> RegionReports<'a> {
             unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
             counts_on_a_silent_node: self.reports().all(|report| self.counts_on_a_silent_node(report)),
             unavailable_ranges: history.unavailable_ranges,
+            settings: self.settings().map(|settings| SettingsStatus::new(settings, &self.name)),
             bucket,
         });
     }

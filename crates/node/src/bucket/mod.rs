@@ -1,23 +1,66 @@
-//! The buckets that `storage.bucket` can name, and the threads that wait for them.
+//! The buckets that a region's settings can name.
 
 mod folder;
 mod s3;
 
 use std::io;
-use std::path::Path;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
 use sennit_storage::Bucket;
 
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
 
-/// Opens `s3://BUCKET/PREFIX`, or a folder, which may be relative to `base`. It makes no request, so that a node
-/// starts whether or not its bucket answers.
-pub fn open(location: &str, base: &Path) -> io::Result<Arc<dyn Bucket>> {
+/// Opens `s3://BUCKET/PREFIX`, or a folder. It makes no request.
+pub fn open(location: &str) -> io::Result<Arc<dyn Bucket>> {
     match location.split_once("://") {
         Some(("s3", _)) => Ok(Arc::new(S3Bucket::open(location)?)),
-        None if !location.is_empty() => Ok(Arc::new(FolderBucket::new(base.join(location)))),
+        None if !location.is_empty() => Ok(Arc::new(FolderBucket::new(location.into()))),
         _ => Err(io::Error::other("a bucket is a folder, or looks like s3://BUCKET/PREFIX")),
+    }
+}
+
+/// The bucket that a region's settings name. It is opened by its first request, so that the engine never waits for
+/// that, and so that a URL which this node cannot open fails each request, and shows in `sennit status`.
+pub struct RegionBucket {
+    pub location: Option<String>,
+    opened: Mutex<Option<Arc<dyn Bucket>>>,
+}
+
+impl RegionBucket {
+    pub fn new(location: Option<String>) -> Self {
+        Self { location, opened: Mutex::default() }
+    }
+
+    fn opened(&self) -> io::Result<Arc<dyn Bucket>> {
+        let location = self.location.as_ref().ok_or_else(|| io::Error::other("the region has no bucket"))?;
+        let mut opened = self.opened.lock();
+        let bucket = opened.clone().map_or_else(|| open(location), Ok)?;
+        Ok(opened.insert(bucket).clone())
+    }
+}
+
+impl Bucket for RegionBucket {
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.opened()?.put(path, bytes)
+    }
+
+    fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.opened()?.get(path, range)
+    }
+
+    fn delete(&self, path: &str) -> io::Result<()> {
+        self.opened()?.delete(path)
+    }
+
+    fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        self.opened()?.list(folder, end)
+    }
+
+    fn folders(&self) -> io::Result<Vec<String>> {
+        self.opened()?.folders()
     }
 }

@@ -9,8 +9,9 @@ use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::{Input, QueueSize};
-use sennit_storage::{Bucket, BucketJob, Disk, Job, JobQueue, Scratch};
+use sennit_storage::{BucketJob, Disk, Job, JobQueue, Scratch};
 
+use crate::bucket::RegionBucket;
 use crate::shared::Shared;
 use crate::shared::inbox::Inbox;
 
@@ -90,32 +91,40 @@ impl Jobs {
 
 /// The store bounds these queues. Dropping this ends the threads, each once it has finished its request.
 pub struct BucketThreads {
-    reads: mpsc::Sender<BucketJob>,
-    others: mpsc::Sender<BucketJob>,
+    reads: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
+    others: mpsc::Sender<(BucketJob, Arc<RegionBucket>)>,
+    bucket: Arc<RegionBucket>,
 }
 
 impl BucketThreads {
     /// Nobody joins them, since a node must be able to stop while its bucket hangs.
-    pub fn spawn(host: &Arc<Shared>, bucket: &Arc<dyn Bucket>) -> io::Result<Self> {
+    pub fn spawn(host: &Arc<Shared>) -> io::Result<Self> {
         let pool = |name: &str| {
-            let (sender, jobs) = mpsc::channel::<BucketJob>();
+            let (sender, jobs) = mpsc::channel::<(BucketJob, Arc<RegionBucket>)>();
             let jobs = Arc::new(Mutex::new(jobs));
             for number in 0..BUCKET_THREADS {
-                let (host, bucket, jobs) = (host.clone(), bucket.clone(), jobs.clone());
+                let (host, jobs) = (host.clone(), jobs.clone());
                 let next = move || jobs.lock().recv().ok();
                 let work = move || {
-                    std::iter::from_fn(next).for_each(|job| host.inbox.send(Input::Bucket(job.run(&*bucket))))
+                    for (job, bucket) in std::iter::from_fn(next) {
+                        host.inbox.send(Input::Bucket(job.run(&*bucket)));
+                    }
                 };
                 thread::Builder::new().name(format!("{name}-{number}")).spawn(work)?;
             }
             io::Result::Ok(sender)
         };
-        Ok(Self { reads: pool("bucket-read")?, others: pool("bucket-write")? })
+        let bucket = Arc::new(RegionBucket::new(None));
+        Ok(Self { reads: pool("bucket-read")?, others: pool("bucket-write")?, bucket })
     }
 
-    pub fn submit(&self, job: BucketJob) {
+    /// Runs the job on the bucket that the region's settings name at present.
+    pub fn submit(&mut self, job: BucketJob, location: Option<String>) {
+        if self.bucket.location != location {
+            self.bucket = Arc::new(RegionBucket::new(location));
+        }
         let queue = if job.is_read() { &self.reads } else { &self.others };
-        queue.send(job).expect("the threads run for as long as their queue exists");
+        queue.send((job, self.bucket.clone())).expect("the threads run for as long as their queue exists");
     }
 }
 

@@ -31,7 +31,7 @@ pub struct Engine {
     shared: Arc<Shared>,
     server: Server,
     disks: Disks,
-    bucket: Option<BucketThreads>,
+    bucket: BucketThreads,
     /// How many jobs the bucket's threads have been given and have not finished.
     bucket_jobs: usize,
     round: Round,
@@ -71,7 +71,7 @@ impl Engine {
         server: Server,
         started: Instant,
         disks: Disks,
-        bucket: Option<BucketThreads>,
+        bucket: BucketThreads,
         end: oneshot::Sender<Result<(), Failure>>,
     ) -> Self {
         let round = Round::new(&shared.io_threads);
@@ -157,7 +157,7 @@ impl Engine {
                 Output::Disk(job) => self.disks.submit(job),
                 Output::Bucket(job) => {
                     self.bucket_jobs += 1;
-                    self.bucket.as_ref().expect("only a store with a bucket uses one").submit(job)
+                    self.bucket.submit(job, self.server.bucket_url())
                 }
                 Output::Meet(origin, node) => self.shared.directory.insert(origin, node),
                 Output::Left => ending = Some(Ok(())),

@@ -14,7 +14,6 @@ use tokio::time::timeout;
 use super::HttpState;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::resources::describe;
 use crate::timeouts::{HEALTH_CACHE_AGE, REPORT_TIMEOUT};
 
 /// A write that takes this long means that the disk has hung.
@@ -32,7 +31,7 @@ async fn report(state: &HttpState) -> Result<Arc<Report>, Problem> {
         let mut newest = state.health.newest.lock().await;
         if newest.as_ref().is_none_or(|(at, _)| at.elapsed() > HEALTH_CACHE_AGE) {
             let mut report = state.shared.inbox.ask_for_report().await?;
-            describe(&mut report);
+            state.shared.complete(&mut report);
             *newest = Some((Instant::now(), Arc::new(report)));
         }
         newest.as_ref().map(|(_, report)| report.clone())

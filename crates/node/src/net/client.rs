@@ -23,7 +23,6 @@ use tracing::{debug, warn};
 
 use super::worker::Worker;
 use crate::metrics::{GaugeShare, LatencySamples};
-use crate::resources::describe;
 use crate::security::authorization::Authorization;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
@@ -141,7 +140,7 @@ impl Clients {
         let answers = responses.into_iter().filter_map(|mut response| {
             client.latency_samples.borrow_mut().stop(&response, &self.worker.shared.metrics);
             if let Response::Report { report, .. } = &mut response {
-                describe(report);
+                self.worker.shared.complete(report);
             }
             if response.is_bulk() {
                 pages.push(response);

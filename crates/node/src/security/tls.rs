@@ -136,8 +136,14 @@ mod tests {
     #[tokio::test]
     async fn peers_shake_hands_in_one_round_trip_on_cheap_curves() {
         let folder = tempfile::tempdir().unwrap();
-        provision::init(folder.path(), 1, 1, &[("east".into(), vec!["127.0.0.1".parse().unwrap()])], None)
-            .unwrap();
+        provision::init(
+            folder.path(),
+            1,
+            1,
+            &[("east".into(), vec!["127.0.0.1".parse().unwrap()])],
+            &Default::default(),
+        )
+        .unwrap();
         let settings = Settings::load(&folder.path().join("east-1/node.toml")).unwrap();
         let tls = Tls::load(&settings).unwrap().unwrap();
         let (near, far) = tokio::io::duplex(1 << 16);

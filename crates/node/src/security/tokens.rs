@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::{Mutex, RwLock};
 use ring::digest::{SHA256, digest};
-use sennit_wire::{Grants, Token};
+use sennit_wire::{FileSetting, Grants, NodeFile, Token, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
@@ -101,6 +101,16 @@ impl Tokens {
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
         !self.are_required() || self.in_force.read().contains(fingerprint)
+    }
+
+    /// The tokens in force, in a form that nodes can be compared by.
+    pub fn file_setting(&self) -> FileSetting {
+        let in_force: Vec<_> = self.in_force.read().iter().copied().collect();
+        let value = match self.are_required() {
+            true => format!("{} (checksum {:08x})", in_force.len(), checksum(in_force.as_flattened())),
+            false => "not required".into(),
+        };
+        FileSetting { file: NodeFile::Tokens, name: "tokens".into(), value }
     }
 
     /// Returns whether the tokens have changed. A file with a mistake in it changes nothing.

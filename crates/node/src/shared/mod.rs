@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use sennit_wire::{BootId, Cluster, NodeInfo, Origin, VersionRange};
+use sennit_wire::{BootId, Cluster, FileSetting, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 
 use self::directory::NodeDirectory;
@@ -21,6 +21,7 @@ use self::io_threads::IoThreads;
 use self::pool::Pool;
 use self::rounds::Rounds;
 use crate::metrics::Metrics;
+use crate::resources;
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
 
@@ -42,6 +43,8 @@ pub struct Shared {
     pub directory: NodeDirectory,
     pub tls: Option<Tls>,
     pub tokens: Tokens,
+    /// What its config and its cluster file said, when it started, that other nodes' must say too.
+    pub file_settings: Vec<FileSetting>,
     /// See [`NodeConfig::dev_socket`](crate::NodeConfig::dev_socket).
     pub dev_socket: Option<PathBuf>,
     pub metrics: Metrics,
@@ -55,6 +58,12 @@ impl Shared {
     /// The versions that another node may speak. It must be able to read what this one sends.
     pub fn peer_versions(&self) -> VersionRange {
         VersionRange::at_least(self.version.load(Ordering::Relaxed))
+    }
+
+    /// Fills in what the protocol cannot know.
+    pub fn complete(&self, report: &mut Report) {
+        resources::describe(report);
+        report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
     }
 
     pub async fn stopped(&self) {

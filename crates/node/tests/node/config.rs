@@ -25,8 +25,11 @@ fn each_mistake_in_a_config_is_named() {
         (format!("{good}listen = 'nowhere'"), "cannot listen on nowhere"),
         (format!("{good}tokens = 'absent.toml'"), "absent.toml"),
         (format!("{good}[dial]\neast-2 = 'localhost'"), "host:port"),
-        (format!("{good}[storage]\nretain_bytes = 'lots'"), "retain_bytes"),
-        (format!("{good}[storage]\nretain_age = 'old'"), "retain_age"),
+        (format!("{good}[storage]\nmax_bytes = 'lots'"), "max_bytes"),
+        (format!("{good}[storage]\ncompact_after = 'old'"), "compact_after"),
+        (format!("{good}[storage]\nretain_bytes = '1GiB'"), "`sennit admin set --retain-bytes`"),
+        (format!("{good}[storage]\nretain_age = '7d'"), "`sennit admin set --retain-age`"),
+        (format!("{good}[storage]\nbucket = '/mnt'"), "`sennit admin set --bucket`"),
         (format!("{good}[storage]\nsegment_bytes = 1"), "segment_bytes"),
         (format!("{good}[tuning]\nmin_replicas = 9"), "min_replicas"),
         (format!("{good}[tls]\ncertificate = 'node.pem'\nkey = 'node.key'"), "names no authority"),
@@ -39,10 +42,10 @@ fn each_mistake_in_a_config_is_named() {
 
 #[test]
 fn sizes_and_ages_may_be_written_with_units() {
-    let text = "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\nretain_age = '7d'\nretain_bytes = '100GiB'";
+    let text = "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\ncompact_after = '7d'\nmax_bytes = '100GiB'";
     let config: NodeConfig = toml::from_str(text).unwrap();
-    assert_eq!(config.storage.retain_bytes, Some(100 << 30));
-    assert_eq!(config.storage.retain_age.unwrap().as_secs(), 7 * 24 * 3600);
+    assert_eq!(config.storage.max_bytes, Some(100 << 30));
+    assert_eq!(config.storage.compact_after.unwrap().as_secs(), 7 * 24 * 3600);
     assert_eq!(toml::from_str::<NodeConfig>(&config.to_toml()).unwrap().storage, config.storage);
 }
 
@@ -95,11 +98,11 @@ fn init_never_overwrites_a_cluster_and_writes_nothing_for_a_bad_one() {
     let region = |name: &str, sites: &[&str]| {
         [(name.into(), sites.iter().map(|site| site.parse().unwrap()).collect())]
     };
-    assert!(provision::init(&fixture.path(""), 8, 2, &region("east", &["a"]), None).is_err());
+    assert!(provision::init(&fixture.path(""), 8, 2, &region("east", &["a"]), &Default::default()).is_err());
     for (shards, regions) in
         [(8, region("east", &["a", "a"])), (8, region("far east", &["a"])), (1, region("east", &["a"]))]
     {
-        assert!(provision::init(&fixture.path("second"), shards, 2, &regions, None).is_err());
+        assert!(provision::init(&fixture.path("second"), shards, 2, &regions, &Default::default()).is_err());
         assert!(!fixture.path("second").exists());
     }
     assert!(["", ":1", "a:b", "a:65000"].iter().all(|site| site.parse::<Site>().is_err()));

@@ -33,7 +33,7 @@ impl Fixture {
         let (folder, mut leases) = (TempDir::new().unwrap(), Vec::new());
         let mut sites = |count| (0..count).map(|_| site(&mut leases)).collect();
         let regions: Vec<_> = regions.iter().map(|(name, count)| (name.to_string(), sites(*count))).collect();
-        let cluster = provision::init(folder.path(), SHARDS, 2, &regions, None).unwrap();
+        let cluster = provision::init(folder.path(), SHARDS, 2, &regions, &Default::default()).unwrap();
         let admin =
             fs::read_to_string(folder.path().join(provision::ADMIN_TOKEN_FILE)).unwrap().trim().into();
         let fixture =
@@ -66,7 +66,8 @@ impl Fixture {
                 && self.founded.insert(region.name.clone())
             {
                 let options = ClientOptions::from_file(self.path(provision::CLUSTER_FILE)).unwrap();
-                provision::found(options.region(&region.name).token(&self.admin)).unwrap();
+                provision::found(options.region(&region.name).token(&self.admin), Default::default())
+                    .unwrap();
             }
         }
     }

@@ -17,7 +17,9 @@ mod uploader;
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{Answer, BucketOutcome, Ticket};
-use sennit_wire::{BucketReport, ClusterId, Lane, Layout, NodeId, Origin, Stamp, Stream, Wire};
+use sennit_wire::{
+    BucketReport, ClusterId, Lane, Layout, NodeId, Origin, RegionSettings, Stamp, Stream, Wire,
+};
 
 use self::archivist::Archivist;
 use self::uploader::Uploader;
@@ -39,6 +41,7 @@ pub(crate) struct LaneManifest {
     archives: Archives,
     retention: RetentionState,
     catalogue: Catalogue,
+    settings: RegionSettings,
 }
 
 impl LaneManifest {
@@ -52,6 +55,7 @@ impl LaneManifest {
             archives: state.archives.clone(),
             retention: state.retention.for_manifest(),
             catalogue: state.catalogue.clone(),
+            settings: state.settings.clone(),
         }
     }
 }

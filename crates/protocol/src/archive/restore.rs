@@ -23,7 +23,8 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    Position, Record, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
+    Position, Record, RegionSettings, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing,
+    Wire,
 };
 
 use super::LaneManifest;
@@ -386,6 +387,12 @@ impl Restore {
         state
     }
 
+    /// What each restored region begins with: the retention of the region that made the backup, and the new bucket.
+    pub fn settings(&self, bucket: &str) -> RegionSettings {
+        let old = &self.backup.manifest(self.backup.layout().epoch_lane()).settings;
+        RegionSettings { revision: old.revision + 1, bucket: Some(bucket.into()), ..old.clone() }
+    }
+
     /// Writes each lane's state and last records to an empty disk. One such disk founds a region, and its other nodes
     /// start empty. `streams` must have all that were [copied](Self::copy).
     pub fn seed(
@@ -393,6 +400,7 @@ impl Restore {
         disk: &dyn Disk,
         identity: Identity,
         streams: &BTreeMap<Stream, RestoredStream>,
+        bucket: &str,
     ) -> io::Result<()> {
         let (region, layout) = (identity.origin, self.backup.layout());
         let (mut store, recovered) = Store::open(disk, identity, Options::default(), self.seed, self.wall_ms)
@@ -408,11 +416,11 @@ impl Restore {
             retired,
         ));
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
-            store.install(
-                local.lane,
-                *streams[&local].last.stream_state(),
-                self.state(local, streams).to_bytes(),
-            );
+            let mut state = self.state(local, streams);
+            if local.lane == layout.epoch_lane() {
+                state.settings = self.settings(bucket);
+            }
+            store.install(local.lane, *streams[&local].last.stream_state(), state.to_bytes());
         }
         streams.values().for_each(|restored| store.add(restored.last.clone()));
         while store.durable() < store.written() {

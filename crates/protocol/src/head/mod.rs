@@ -36,6 +36,7 @@ use crate::messages::{
     Proposal, RetentionMessage, ToCoordinator, ToParticipant,
 };
 use crate::retention::{Trimmer, trim_shards};
+use crate::settings::set_settings;
 use crate::state::{Change, KeyClaim, Placement, WriterName};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
@@ -141,7 +142,10 @@ impl Head {
                 self.submit(ctx, PendingAppend { from, principal, append, claim, arrived: ctx.now })
             }
             Request::Fence { id, writer, .. } => self.fence(ctx, from, principal, id, writer),
-            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::Trim { .. }
+            Request::CreateTopic { .. }
+            | Request::SetRetention { .. }
+            | Request::SetSettings { .. }
+            | Request::Trim { .. }
                 if !self.has_room(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: self.lane })
@@ -160,6 +164,10 @@ impl Head {
             Request::SetRetention { id, topic, retention } => {
                 let answer = set_retention(ctx, &mut self.builder, id, topic, retention);
                 self.answer_on_commit(from, id, answer)
+            }
+            Request::SetSettings { id, settings, is_bucket_copied } => {
+                let answer = set_settings(ctx, &mut self.builder, id, *settings, is_bucket_copied);
+                self.answer_on_commit(from, id, Ok(answer))
             }
             Request::Trim { id, cutoffs, .. } => {
                 let answer = trim_shards(ctx, &mut self.builder, &cutoffs).map(|()| Response::Trimmed { id });

@@ -10,6 +10,7 @@ mod history;
 mod io;
 mod replication;
 mod retention;
+mod settings;
 mod shipping;
 
 use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Schema, Wire};
@@ -32,6 +33,7 @@ pub use self::replication::{ReplicaMessage, ReplicationMessage};
 pub(crate) use self::retention::{
     Horizons, RetentionMessage, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
+pub use self::settings::SettingsMessage;
 pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
 pub(crate) use self::shipping::{FeedStatus, Pacing, Referral, RegionPong};
 
@@ -56,6 +58,7 @@ pub enum Message {
     Shipping(ShippingMessage),
     History(HistoryMessage),
     Archive(ArchiveMessage),
+    Settings(SettingsMessage),
 }
 
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
@@ -96,12 +99,20 @@ impl PeerMessage {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_)
+            Message::Replica(..)
+            | Message::Head(..)
+            | Message::History(_)
+            | Message::Archive(_)
+            | Message::Settings(_)
                 if self.region_uuid == region_uuid =>
             {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_) => {
+            Message::Replica(..)
+            | Message::Head(..)
+            | Message::History(_)
+            | Message::Archive(_)
+            | Message::Settings(_) => {
                 reached!("a message came from another life of the region, or before the first map");
                 None
             }
@@ -146,9 +157,11 @@ impl Message {
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
                 Channel::Bulk
             }
-            Message::Control(_) | Message::Shipping(_) | Message::History(_) | Message::Archive(_) => {
-                Channel::Control
-            }
+            Message::Control(_)
+            | Message::Shipping(_)
+            | Message::History(_)
+            | Message::Archive(_)
+            | Message::Settings(_) => Channel::Control,
         }
     }
 }

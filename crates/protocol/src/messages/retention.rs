@@ -50,6 +50,8 @@ pub(crate) struct Usage {
 /// What the epoch lane tells each head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Horizons {
+    /// The revision of the region's settings that they follow from.
+    pub revision: u64,
     /// All before it is older than `retain_age`.
     pub age: Horizon,
     /// The region has `retain_bytes` from here on.

@@ -102,9 +102,8 @@ pub(crate) fn trim_shards(
     }
     reached!("a lane committed an explicit trim");
     // O5: the client has brought this lane up to the region's end, so all that came before the trim is in this epoch at most.
-    if ctx.store.options().has_bucket {
-        builder.count_as_entry();
-    }
+    // It is done even without a bucket, of which this node may have yet to learn.
+    builder.count_as_entry();
     for origin in ctx.cluster.origins() {
         assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));

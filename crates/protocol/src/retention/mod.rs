@@ -18,7 +18,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
-use sennit_wire::{Epoch, Generation, Index, Lane, Layout, Origin, Stamp, Stream, StreamState, Time};
+use sennit_wire::{
+    Epoch, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream, StreamState, Time,
+};
 
 use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
@@ -53,7 +55,9 @@ impl TrimScanRequest {
 #[derive(Debug)]
 pub(crate) struct Trimmer {
     lane: Lane,
-    /// No entry before it is to be kept, on any lane. It only rises.
+    /// The revision of the region's settings that the horizons below follow from.
+    revision: u64,
+    /// No entry before it is to be kept, on any lane. Within a revision it only rises.
     horizon: OrderPlace,
     /// The horizons of the topics that have a retention of their own, and of all other shards, as last heard.
     by_topic: Option<(TopicHorizons, OrderPlace)>,
@@ -76,6 +80,7 @@ impl Trimmer {
     pub fn new(ctx: &NodeContext, lane: Lane) -> Self {
         Self {
             lane,
+            revision: ctx.store.settings().revision,
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
             aged_at: [(None, ctx.now)].into(),
@@ -91,18 +96,16 @@ impl Trimmer {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
-        let (retain_age, retain_bytes) = (ctx.store.options().retain_age, ctx.store.options().retain_bytes);
+        self.follow_settings(ctx);
+        let (has_retention, retain_bytes) =
+            (ctx.store.settings().has_retention(), ctx.store.settings().retain_bytes);
         let is_epoch_lane = self.lane == ctx.layout.epoch_lane();
         if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
             self.topic_ages = topic_ages(&log.state);
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
             drop_unused_ages(ctx, builder, &self.topic_ages);
         }
-        if retain_age.is_none()
-            && retain_bytes.is_none()
-            && self.topic_ages.is_empty()
-            && self.by_topic.is_none()
-        {
+        if !has_retention && self.topic_ages.is_empty() && self.by_topic.is_none() {
             return;
         }
         for origin in ctx.cluster.origins() {
@@ -111,8 +114,8 @@ impl Trimmer {
             }
         }
         if is_epoch_lane {
-            self.count_ages(ctx, builder, retain_age);
-            self.send_horizons(ctx, log, retain_bytes);
+            self.count_ages(ctx, builder);
+            self.send_horizons(ctx, log);
         }
         if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
             return;
@@ -128,6 +131,15 @@ impl Trimmer {
             topics.commit(ctx, builder, default);
         }
         self.request_trim_scans(ctx, log, builder.generation, self.horizon);
+    }
+
+    /// Forgets the horizons of other settings, so that a longer retention keeps all that has yet to be trimmed.
+    fn follow_settings(&mut self, ctx: &NodeContext) {
+        let revision = ctx.store.settings().revision;
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            (self.horizon, self.by_topic, self.sent) = Default::default();
+            self.size_horizon = SizeHorizon::new(ctx.origin);
+        }
     }
 
     fn request_trim_scans(
@@ -204,7 +216,8 @@ impl Trimmer {
         }
     }
 
-    fn count_ages(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, retain_age: Option<Duration>) {
+    fn count_ages(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let retain_age = builder.state.settings.retain_age();
         let topic_ages = self.topic_ages.iter().map(|age| (Some(*age), *age));
         for (topic_age, age) in retain_age.map(|age| (None, age)).into_iter().chain(topic_ages) {
             let aged_at = self.aged_at.entry(topic_age).or_insert(ctx.now);
@@ -270,14 +283,18 @@ impl Trimmer {
         self.has_new_usage = true;
     }
 
-    fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log, retain_bytes: Option<u64>) {
+    fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log) {
+        let RegionSettings { revision, retain_bytes, .. } = log.state.settings;
+        if revision != self.revision {
+            return;
+        }
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
             self.size_horizon.advance(ctx, bytes);
         }
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         let has_moved = std::mem::replace(&mut self.sent, (age, size)) != (age, size);
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
-        self.handle_horizons(ctx, Horizons { age, size, topics: None });
+        self.handle_horizons(ctx, Horizons { revision, age, size, topics: None });
         let is_due = match self.topic_ages.is_empty() {
             true => ctx.is_period_start(RETENTION_RESEND_INTERVAL) && self.sent != Default::default(),
             false => ctx.is_period_start(TRIM_INTERVAL),
@@ -286,16 +303,22 @@ impl Trimmer {
             let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
             for lane in (0..ctx.layout.lanes).map(Lane) {
                 let topics = topics.as_mut().and_then(Iterator::next);
-                ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(Horizons { age, size, topics })));
+                ctx.send_to_head(
+                    lane,
+                    HeadMessage::Horizons(Box::new(Horizons { revision, age, size, topics })),
+                );
             }
         }
     }
 
-    pub fn handle_horizons(&mut self, ctx: &NodeContext, Horizons { age, size, topics }: Horizons) {
-        let (options, before) = (ctx.store.options(), self.horizon);
-        let Horizon { stamp, deps } = options.retain_age.map(|_| age).unwrap_or_default();
-        let mut default = place_at(ctx.origin, stamp, &deps);
-        default.merge(&options.retain_bytes.map(|_| size).unwrap_or_default());
+    pub fn handle_horizons(&mut self, ctx: &NodeContext, horizons: Horizons) {
+        let Horizons { revision, age, size, topics } = horizons;
+        self.follow_settings(ctx);
+        if revision != self.revision {
+            return;
+        }
+        let (before, mut default) = (self.horizon, place_at(ctx.origin, age.stamp, &age.deps));
+        default.merge(&size);
         self.horizon.merge(&topics.as_ref().map_or(default, |topics| default.lowest(&topics.lowest)));
         self.by_topic = topics.map(|topics| (topics, default));
         assert!(self.horizon.covers(&before), "T6: lane {}: its horizon went back", self.lane);

@@ -5,7 +5,7 @@ use sennit_wire::{
     Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp,
 };
 
-use super::{Lifecycle, Server};
+use super::{Lifecycle, Server, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
@@ -93,6 +93,9 @@ impl Server {
             }
             Message::History(message) => self.history.handle(ctx, from, message),
             Message::Archive(message) => self.archiver.handle(ctx, &self.replicas, from, message),
+            Message::Settings(message) => {
+                self.settings.handle(ctx, led_epoch_lane(ctx, &self.replicas), from, message)
+            }
             Message::Shipping(message) => self.handle_shipping(from, message),
         }
     }
@@ -232,7 +235,7 @@ impl Server {
                 };
                 ctx.respond(from, response);
             }
-            Request::CreateTopic { .. } | Request::SetRetention { .. } => {
+            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::SetSettings { .. } => {
                 match self.replicas.last_mut().and_then(Replica::head) {
                     Some((head, _)) if !ctx.is_rolled_back() => {
                         head.handle_request(ctx, from, principal, request)

@@ -21,10 +21,12 @@ use crate::context::{AddressBook, DiskQuota, NodeContext, RangeMap, RemoteCopies
 use crate::controller::Controller;
 use crate::head::Head;
 use crate::history::HistoryKeeper;
+use crate::log::Log;
 use crate::messages::{ConnectionId, Now, Output};
 use crate::reads::ReadService;
 use crate::replica::Replica;
 use crate::scheduler::{Batching, Scheduler};
+use crate::settings::SettingsLearner;
 use crate::shipping::{MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member, Placement};
 use crate::timeouts::{
@@ -45,6 +47,7 @@ pub struct Server {
     mirrors: Mirrors,
     history: HistoryKeeper,
     archiver: Archiver,
+    settings: SettingsLearner,
     senders: MirrorSenders,
     reads: ReadService,
     clients: BTreeSet<ConnectionId>,
@@ -139,6 +142,7 @@ impl Server {
             ctx,
             mirrors: Mirrors::default(),
             archiver: Archiver::default(),
+            settings: SettingsLearner::default(),
             senders: MirrorSenders::default(),
             reads: ReadService::default(),
             clients: BTreeSet::new(),
@@ -266,6 +270,11 @@ impl Server {
         self.ctx.version()
     }
 
+    /// The bucket on which to run each [`Output::Bucket`].
+    pub fn bucket_url(&self) -> Option<String> {
+        self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.origin))
+    }
+
     /// Why no node of the region takes appends, as far as this one knows.
     fn outage(&self) -> Option<Outage> {
         match self.controller.is_founded(&self.ctx) {
@@ -333,6 +342,8 @@ impl Server {
             replica.advance(&mut self.ctx, self.mirrors.closed(lane).unwrap_or(&EpochVector::default()));
             has_opened |= !was_active && replica.is_active(&self.ctx);
         }
+        let led = led_epoch_lane(&self.ctx, &self.replicas);
+        self.settings.advance(&mut self.ctx, led);
         if has_opened {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
@@ -386,6 +397,7 @@ impl Server {
         self.senders.tick();
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
+        self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
         self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
         self.replicas.iter_mut().for_each(|replica| replica.tick_retention(ctx));
         self.archiver.tick(ctx, &mut self.replicas);
@@ -454,4 +466,9 @@ impl Server {
     pub(crate) fn parts(&mut self) -> (&mut NodeContext, &[Replica]) {
         (&mut self.ctx, &self.replicas)
     }
+}
+
+/// The epoch lane's log, if this node is its head and has committed a record as such.
+fn led_epoch_lane<'a>(ctx: &NodeContext, replicas: &'a [Replica]) -> Option<&'a Log> {
+    replicas.last().filter(|it| it.as_head().is_some() && it.is_active(ctx)).map(Replica::log)
 }

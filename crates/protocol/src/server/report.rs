@@ -102,6 +102,7 @@ impl Server {
             version: ctx.version(),
             max_version: PROTOCOL_VERSION,
             wall_ms: ctx.wall_ms,
+            settings: ctx.store.settings().clone(),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport { busy_ms: self.disk_busy_ms(), full: ctx.is_disk_full(), ..ctx.store.report() },

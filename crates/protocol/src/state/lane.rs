@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Archive, Upload};
 use sennit_wire::{
-    Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionUuid, Stamp, Wire,
+    Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings, RegionUuid,
+    Stamp, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -14,7 +15,7 @@ use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
-use super::retention::{RetentionChange, RetentionState};
+use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
 use crate::config::Tuning;
@@ -38,6 +39,8 @@ pub(crate) struct LaneState {
     pub catalogue: Catalogue,
     pub successions: Successions,
     pub archives: Archives,
+    /// Only the epoch lane's are ever set.
+    pub settings: RegionSettings,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -60,6 +63,7 @@ pub(crate) enum Change {
     Succession(Succession),
     /// The next object of this origin's stream is in the bucket.
     Archive(Origin, Box<Upload>),
+    Settings(Box<RegionSettings>),
 }
 
 impl Change {
@@ -93,6 +97,13 @@ impl LaneState {
             Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
             Change::SetRegionUuid(region_uuid) => self.region_uuid = region_uuid,
             Change::Retention(change) => self.retention.apply(*change),
+            Change::Settings(settings) => {
+                // What the old age let go of and no lane has trimmed, such as a topic that was kept for longer, stays.
+                if settings.retain_age_ms != self.settings.retain_age_ms {
+                    self.retention.ages.expired = Horizon::default();
+                }
+                self.settings = *settings;
+            }
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),

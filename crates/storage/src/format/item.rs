@@ -8,7 +8,9 @@
 //! nor a stale block can pass for an item.
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Position, Record, Stream, StreamState, Wire, checksum, take_u32};
+use sennit_wire::{
+    Index, Lane, Position, Record, RegionSettings, Stream, StreamState, Wire, checksum, take_u32,
+};
 
 use super::MAX_NUMBER;
 use crate::Trim;
@@ -73,6 +75,8 @@ pub enum MetaRecord {
     Reclaim(Stream, Index, Index),
     /// What follows may be of this version. An older program refuses the folder.
     Version(u32),
+    /// See [`Store::set_settings`](crate::Store::set_settings).
+    Settings(RegionSettings),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -172,15 +172,18 @@ impl Ballast {
         Self { log_bytes, trims_bytes: log_bytes / 4 }
     }
 
-    /// Makes whichever files are missing, if there is room to spare. Returns whether both exist.
+    /// Makes whichever files are missing or of another size, if there is room to spare. Returns whether both exist.
     pub fn create_missing(self, disk: &dyn Disk) -> io::Result<bool> {
         for (name, bytes) in [(names::TRIMS_BALLAST, self.trims_bytes), (names::LOG_BALLAST, self.log_bytes)]
         {
-            if disk.read_at(name, 0, &mut [0]).is_ok_and(|length| length > 0) {
-                continue;
-            }
-            if disk.capacity()?.free_bytes < 2 * bytes {
-                return Ok(false);
+            let length_from = |offset| disk.read_at(name, offset, &mut [0; 2]).unwrap_or(0);
+            let (exists, has_room) = (length_from(0) > 0, disk.capacity()?.free_bytes >= 2 * bytes);
+            match (exists, has_room) {
+                // The region's settings have changed the size of a segment.
+                (true, true) if length_from(bytes - 1) != 1 => disk.remove(name)?,
+                (true, _) => continue,
+                (false, true) => {}
+                (false, false) => return Ok(false),
             }
             match disk.allocate(name, bytes) {
                 Err(error) if is_full(&error) => return disk.remove(name).map(|()| false),

@@ -136,6 +136,9 @@ impl Store {
 
         self.writer.put_meta(&MetaRecord::Opening(self.identity.label(self.version)));
         self.checkpoints.version = self.version;
+        if self.settings.revision > 0 {
+            self.writer.put_meta(&MetaRecord::Settings(self.settings.clone()));
+        }
         if let Some(note) = &self.hard_state {
             self.writer.put_meta(&MetaRecord::HardState(note.clone()));
         }

@@ -21,7 +21,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use sennit_wire::{
-    DiskReport, EpochVector, Index, Lane, OpenReservation, Position, Record, Stream, StreamState,
+    DiskReport, EpochVector, Index, Lane, OpenReservation, Position, Record, RegionSettings, Stream,
+    StreamState,
 };
 
 use self::archive::ArchiveStore;
@@ -59,6 +60,7 @@ pub struct Store {
     identity: Identity,
     version: u32,
     options: Options,
+    settings: RegionSettings,
     wall_ms: u64,
     catalog: Catalog,
     /// Stands for every stream that has had no record.
@@ -86,18 +88,20 @@ impl Store {
     pub fn open(
         disk: &dyn Disk,
         identity: Identity,
-        options: Options,
+        mut options: Options,
         seed: u64,
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
         let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files } =
             recover(disk, &identity, &options, wall_ms)?;
+        replay.settings.iter().for_each(|settings| options.follow(settings));
         let mut store = Self {
             space_tracker: SpaceTracker::new(disk, &options)?,
             archives: ArchiveStore::new(&options),
             identity,
             version: replay.version,
             options,
+            settings: replay.settings.unwrap_or_default(),
             wall_ms,
             catalog: replay.catalog,
             blank: StreamLog::default(),
@@ -313,6 +317,23 @@ impl Store {
         );
         self.version = version;
         self.writer.put_meta(&MetaRecord::Version(version));
+    }
+
+    /// The region's settings as this node last learned them, which may have been before it started.
+    pub fn settings(&self) -> &RegionSettings {
+        &self.settings
+    }
+
+    /// Keeps the region's settings on disk, and sizes segments and extents to suit them. This deletes nothing.
+    pub fn set_settings(&mut self, settings: &RegionSettings) {
+        self.writer.put_meta(&MetaRecord::Settings(settings.clone()));
+        self.settings = settings.clone();
+        self.options.follow(settings);
+        self.space_tracker.resize_ballast(&self.options);
+        if let Some(open) = self.writer.open_segment() {
+            self.catalog.segment(open).max_extent_bytes = self.options.max_extent_bytes();
+        }
+        self.background.due = true;
     }
 
     /// Replaces the one opaque value that the store keeps for its caller.

@@ -50,6 +50,10 @@ impl SpaceTracker {
             rolled_when_full: false,
         })
     }
+
+    pub fn resize_ballast(&mut self, options: &Options) {
+        (self.ballast, self.has_ballast) = (Ballast::for_segments_of(options.full_segment_bytes()), false);
+    }
 }
 
 impl Store {

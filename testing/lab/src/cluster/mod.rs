@@ -179,7 +179,7 @@ impl LocalCluster {
             let options =
                 options.map(|it| self.token().into_iter().fold(it.region(region), ClientOptions::token));
             options
-                .and_then(provision::found)
+                .and_then(|options| provision::found(options, self.plan.settings.clone().into()))
                 .map_err(|cause| ClusterError::NotFounded(region.into(), cause))?;
             fs::remove_file(&marker).at(&marker)
         };

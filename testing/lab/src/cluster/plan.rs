@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use sennit_node::RegionConfig;
 use serde::{Deserialize, Serialize};
 
 use super::error::{At, ClusterError};
@@ -44,6 +45,8 @@ pub struct Plan {
     pub tls: bool,
     /// Added to every node's config: `threads`, `[storage]` and `[tuning]`.
     pub node_config: toml::Table,
+    /// What each region is given as it is founded.
+    pub settings: RegionConfig,
 }
 
 /// The parts of a plan that a folder's data depends on. They are kept in the folder.
@@ -75,6 +78,7 @@ impl Plan {
             prefer_usual_ports: false,
             tls: false,
             node_config: toml::Table::new(),
+            settings: RegionConfig::default(),
         }
     }
 

@@ -22,7 +22,9 @@ fn judge_region(world: &World, region: Origin) -> Result<(), String> {
         world.server(node).map(|it| it.report()).ok_or_else(|| format!("a node is down: n{node}"))
     };
     let reports = world.nodes_of(region).into_iter().map(report).collect::<Result<Vec<_>, _>>()?;
-    for Report { node, controller, routes, disk, history, .. } in &reports {
+    require(world.has_first_settings(region), || format!("a region has no settings: {region}"))?;
+    for Report { node, controller, routes, disk, history, settings, .. } in &reports {
+        require(*settings == reports[0].settings, || format!("nodes have different settings: n{node}"))?;
         require(controller.leader.is_some(), || {
             format!("a node has no leader: n{node}, awaiting {:?}", controller.awaited)
         })?;

@@ -6,22 +6,24 @@
 //! set of nodes, and be read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use sennit_protocol::Server;
-use sennit_storage::{Options, Store};
+use sennit_protocol::stored::settings_in;
+use sennit_storage::Store;
 use sennit_wire::{
-    Bookmark, Cutoffs, Epoch, EpochVector, Index, Lane, Layout, NodeId, Origin, PerOrigin, Record, Retain,
-    Shard, ShardSet, Stamp, Stream, StreamState, Time, TopicDefinition, TopicId, Wire,
+    Bookmark, Cutoffs, Epoch, EpochVector, Index, Lane, Layout, NodeId, Origin, PerOrigin, Record,
+    RegionSettings, Retain, Shard, ShardSet, Stamp, Stream, StreamState, Time, TopicDefinition, TopicId,
+    Wire,
 };
 
 use crate::{AppendId, ReaderId, World};
 
 pub struct Kept {
     layout: Layout,
-    retain_age: Option<Duration>,
-    retain_bytes: Option<u64>,
+    /// Each region's settings, by its true log, and since when.
+    settings: BTreeMap<Origin, Vec<(Time, RegionSettings)>>,
     streams: BTreeMap<Stream, Vec<Committed>>,
     admissions: BTreeMap<Origin, Vec<Admission>>,
     /// How far each region's monotonic clocks have been made to leap. Its servers cannot tell that from time.
@@ -100,9 +102,9 @@ impl Committed {
 }
 
 impl Kept {
-    pub fn new(layout: Layout, &Options { retain_age, retain_bytes, .. }: &Options) -> Self {
-        let (streams, admissions, leaps, retentions, wanted, trims, cut) = Default::default();
-        Self { layout, retain_age, retain_bytes, streams, admissions, leaps, retentions, wanted, trims, cut }
+    pub fn new(layout: Layout) -> Self {
+        let (settings, streams, admissions, leaps, retentions, wanted, trims, cut) = Default::default();
+        Self { layout, settings, streams, admissions, leaps, retentions, wanted, trims, cut }
     }
 
     pub fn record_committed(&mut self, at: Time, record: &Record) {
@@ -112,6 +114,11 @@ impl Kept {
         let admissions = self.admissions.entry(stream.origin).or_default();
         if stream.lane == self.layout.epoch_lane() && admissions.last().is_none_or(|last| last.deps != deps) {
             admissions.push(Admission { at, epoch, deps });
+        }
+        if let Some(settings) =
+            (stream.lane == self.layout.epoch_lane()).then(|| settings_in(record)).flatten()
+        {
+            self.settings.entry(stream.origin).or_default().push((at, settings));
         }
         for entry in record
             .chunks()
@@ -174,11 +181,21 @@ impl Kept {
         let changes = changes.map_or(&[(Time(0), Retain::Default)][..], |it| it);
         let ends = changes.iter().skip(1).map(|(since, _)| *since).chain([now]);
         self.trims.iter().any(|trim| trim.region == region && trim.covers(entry))
-            || changes.iter().zip(ends).any(|((_, retain), end)| match retain {
-                Retain::Default => self.has_expired(end, region, entry, self.retain_age, self.retain_bytes),
+            || changes.iter().zip(ends).any(|((since, retain), end)| match retain {
+                Retain::Default => self.has_expired_in_region(*since..end, region, entry),
                 Retain::For(age) => self.has_expired(end, region, entry, Some(*age), None),
                 Retain::Forever => false,
             })
+    }
+
+    /// Whether the entry expired under one of the region's settings that were in force during this time.
+    fn has_expired_in_region(&self, during: Range<Time>, region: Origin, entry: &Entry) -> bool {
+        let changes = self.settings.get(&region).map_or(&[][..], |it| it);
+        let ends = changes.iter().skip(1).map(|(since, _)| during.end.min(*since)).chain([during.end]);
+        changes.iter().zip(ends).any(|((since, settings), end)| {
+            during.start.max(*since) <= end
+                && self.has_expired(end, region, entry, settings.retain_age(), settings.retain_bytes)
+        })
     }
 
     /// Whether the entry was old enough in the region by then, or had enough of the region's log after it.

@@ -88,7 +88,7 @@ impl Checks {
         self.durability.was_member(node, stream, self.commits.newest_generation(stream))
     }
 
-    pub fn new(Shape { cluster, tuning, storage, .. }: &Shape, nodes: usize) -> Self {
+    pub fn new(Shape { cluster, tuning, .. }: &Shape, nodes: usize) -> Self {
         // A region with fewer nodes than `min_replicas` makes do with those that it has.
         let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());
         let fewest: Vec<_> = cluster.regions.iter().map(fewest).collect();
@@ -98,7 +98,7 @@ impl Checks {
             entries: Entries::default(),
             ends: Ends::default(),
             admissions: Admissions::new(cluster.layout(), fewest.clone()),
-            kept: Kept::new(cluster.layout(), storage),
+            kept: Kept::new(cluster.layout()),
             holdings: Holdings::default(),
             archives: Archives::default(),
             durability: Durability::new(fewest),

@@ -16,6 +16,7 @@ use sennit_wire::{NodeId, Origin};
 use super::{DAWN_MS, Event, NodeRole, World};
 use crate::check::archives::Archives;
 use crate::rng::{RngExt, ms};
+use crate::shape::BUCKET_URL;
 
 /// The longest that a healthy bucket takes over a job.
 const USUAL_DELAY: Duration = ms(40);
@@ -123,7 +124,7 @@ impl World {
         }
         for region in living {
             let seeded = self.random.pick(&self.nodes_of(region));
-            restore.seed(self.disk(seeded), self.identity(seeded), &streams)?;
+            restore.seed(self.disk(seeded), self.identity(seeded), &streams, BUCKET_URL)?;
             self.disk(seeded).power_loss(0);
         }
         self.all_nodes().for_each(|node| self.start(node));

@@ -12,7 +12,7 @@ use super::{AppendId, Event, NodeRole, Party, ReaderId, Trigger, World};
 /// The size of a disk that has not been filled.
 const ROOMY_BYTES: u64 = 1 << 40;
 /// No client has this connection, so the answers go nowhere.
-const OPERATOR: ConnectionId = ConnectionId(0);
+pub(super) const OPERATOR: ConnectionId = ConnectionId(0);
 
 /// Appends that are too large for the links to carry in time. They excuse their region only while they cross one.
 pub(super) struct Flood {

@@ -13,6 +13,7 @@ mod node;
 mod operations;
 mod process;
 mod script;
+mod settings;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,7 +24,7 @@ use fastrand::Rng;
 use sennit_checker::{Bounds, Checker, Header};
 use sennit_protocol::{ConnectionId, Server};
 use sennit_storage::{BucketJob, MemoryBucket, Scratch};
-use sennit_wire::{Cluster, NodeId, Origin, Time};
+use sennit_wire::{Cluster, NodeId, Origin, Response, Time};
 
 pub(crate) use self::agenda::Agenda;
 use self::bandwidth::{Bandwidth, Flow};
@@ -72,6 +73,9 @@ pub struct World {
     pub(crate) is_checked: bool,
     /// Its regions were founded by a restore, so no operator founds them.
     is_restored: bool,
+    settings_due_at: Time,
+    /// The last that the operator was given.
+    settings_answer: Option<Response>,
     now: Time,
     random: Rng,
     agenda: Agenda<Event>,
@@ -155,6 +159,8 @@ impl World {
             steps: 0,
             is_checked: true,
             is_restored: false,
+            settings_due_at: Time(0),
+            settings_answer: None,
             bucket: MemoryBucket::default(),
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
@@ -237,6 +243,7 @@ impl World {
     /// Does the next thing that happens by `limit`. If there is none, moves the clock there and
     /// returns false.
     pub fn step(&mut self, limit: Time) -> bool {
+        self.give_first_settings_if_due();
         let alarms = self.alarms.iter().copied().enumerate();
         let (place, alarm) = alarms.min_by_key(|(_, alarm)| *alarm).expect("there are nodes");
         let next = alarm.min(self.agenda.next_at());

@@ -6,8 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
-use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Time};
+use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Response, Time};
 
+use super::inject::OPERATOR;
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
 use crate::check::archives::Archives;
 use crate::check::holdings::Holdings;
@@ -124,7 +125,7 @@ impl World {
         let (store, recovered) = match Store::open(
             &node.disk,
             identity,
-            self.shape.storage.clone(),
+            self.shape.node_storage(),
             self.random.u64(..),
             now.wall_ms,
         ) {
@@ -263,6 +264,9 @@ impl World {
             Output::Peer { to, message } => {
                 self.checks.fencing.judge(id, &process.server, &message);
                 self.transmit(Party::Node(id), Party::Node(to), Message::Peer(message))
+            }
+            Output::Response { to: OPERATOR, response: response @ Response::Settings { .. } } => {
+                self.settings_answer = Some(response)
             }
             Output::Response { to, response } => {
                 if let Some(&client) = process.connections.get(&to) {

@@ -64,6 +64,7 @@ fn regenerate(page: &str) -> String {
             "limits" => limits::refresh(old),
             "metrics" => metrics::all(),
             "node settings" => settings::node(),
+            "region settings" => settings::region(),
             "cluster settings" => settings::cluster(),
             "client settings" => settings::client(),
             _ => panic!("nothing generates {kind:?}"),

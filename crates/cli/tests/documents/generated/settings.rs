@@ -12,6 +12,10 @@ pub fn node() -> String {
     toml_tables(&Source::parse(&files), "NodeConfig", "")
 }
 
+pub fn region() -> String {
+    toml_tables(&Source::parse(&["crates/node/src/config.rs"]), "RegionConfig", "")
+}
+
 pub fn cluster() -> String {
     toml_tables(&Source::parse(&["crates/wire/src/cluster.rs"]), "Cluster", "")
 }

@@ -315,8 +315,8 @@ impl Rig {
     }
 
     fn may_trim(&self) -> bool {
-        let storage = self.cluster.plan().node_config.get("storage").and_then(|storage| storage.as_table());
-        storage.is_some_and(|storage| storage.keys().any(|key| key.starts_with("retain")))
+        let settings = &self.cluster.plan().settings;
+        settings.retain_age.is_some() || settings.retain_bytes.is_some()
     }
 
     fn regions(&self) -> Vec<Origin> {

@@ -107,7 +107,7 @@ impl S3 {
     /// Has a cluster's nodes use the bucket, with its credentials.
     pub fn serve(&self, plan: &mut Plan, prefix: &str) {
         plan.binary = self.path("sennit");
-        plan.set("storage", "bucket", self.url(prefix));
+        plan.settings.bucket = Some(self.url(prefix));
         plan.set("tuning", "upload_after", "300ms");
     }
 

@@ -16,6 +16,7 @@ pub use faults::{Chaos, FaultKind, FaultSpec, Recipe, Target};
 pub use load::{Burst, Contention, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
 pub use readers::{ExtraReader, ReaderKind, Tail};
 use sennit_checker::Bounds;
+use sennit_node::RegionConfig;
 use serde::Deserialize;
 
 use crate::cluster::{Bandwidth, Link, Plan};
@@ -70,6 +71,8 @@ pub struct ClusterShape {
     pub dir: Option<PathBuf>,
     /// Added to every node's config: `threads`, `[storage]`, `[tuning]`.
     pub node: toml::Table,
+    /// Every region's `retain_age`, `retain_bytes` and `bucket`.
+    pub settings: RegionConfig,
 }
 
 /// A mistake in a workload file.
@@ -111,6 +114,7 @@ impl Workload {
             disk_mb_per_s,
             tls,
             node: node_config,
+            settings,
             dir: _,
         } = self.cluster.clone();
         let random = self.chaos.iter().flat_map(|chaos| chaos.faults.iter().copied());
@@ -129,6 +133,7 @@ impl Workload {
             disk_mb_per_s,
             tls,
             node_config,
+            settings,
             ..Plan::new(binary, dir)
         }
     }
@@ -193,7 +198,8 @@ impl Default for Workload {
 
 impl Default for ClusterShape {
     fn default() -> Self {
-        let Plan { nodes, shards, lanes, rtt, links: link, tls, node_config: node, .. } = Plan::new("", "");
+        let Plan { nodes, shards, lanes, rtt, links: link, tls, node_config: node, settings, .. } =
+            Plan::new("", "");
         let (bandwidth, proxy_all, disk_mb_per_s) = Default::default();
         Self {
             regions: vec!["east".into()],
@@ -206,6 +212,7 @@ impl Default for ClusterShape {
             rtt,
             link,
             tls,
+            settings,
             dir: None,
             node,
         }

@@ -10,7 +10,7 @@
 //! | 1/8 | chance in the sizes, and a backlog that is admitted after newer entries |
 
 use sennit_checker::Retention;
-use sennit_node::StorageConfig;
+use sennit_node::RegionConfig;
 
 use super::Workload;
 
@@ -21,12 +21,7 @@ const EPOCH_MS: u64 = 10;
 
 impl Workload {
     pub(in crate::bench) fn retention(&self, streams: usize) -> Retention {
-        // A mistake here stops the nodes from starting, and they say what it is.
-        let storage =
-            self.cluster.node.get("storage").and_then(|it| it.clone().try_into::<StorageConfig>().ok());
-        let Some(StorageConfig { retain_age, retain_bytes, .. }) = storage else {
-            return Retention::default();
-        };
+        let RegionConfig { retain_age, retain_bytes, .. } = self.cluster.settings;
         let epoch_bytes = streams as u64 * MAX_RECORD_OVERHEAD_BYTES;
         let ages_ms = [
             retain_age.map(|age| age.as_millis() as u64),

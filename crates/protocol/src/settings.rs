@@ -1,0 +1,152 @@
+//! The region's settings: its retention, and its bucket.
+//!
+//! ```text
+//! operator ──SetSettings──▶ the epoch lane's head commits them ──Settings──▶ every node, which keeps a copy on disk
+//! ```
+//!
+//! A copy can be out of date, so no deletion rests on one. The epoch lane's head works out the horizons from the
+//! settings in its own committed state, and a lane trims only to horizons of the revision that its node has (T8).
+//!
+//! A node believes the head of the epoch lane's present generation, and not the highest revision. A lane that was
+//! overruled may have gone on without a change, and then the nodes must too.
+//!
+//! See journal/178.
+
+use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsRefusal, Stream};
+
+use crate::context::{NodeContext, RangeMap};
+use crate::log::{Log, RecordBuilder};
+use crate::messages::{Message, SettingsMessage};
+use crate::state::Change;
+use crate::timeouts::{HEARTBEAT_INTERVAL, SETTINGS_RESEND_INTERVAL};
+
+/// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
+/// The answer must wait for the draft's commit.
+pub(crate) fn set_settings(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    wanted: RegionSettings,
+    is_bucket_copied: bool,
+) -> Response {
+    let (present, mut refusal) = (&builder.state.settings, None);
+    if wanted.revision == present.revision + 1 {
+        refusal =
+            wanted.validate().and_then(|()| check_bucket(ctx, present, &wanted, is_bucket_copied)).err();
+        if refusal.is_none() {
+            tracing::info!(?wanted, "changing the region's settings");
+            builder.change(ctx, Change::Settings(Box::new(wanted)));
+        }
+    }
+    Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal }
+}
+
+/// Refuses to leave a bucket that the region needs. The range map may be a second old, so this can miss the region's
+/// very first eviction. Nothing is deleted from the old bucket, so those objects can still be copied.
+fn check_bucket(
+    ctx: &NodeContext,
+    present: &RegionSettings,
+    wanted: &RegionSettings,
+    is_copied: bool,
+) -> Result<(), SettingsRefusal> {
+    let region = ctx.region_name(ctx.origin);
+    let (old, new) = (present.bucket_in(&region), wanted.bucket_in(&region));
+    if old.is_none() || old == new || (new.is_some() && is_copied) {
+        return Ok(());
+    }
+    let is_heard = |node| RangeMap::live(ctx).any(|(live, _)| live == node);
+    if !ctx.map.present_nodes().all(is_heard) {
+        return Err(SettingsRefusal::HistoryUnknown);
+    }
+    let lanes = ctx.layout.all_lanes();
+    for stream in lanes.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin })) {
+        // A node whose lane is changing its generation counts too, though it has yet to be verified against it.
+        let archived = RangeMap::holdings(ctx, stream).map(|(_, it)| it.archived).max().unwrap_or(0);
+        let trimmed = RangeMap::trimmed(ctx, stream);
+        if archived > trimmed && new.is_none() {
+            return Err(SettingsRefusal::BucketInUse);
+        } else if archived > on_disks_through(ctx, stream, trimmed) {
+            return Err(SettingsRefusal::BucketHasOnlyCopy);
+        }
+    }
+    Ok(())
+}
+
+/// The last record of the unbroken run after `trimmed` that the region's disks hold between them.
+fn on_disks_through(ctx: &NodeContext, stream: Stream, trimmed: Index) -> Index {
+    let ranges = RangeMap::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
+    let mut ranges: Vec<_> =
+        ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range).collect();
+    ranges.sort_by_key(|range| range.first);
+    ranges
+        .iter()
+        .fold(trimmed, |through, it| if it.first <= through + 1 { through.max(it.last) } else { through })
+}
+
+/// One node's part in bringing the committed settings to every node.
+#[derive(Default)]
+pub(crate) struct SettingsLearner {
+    /// The generation of the epoch lane whose head this process last heard them from.
+    heard_in: Generation,
+}
+
+impl SettingsLearner {
+    /// `led` is the epoch lane's log, if this node is its head and has committed a record as such.
+    pub fn tick(&self, ctx: &mut NodeContext, led: Option<&Log>) {
+        let Some(placement) = ctx.map.placement(ctx.layout.epoch_lane()) else { return };
+        let (head, generation) = (placement.head().node, placement.generation());
+        if let Some(log) = led.filter(|_| ctx.is_period_start(SETTINGS_RESEND_INTERVAL)) {
+            announce(ctx, log);
+        } else if self.heard_in != generation && ctx.is_period_start(HEARTBEAT_INTERVAL) {
+            ctx.send(head, Message::Settings(SettingsMessage::Query));
+        }
+    }
+
+    /// Tells every node of a change as soon as it is committed.
+    pub fn advance(&self, ctx: &mut NodeContext, led: Option<&Log>) {
+        if let Some(log) = led.filter(|log| log.state.settings != *ctx.store.settings()) {
+            adopt(ctx, &log.state.settings);
+            announce(ctx, log);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        ctx: &mut NodeContext,
+        led: Option<&Log>,
+        from: NodeId,
+        message: SettingsMessage,
+    ) {
+        match message {
+            SettingsMessage::Query => led.into_iter().for_each(|log| send(ctx, log, from)),
+            SettingsMessage::Committed(generation, settings) => {
+                let present = ctx.map.placement(ctx.layout.epoch_lane()).map(|it| it.generation());
+                let is_overtaken =
+                    generation == self.heard_in && settings.revision < ctx.store.settings().revision;
+                if Some(generation) == present && !is_overtaken {
+                    self.heard_in = generation;
+                    adopt(ctx, &settings);
+                }
+            }
+        }
+    }
+}
+
+fn announce(ctx: &mut NodeContext, log: &Log) {
+    for node in ctx.map.present_nodes().collect::<Vec<_>>() {
+        send(ctx, log, node);
+    }
+}
+
+fn send(ctx: &mut NodeContext, log: &Log, to: NodeId) {
+    let (generation, settings) = (ctx.tip(log.lane).position.generation, log.state.settings.clone());
+    ctx.send(to, Message::Settings(SettingsMessage::Committed(generation, Box::new(settings))));
+}
+
+fn adopt(ctx: &mut NodeContext, settings: &RegionSettings) {
+    if settings != ctx.store.settings() {
+        tracing::info!(?settings, "following the region's settings");
+        ctx.store.set_settings(settings);
+        ctx.update_disk_quota();
+    }
+}

@@ -1,0 +1,79 @@
+//! The operator who gives each region its settings, with the request that `sennit admin set` sends.
+
+use std::time::Duration;
+
+use sennit_protocol::Input;
+use sennit_wire::{Origin, Principal, RegionSettings, Request, Response, SettingsRefusal, Time};
+
+use super::World;
+use super::inject::OPERATOR;
+use crate::rng::ms;
+
+/// How often a new region is given its settings, until it has committed them.
+const REPEAT_INTERVAL: Duration = ms(20);
+
+impl World {
+    /// As `sennit admin found` does, once the region can commit anything.
+    pub(super) fn give_first_settings_if_due(&mut self) {
+        if self.now < self.settings_due_at {
+            return;
+        }
+        let unset: Vec<_> = self.regions().into_iter().filter(|it| !self.has_first_settings(*it)).collect();
+        self.settings_due_at = if unset.is_empty() { Time::NEVER } else { self.now + REPEAT_INTERVAL };
+        for region in unset {
+            self.send_settings(region, RegionSettings { revision: 1, ..self.shape.settings() }, false);
+        }
+    }
+
+    /// Whether the region has committed the settings of its shape, if that has any.
+    pub(crate) fn has_first_settings(&self, region: Origin) -> bool {
+        let has_some = |node| self.server(node).is_some_and(|it| it.store().settings().revision > 0);
+        self.shape.settings() == RegionSettings::default() || self.nodes_of(region).into_iter().any(has_some)
+    }
+
+    /// Changes the region's settings, and waits until its epoch lane has committed or refused that.
+    #[track_caller]
+    pub fn change_settings(
+        &mut self,
+        region: Origin,
+        is_bucket_copied: bool,
+        change: impl Fn(&mut RegionSettings),
+    ) -> Result<(), SettingsRefusal> {
+        let mut wanted = self.ask_for_settings(region, RegionSettings::default(), false)?;
+        change(&mut wanted);
+        wanted.revision += 1;
+        self.ask_for_settings(region, wanted.clone(), is_bucket_copied).map(|set| assert_eq!(set, wanted))
+    }
+
+    #[track_caller]
+    fn ask_for_settings(
+        &mut self,
+        region: Origin,
+        settings: RegionSettings,
+        is_bucket_copied: bool,
+    ) -> Result<RegionSettings, SettingsRefusal> {
+        let mut asked = Vec::new();
+        self.outwait(|world| {
+            if matches!(&world.settings_answer, Some(Response::Settings { id, .. }) if asked.contains(id)) {
+                return None;
+            }
+            asked.push(world.send_settings(region, settings.clone(), is_bucket_copied));
+            Some("the settings have no answer".into())
+        });
+        let Some(Response::Settings { settings, refusal, .. }) = self.settings_answer.take() else {
+            unreachable!()
+        };
+        refusal.map_or(Ok(*settings), Err)
+    }
+
+    /// Returns the request's id.
+    fn send_settings(&mut self, region: Origin, settings: RegionSettings, is_bucket_copied: bool) -> u64 {
+        let id = self.now.0;
+        let request = Request::SetSettings { id, settings: Box::new(settings), is_bucket_copied };
+        for node in self.nodes_of(region) {
+            let request = request.clone();
+            self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
+        }
+        id
+    }
+}
