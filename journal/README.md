@@ -139,6 +139,7 @@ Older entries use earlier words:
 | 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) | In use |
 | 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) | In use |
 | 119 | [Deleting a group begins a new generation of it](119-deleting-a-group-begins-a-generation.md) | In use |
+| 184 | [A group gets an atomic entry only on its home shard](184-an-atomic-entry-has-a-home-shard.md) | In use |
 | 145 | [Groups' lag is in every scrape, and no scrape waits long for it](145-group-lag-is-in-every-scrape.md) | In use |
 | 117 | [Each region has its own newest snapshot, which covers its floor](117-each-region-has-its-own-newest-snapshot.md) | In use |
 | 118 | [An update settles an unknown outcome with its own guard](118-an-update-settles-its-own-outcome.md) | In use |
@@ -152,6 +153,8 @@ Older entries use earlier words:
 | 68 | [P-384 handshakes slowed reconnection](68-the-dear-curve.md) | In use |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) | In use |
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) | In use |
+| 182 | [A client's input fails only its own request](182-a-clients-input-fails-only-its-request.md) | In use |
+| 183 | [Whoever chooses what is deleted needs the grant to trim](183-whoever-chooses-a-deletion-needs-the-grant.md) | In use |
 
 ## Tools, builds and documents
 

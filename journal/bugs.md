@@ -596,3 +596,33 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-214, high** (outage). **A node whose log had diverged was given the lane again and again,** and as its head asked for an overrule. Found by BUG-210's script, which tests it. It now asks for no lanes.
 - **BUG-215, critical** (wrong answer). **Guarded appends to a topic without a key went to different shards, and all passed.** A tag on a named shard that the bookmark lacked was not guarded.
   Found by outside testing. Both are now refused. Test: `conditions_that_would_guard_less_than_they_seem_to_are_refused`.
+- **BUG-230, high** (outage, never released). **One GET aborted a node,** with any token or from any web page near a `dev` cluster. `humantime` panics on 2^64 seconds, and every panic aborted.
+  A panic on the HTTP thread now [fails only its request](182-a-clients-input-fails-only-its-request.md), and lengths of time are checked first.
+  Tests: `extreme_numbers_fail_only_their_own_request`, `a_panic_aborts_the_node_unless_it_is_on_the_http_thread`, and mutants 360 and 361.
+- **BUG-231, high** (outage, never released). **A forged plan aborted each node that its group was joined at,** and one of 1 MB took a node to 2.7 GB. A plan now counts only if it is sound.
+  Test: `a_forged_plan_is_passed_over_unless_it_is_sound`, and mutant 362.
+- **BUG-232, critical** (loss, never released). **A token that could only append had a topic's entries deleted,** by creating it with `retain=1s`, first or in another region. An age now
+  [needs the grant to trim, and the longer retention wins](183-whoever-chooses-a-deletion-needs-the-grant.md). Tests: `only_a_token_that_is_granted_it_may_trim_or_change_a_retention`,
+  `a_topic_that_is_created_with_an_age_in_a_split_takes_nothing_from_one_with_the_default`, and mutants 363 and 364.
+- **BUG-233, critical** (loss, never released). **An operator's `snapshot trim` emptied whichever topic a tenant's snapshot named.** The caller now names the shards.
+  Test: `a_trim_takes_only_the_shards_that_its_caller_names_whatever_the_snapshot_names`, and mutant 365.
+- **BUG-234, medium** (never released). **Splitting a forged bookmark took quadratic time,** and held up other tokens' requests for 48 s. Test: `a_bookmark_of_very_many_parts_is_quick_to_use`.
+- **BUG-235, medium** (never released). **An HTTP member that was evicted from the pool lived on,** because the eviction closed the connection that it had joined by.
+  Test: `a_member_that_gives_way_to_another_token_leaves_its_group`, and mutant 366.
+- **BUG-236, high** (never released). **One token could take all 10,000 names of topics for good.** Each may now create 1,000 in a region. Test: `one_token_cannot_take_every_topics_name`, and mutant 367.
+- **BUG-237, high** (never released). **`--read 0-4294967295` granted every topic,** since that range stood for `all`. Test: `extreme_numbers_fail_only_their_own_request`, and mutant 368.
+- **BUG-238, critical** (wrong answer, never released). **A second commit of one batch with another result was reported as done, and dropped.** That was so over HTTP, and in the SDK if the first was not awaited.
+  A repeat after an unknown outcome was told that nothing was stored, and leaving as a member of another node got 200. Tests: `a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet`,
+  two in `testing/sim/tests/group_edges.rs`, and mutants 369 to 371.
+- **BUG-239, critical** (loss, never released). **Retention could be set on `_snapshot.NAME`, and deleted the newest snapshot.** Nodes now refuse that, and under an hour for `_group.NAME`.
+  Test: `the_node_refuses_a_retention_that_would_drop_a_snapshot`, and mutant 372.
+- **BUG-240, high** (stall, never released). **A member with 200 different places failed every commit,** since its bookmark exceeded the limit on headers. A commit now leaves out the places that
+  are stored, and its header is outside the limit. Test: `a_member_with_a_place_for_each_shard_makes_short_commits_beside_the_largest_headers`, and mutant 373.
+- **BUG-241, medium** (never released). **256 members in one process nearly stopped committing.** Each rebuilt a bookmark of all places for every record, in quadratic time. Places are now a table.
+  Test: none of its own, since it would be timed. [Entry 184](184-an-atomic-entry-has-a-home-shard.md#many-members) has a measurement.
+- **BUG-242, critical** (wrong answer, never released). **A group gave several results for one atomic entry:** 212 confirmations for 197 sales. It now [comes only on its home shard](184-an-atomic-entry-has-a-home-shard.md).
+  Test: `an_atomic_entry_has_one_result_and_the_groups_place_passes_it_on_every_shard`, and mutants 374 and 375.
+- **BUG-243, high** (never released). **A trim behind a snapshot overtook the topic's groups,** which then stopped. It now stops at their places.
+  Test: `a_trim_behind_a_snapshot_leaves_what_a_group_has_yet_to_commit`, and mutant 376.
+- **BUG-244, critical** (wrong answer, never released). **A group that two regions gave two topics in a split had a different topic in each,** and could lose its places. The lower name now wins.
+  Test: `regions_that_give_one_group_two_topics_in_a_split_agree_on_one_and_keep_its_place`, and mutant 377.

@@ -4,8 +4,14 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Losses and wrong answers
 
+- A token that may append to `_snapshot.NAME` but not trim, as with `--append all`, can forge a snapshot. The application's next trim then drops the real one and the entries behind it. Nodes see only a topic's hash in an append.
+- A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
+- If regions change a retention in a split, the side that changed it more often wins, even with the shorter age. Both needed the grant to trim.
 ## Stalls and other bugs
 
+- Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
+- A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
+- Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
 ## Missed targets
 
 ## Doubts
@@ -15,4 +21,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - Replays pick a replica at random, so twelve of them can take twice as long as an even spread would.
 
+- HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests.
+- A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. No test sends a panic through a real socket.
 ## Not checked

@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
-use sennit::AppendKey;
+use sennit::{AppendKey, Retain, Start};
 use sennit_checker::HistoryReader;
 use sennit_node::{LinkHeader, NodeConfig, PeerFrame};
 use sennit_protocol::{PeerMessage, stored};
@@ -51,9 +51,10 @@ pub const TARGETS: &[Target] = targets! {
     "runs", 60, sealed, entries;
     "batch", 50, raw, |bytes| batch_entries(bytes).all(|entry| entry.is_ok());
     "context", 40, raw, |bytes| sealed_word::<Context>("c1", bytes);
-    "bookmark", 40, raw, |bytes| sealed_word::<Bookmark>("b1", bytes);
+    "bookmark", 40, raw, bookmark;
     "token", 40, raw, |bytes| sealed_word::<Token>("t1", bytes);
     "word", 40, text, words;
+    "time", 20, text, times;
     "file", 15, text, files;
     "history", 3, text, history;
 };
@@ -107,14 +108,40 @@ fn word<T: FromStr + Display>(text: &str) -> bool {
     text.parse::<T>().map(|value| black_box(value.to_string())).is_ok()
 }
 
+/// The text of a context, a bookmark or a token that has these bytes.
+pub fn seal(prefix: &str, bytes: &[u8]) -> String {
+    format!("{prefix}.{}", BASE64_URL_SAFE_NO_PAD.encode([bytes, &checksum(bytes).to_le_bytes()].concat()))
+}
+
 fn sealed_word<T: FromStr + Display>(prefix: &str, bytes: &Bytes) -> bool {
-    let body = BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(bytes).to_le_bytes()].concat());
-    word::<T>(&format!("{prefix}.{body}"))
+    word::<T>(&seal(prefix, bytes))
+}
+
+/// What is made from a bookmark must parse too, and have the same place on every shard.
+fn bookmark(bytes: &Bytes) -> bool {
+    let Ok(bookmark) = seal("b1", bytes).parse::<Bookmark>() else { return false };
+    black_box(bookmark.context());
+    let pieces: Vec<_> =
+        bookmark.shards.iter().take(4).flat_map(|it| bookmark.split_ranges(&[*it])).collect();
+    let Ok(joined) = Bookmark::join(&pieces) else { return true };
+    let (mut advanced, mut rewound) = (bookmark.clone(), bookmark.clone());
+    advanced.advance_to(&joined);
+    rewound.rewind_to(&joined);
+    for made in [advanced, rewound, bookmark.clone().simplified()] {
+        let made: Bookmark = made.to_string().parse().expect("it was made from a sound one");
+        assert!(made.covers(&joined) && made.covers(&bookmark) && bookmark.covers(&made), "{bookmark:?}");
+    }
+    true
 }
 
 fn words(bytes: &Bytes) -> bool {
     let parsers = [word::<Token>, word::<Stamp>, word::<AppendKey>, word::<ShardRanges>];
     parsers.iter().any(|parse| parse(&String::from_utf8_lossy(bytes)))
+}
+
+fn times(bytes: &Bytes) -> bool {
+    let text = String::from_utf8_lossy(bytes);
+    text.parse::<Start>().is_ok() | word::<Retain>(&text)
 }
 
 fn files(bytes: &Bytes) -> bool {

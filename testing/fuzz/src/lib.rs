@@ -11,6 +11,7 @@ mod disks;
 mod live;
 mod mutate;
 mod ports;
+mod records;
 mod samples;
 
 use fastrand::Rng;
@@ -34,7 +35,12 @@ pub struct Tally {
 }
 
 pub fn targets() -> impl Iterator<Item = &'static Target> {
-    decoders::TARGETS.iter().chain(disks::TARGETS).chain(live::TARGETS).chain(ports::TARGETS)
+    decoders::TARGETS
+        .iter()
+        .chain(disks::TARGETS)
+        .chain(live::TARGETS)
+        .chain(records::TARGETS)
+        .chain(ports::TARGETS)
 }
 
 impl Target {

@@ -8,7 +8,7 @@ use sennit_wire::{checksum, put_varint, take_u32, take_varint};
 const MAX_BYTES: usize = 64 << 10;
 
 /// A number at or next to an edge, or a small one.
-fn number(random: &mut Rng) -> u64 {
+pub fn number(random: &mut Rng) -> u64 {
     match random.u8(..4) {
         0 => random.u64(..20),
         1 => u64::MAX - random.u64(..2),

@@ -17,15 +17,19 @@ use sennit::ClientOptions;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, Site};
 use sennit_node::{Node, NodeConfig};
 use sennit_wire::frame::Framer;
-use sennit_wire::{Caller, Cluster, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange, Wire};
+use sennit_wire::{
+    Bookmark, Caller, Cluster, Context, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange, Wire,
+};
 use tempfile::TempDir;
 
+use crate::decoders::seal;
 use crate::{Samples, Tally, Target, mutate};
 
 pub const TARGETS: &[Target] = &[
     Target { name: "handshake", share: 1, run: attack_handshakes },
     Target { name: "door", share: 1, run: attack_door },
     Target { name: "http", share: 1, run: attack_http },
+    Target { name: "query", share: 1, run: attack_queries },
 ];
 
 const INPUTS_PER_CASE: usize = 400;
@@ -34,7 +38,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A mutant may rightly get no answer, as when it promises a longer body than it has.
 const GLANCE: Duration = Duration::from_millis(20);
 
-/// A node in production ends at a panic. Here the runtime would catch it, and no one would know.
+/// The runtime catches a panic here, as it does on the HTTP thread in production. It is still a bug.
 static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
 
 /// A cluster of one node, with TLS and tokens.
@@ -131,6 +135,65 @@ fn attack_http(_: &Samples, random: &mut Rng, tally: &mut Tally) {
     assert!(log.contains("\"at_end\":true"), "{log}");
     assert_eq!(refused.iter().find(|body| log.contains(*body)), None, "a refused entry was appended");
     victim.assert_unharmed();
+}
+
+/// Well-formed requests for every path, with one hostile parameter or name. Each must be answered, or still be waiting.
+fn attack_queries(_: &Samples, random: &mut Rng, tally: &mut Tally) {
+    let victim = Victim::start();
+    victim.ask("PUT /v1/topics/orders?shards=4", "", "");
+    let stamp = victim.ask("POST /v1/append?topic=orders", "", "order");
+    let page = victim.ask("GET /v1/read?topic=orders", "", "");
+    let member = victim.ask("POST /v1/groups/billing/members?topic=orders&max_idle_ms=300000", "", "");
+    let (stamp, member) = (field(&stamp, "stamp"), field(&member, "member"));
+    let (context, bookmark) = (field(&page, "context"), field(&page, "bookmark"));
+    let lines = [
+        format!(
+            "POST /v1/append?topic=orders&key=17&tag=1&guard=2&unless_changed={bookmark}&context={context}"
+        ),
+        format!("GET /v1/read?topic=orders&limit=5&bookmark={bookmark}"),
+        format!("GET /v1/read?shards=0-3,orders/1-2&start={stamp}"),
+        "GET /v1/read?shards=0&start=9s+1000ms+ago".into(),
+        "GET /v1/read?shards=0&start=2027-01-31T09:30:00.120-02:30".into(),
+        "GET /v1/follow?topic=orders&last=3&caught_up=true".into(),
+        "PUT /v1/topics/clicks1?shards=2&retain=9s+1000ms".into(),
+        "PUT /v1/topics/orders/retention?retain=900d".into(),
+        format!("POST /v1/trim?shards=orders/1&before={bookmark}"),
+        format!("POST /v1/groups/audit1/members?topic=orders&start={bookmark}&max_idle_ms=1"),
+        format!("POST /v1/groups/billing/members/{member}/read?limit=1"),
+        format!("POST /v1/groups/billing/members/{member}/commit?batch=1&shards=1&context={context}"),
+        "GET /v1/groups/audit1".into(),
+        "DELETE /v1/groups/audit1".into(),
+        format!("PUT /v1/snapshots/books1?bookmark={bookmark}"),
+        format!("GET /v1/snapshots/books1/data?context={context}"),
+        "POST /v1/snapshots/books1/trim?shards=orders/1".into(),
+        format!("GET /v1/bookmarks/split?shards=orders/0-1&bookmark={bookmark}"),
+        format!("GET /v1/bookmarks/join?bookmarks={bookmark}"),
+        "GET /console/timeline?shards=0-3,orders".into(),
+    ];
+    for _ in 0..INPUTS_PER_CASE {
+        let mut pieces: Vec<_> = lines[random.usize(..lines.len())].split('=').map(String::from).collect();
+        let chosen = random.usize(..pieces.len());
+        pieces[chosen] = mutate_value(&pieces[chosen], random);
+        let mut stream = victim.call(victim.http_address());
+        stream.write_all(victim.request(&pieces.join("="), "", "").as_bytes()).ok();
+        stream.sock.set_read_timeout(Some(GLANCE)).expect("the timeout is not zero");
+        let mut status = *b"HTTP/1.1 ???";
+        stream.read_exact(&mut status).ok();
+        tally.count(status.ends_with(b"200"));
+    }
+    victim.assert_unharmed();
+}
+
+/// Mutates the text up to the next parameter. In a bookmark or a context, it changes the bytes and repairs the checksum.
+fn mutate_value(text: &str, random: &mut Rng) -> String {
+    let (value, rest) = text.split_at(text.find('&').unwrap_or(text.len()));
+    let sealed = (value.parse::<Bookmark>().map(|it| ("b1", it.to_bytes())))
+        .or(value.parse::<Context>().map(|it| ("c1", it.to_bytes())));
+    let mutant = match sealed {
+        Ok((prefix, bytes)) => seal(prefix, &mutate::raw(&bytes, &bytes, random)),
+        Err(_) => String::from_utf8_lossy(&mutate::text(value.as_bytes(), value.as_bytes(), random)).into(),
+    };
+    mutant + rest
 }
 
 impl Victim {

@@ -9,8 +9,8 @@ use sennit_protocol::PeerMessage;
 use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    AdminCommand, Append, Body, Caller, Grants, Greeting, Hello, NodeId, Rejection, Request, Response, Token,
-    TopicDefinition, TopicId, VersionRange, Wire,
+    AdminCommand, Append, Body, Bookmark, BookmarkPart, Caller, Grants, Greeting, Hello, NodeId, Rejection,
+    Request, Response, Token, TopicDefinition, TopicId, VersionRange, Wire,
 };
 
 use crate::cluster::{self, Rig, Tap};
@@ -32,7 +32,14 @@ impl Samples {
         for _ in 0..150 {
             rig.round(&mut samples);
             for reader in rig.users.iter().flat_map(|user| &user.readers) {
-                samples.value("bookmark", &reader.bookmark());
+                let bookmark = reader.bookmark();
+                samples.value("bookmark", &bookmark);
+                let unread = BookmarkPart::default().on(vec![TopicId(5).shard_range()]);
+                samples.value(
+                    "bookmark",
+                    &Bookmark::join([&Bookmark::new(bookmark.cluster, unread), &bookmark])
+                        .expect("they share no shard"),
+                );
             }
         }
         samples.disk = rig.nodes[0].1.clone();
@@ -87,8 +94,19 @@ impl Samples {
             user.client.after().to_string(),
             user.client.new_key().to_string(),
             "3,7,10-19".into(),
+            "orders,ledger/0-3,_group.billing".into(),
         ] {
             self.add("word", text);
+        }
+        for text in [
+            "30d",
+            "1s 1000ms",
+            "9s 1000ms ago",
+            "1.5y 2us ago",
+            "2027-01-31T09:30:00.120+02:30",
+            "9999-12-31 23:59:60",
+        ] {
+            self.add("time", text);
         }
         self.add("file", cluster.to_toml());
         self.add("file", NodeConfig::new("east-1", "cluster.toml", "data").to_toml());
