@@ -35,4 +35,5 @@ The quota is counted in each region alone, so it holds in a split. Letting a tok
 ## What the fuzzer found
 
 Nothing more, in 20 million bookmarks, 10 million times, 200,000 group records, 60,000 snapshot records, a million payloads and 60,000 requests. The bounds above came from reading.
+With the two original panics put back, `time`, `query` and `group` each fail within seconds.
 Its first version for snapshots got 8% of inputs past the index, because one forged floor hides a name's snapshots for good. With a new region every five records it gets 42%.

@@ -23,4 +23,5 @@ It is not enough to ask who owns the home shard. One member may own both, with t
 
 The places used to be one bookmark, which every member rebuilt for each commit and copied for each heartbeat. They are now a table by shard number.
 
-MEASUREMENT
+With 256 members in one Python process, a shard each and three regions, joining and then committing once each did not finish in 400 s before. Now they join one by one in 31 to 39 s, and
+255 commits take 3.3 s from eight threads. The machine was busy with other work. Every member still reads every heartbeat, so a group's cost grows with the square of its members.

@@ -21,6 +21,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - Replays pick a replica at random, so twelve of them can take twice as long as an even spread would.
 
+- Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests.
-- A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. No test sends a panic through a real socket.
+- A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
