@@ -127,6 +127,13 @@ groups:
         annotations:
           summary: "{{ $labels.region }} is not uploading to its bucket, so its backup ages and its disks fill. `sennit status` has the error."
 
+      - alert: SennitBucketLoss
+        expr: max by (region) (sennit_bucket_lost_records + sennit_bucket_lacks_identity) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.region }}'s bucket has lost objects, or some node sees another bucket. `sennit status` says which."
+
       - alert: SennitDiskReadErrors
         expr: increase(sennit_disk_read_errors_total[1h]) > 0
         labels: { severity: warning }

@@ -3,7 +3,7 @@
 | | |
 |---|---|
 | Date | 2027-01-01 |
-| Status | In use. It builds on [the range map](98-the-range-map-is-what-disks-report.md) and on [trims](70-a-lane-commits-its-trim.md). |
+| Status | In use, but [170](170-the-bucket-is-a-holder-that-can-fail.md) no longer trusts the bucket to keep an object. It builds on [the range map](98-the-range-map-is-what-disks-report.md) and on [trims](70-a-lane-commits-its-trim.md). |
 | Code | `crates/protocol/src/archive`, `crates/storage/src/archive`, `crates/storage/src/store/archive.rs`, `crates/node/src/bucket` |
 | Repeat | `cargo run -p sennit-sim -- --seeds 1000 --step 7`, and `cargo test -p sennit-cli --test processes buckets -- --include-ignored` |
 
@@ -74,6 +74,5 @@ Ten seconds do not pay for a client of our own. The folder backend is ours, sinc
 - Uploads are paced by the scheduler on average, but `object_store` sends each object in one burst. An object is at most a second's worth of the paced rate.
 - A stream has one upload and a reader one block in flight, so the bucket's latency bounds each. No run against Amazon S3 has measured that.
 - A reader of one shard downloads whole blocks of its lane, unless an object has none of its entries.
-- A lost object is not fetched again from another region, and only each stream's oldest object is [probed](113-a-backup-dates-its-trims.md). A rehearsed restore reads all of it.
 - Objects are never rewritten, so trimming one shard or one topic frees nothing in the bucket.
 - An upload that no lane commits stays until a trim passes it. Without retention, that is for ever.

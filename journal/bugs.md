@@ -571,8 +571,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
 - **BUG-189, critical** (data loss, never released, was B2). **A folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
   Test: mutant 202.
-- **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, as it then was). No mutant of it is caught.
-  Test: mutant 203.
+- **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, as it then was).
+  Test: `status_shows_a_lag_until_a_trim_that_overtook_the_uploads_is_in_the_manifest`, and mutant 203.
 - **BUG-191, high** (stall, was A4). **A region admitted nothing for a minute while its lanes kept moving,** on a machine that was short of CPU. A node that rejoined a lane took the gap from its
   earlier leap for a torn write, and reported no copy until it had fetched up to 1,024 old records, behind every repair. It was blamed for that after 4 s, which moved more lanes.
   A node now remembers that its copy was whole, a new leap ends the doubt, and records that admission waits for share the link with catch-ups.
@@ -584,6 +584,19 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   in place of the error. Test: `status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region`.
 - **BUG-194, high** (outage, never released, was B4). **One full disk had thousands of appends refused while other nodes had room.** Plain appends waited for the lane to move, but atomic ones
   were refused at once, and their clients then paused the whole lane. Found with `targets/sick-disks.toml` (mutant 204).
+- **BUG-200, critical** (data loss, never released). **A head whose folder was a bare mount point uploaded there, and every replica evicted its copy.** Found by outside testing. A bucket now
+  [bears its region's identity, and each node reads what it evicts](170-the-bucket-is-a-holder-that-can-fail.md).
+  Tests: `a_head_that_sees_another_bucket_uploads_nothing_to_it`, `a_node_that_cannot_see_an_object_keeps_its_copy`, and mutants 202, 300 and 301.
+- **BUG-201, critical** (data loss, never released). **Replaced disks copied nothing that had been uploaded, though the bucket had been emptied,** and `status` said healthy. Found by outside testing.
+  Only a node that has evicted a record now counts in place of a copy. Test: `replaced_disks_copy_what_they_have_not_seen_in_the_bucket`, and mutant 302.
+- **BUG-202, critical** (data loss, never released). **What a bucket had lost was never uploaded again, and most losses went unnoticed.** Heads now scrub their objects, and commit replacements.
+  Tests: the rest of `testing/sim/tests/bucket_losses.rs`, and mutants 303 to 305 and 308.
+- **BUG-203, high** (outage, never released). **Small full disks stayed full after the bucket returned.** Eviction had met its target with parts of every segment, which compaction had no room to
+  rewrite. A full node now evicts all that it can. Found by outside testing. Test: `small_full_disks_take_appends_again_once_the_bucket_is_back`, and mutant 306.
+- **BUG-204, critical** (wrong answer, never released). **A restore brought trimmed entries back in silence if a file of cutoffs was lost.** Found by outside testing.
+  [A manifest now has all of its lane's trims](171-a-restore-goes-on-to-the-last-point-before-a-loss.md). Test: `a_restore_brings_back_no_trimmed_entry_in_silence`, and mutant 307.
+- **BUG-205, high** (never released). **One damaged object or manifest failed a whole restore, and a restore that was killed late could not be run again.** Found by outside testing.
+  Tests: `a_restore_names_a_lost_object_and_goes_on_to_the_last_point_before_it`, `a_restore_needs_no_one_manifest`, `a_restore_says_what_is_lost_and_can_be_run_again`.
 - **BUG-210, critical** (outage, then loss). **An excluded node that returned with a higher controller epoch stopped every lane,** and `status` said to wipe the nodes that had been serving.
   Found by outside testing. Controller epochs are now [compared by ancestry](174-histories-are-compared-by-ancestry.md).
   Tests: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`, `a_region_that_starts_with_two_histories_waits_for_an_operator_to_choose`.

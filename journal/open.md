@@ -12,10 +12,21 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
+- Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
+- A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
+- Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
+- Two adjacent lost objects with a failover between them can hide older, intact objects until they are replaced. A restore then stops earlier than it need.
+- While an object's directory is lost, each read of the older objects that only it named lists the stream's folder.
 ## Missed targets
 
 ## Doubts
 
+- Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
+- Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
+- The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.
+- A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
+- A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
+- A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
 - Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.

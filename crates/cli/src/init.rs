@@ -45,6 +45,9 @@ pub struct Restore {
     /// The new cluster's bucket, to which the history is copied; {region} stands for a region's name
     #[arg(long, value_name = "URL")]
     bucket: String,
+    /// If the bucket has lost objects, restore only the last consistent point before them
+    #[arg(long)]
+    accept_loss: bool,
     /// The folder to write to
     #[arg(long, default_value = "sennit-cluster")]
     dir: PathBuf,
@@ -74,8 +77,15 @@ impl Init {
 
 impl Restore {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { from, bucket, regions, dir, source } = &self;
-        let options = RestoreOptions { from, source: source.as_deref(), bucket, folder: dir, regions };
+        let Self { from, bucket, regions, dir, source, accept_loss } = &self;
+        let options = RestoreOptions {
+            from,
+            source: source.as_deref(),
+            bucket,
+            folder: dir,
+            regions,
+            accepts_loss: *accept_loss,
+        };
         let mut progress = Progress::start();
         let restored = restore(&options, |copied, total| {
             progress.report(format!("copied {copied} of {total} records ({}%)", 100 * copied / total.max(1)));
@@ -87,6 +97,12 @@ impl Restore {
             let newest =
                 if *newest_entry_ms > 0 { format!(", the newest at {newest}") } else { String::new() };
             println!("  {region}: {entries} entries, through epoch {epoch}{newest}");
+        }
+        for lost in &restored.losses {
+            println!("  the bucket has lost {lost}");
+        }
+        for shard in &restored.undone_trims {
+            println!("  shard {shard} has entries again that the old cluster had trimmed");
         }
         for shard in &restored.overtaken {
             println!(

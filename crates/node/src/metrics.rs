@@ -295,7 +295,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 33] {
+    fn gauges(&self) -> [(&str, &str, f64); 35] {
         let Report { disk, bucket, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
             &self.report;
         let wanted = usize::from(controller.replicas_wanted);
@@ -422,6 +422,16 @@ impl Scrape {
                 "bucket_behind",
                 "Whether that is much more than `upload_after` explains",
                 bucket.is_behind.into(),
+            ),
+            (
+                "bucket_lost_records",
+                "Records that it has found to be missing from the bucket, or damaged there",
+                bucket.lost_records as f64,
+            ),
+            (
+                "bucket_lacks_identity",
+                "Whether the bucket that it sees was emptied, is not mounted, or is another one",
+                bucket.lacks_identity.into(),
             ),
             ("peak_memory_bytes", "The most memory that the process has held", *peak_rss_bytes as f64),
         ]

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use sennit_protocol::restore::{Backup, Restore, RestoredStream};
-use sennit_storage::{Bucket, FileDisk, Identity, read_manifest};
-use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, RegionSettings, Shard, Stream};
+use sennit_storage::{Bucket, FileDisk, Identity, Lost, RegionFolder, read_manifest};
+use sennit_wire::{Cluster, Epoch, Lane, Layout, Origin, Region, RegionSettings, Shard, Stream};
 
 use crate::error::NodeError;
+use crate::files::{Secrecy, write_file};
 use crate::provision::{self, DATA_FOLDER, Site};
 use crate::resources::random;
 use crate::timeouts::RESTORE_PROGRESS_INTERVAL;
@@ -23,6 +24,12 @@ const THREADS: usize = 8;
 /// A stream whose copy fails is begun again, so that a passing error does not cost all the others.
 const ATTEMPTS: u32 = 3;
 
+/// This file is in the new cluster's folder while a restore writes there, and lets the next one write over it.
+const UNFINISHED_FILE: &str = "restore-is-unfinished";
+
+/// An error names this many losses.
+const LISTED_LOSSES: usize = 20;
+
 pub struct RestoreOptions<'a> {
     /// The old cluster's bucket, which is only read.
     pub from: &'a str,
@@ -33,6 +40,8 @@ pub struct RestoreOptions<'a> {
     pub folder: &'a Path,
     /// Each region that was not retired, with its new nodes.
     pub regions: &'a [(String, Vec<Site>)],
+    /// Whether to go on if the bucket has lost objects, to the last consistent point before them.
+    pub accepts_loss: bool,
 }
 
 pub struct Restored {
@@ -45,6 +54,10 @@ pub struct Restored {
     pub point: Vec<RegionPoint>,
     /// The shards that lack entries from before that point, because a later trim took them before they were uploaded.
     pub overtaken: BTreeSet<Shard>,
+    /// The shards that have entries again which the old cluster had trimmed.
+    pub undone_trims: BTreeSet<Shard>,
+    /// What the bucket had lost. It is empty unless that was accepted.
+    pub losses: Vec<String>,
 }
 
 /// How much of what one region appended has been restored.
@@ -60,31 +73,46 @@ pub struct RegionPoint {
 
 /// `progress` is told how many records have been copied, and how many there are.
 pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Result<Restored, NodeError> {
-    let RestoreOptions { from, source, bucket, folder, regions } = *options;
+    let RestoreOptions { from, source, bucket, folder, regions, accepts_loss } = *options;
     let old = open(from)?;
-    let backup = Backup::find_all(&*old).and_then(|all| choose(all, source)).map_err(about(from))?;
+    let mut backup = Backup::read_all(&*old).and_then(|all| choose(all, source)).map_err(about(from))?;
     let mut cluster = new_cluster(&backup, regions).map_err(|mistake| NodeError::mistake(folder, mistake))?;
-    provision::expect_no_cluster(folder)?;
-    let plan = backup.plan(&*old, u64::from_le_bytes(random()), clock::wall_ms()).map_err(about(from))?;
+    let unfinished = folder.join(UNFINISHED_FILE);
+    if !unfinished.exists() {
+        provision::expect_no_cluster(folder)?;
+    }
+    let losses =
+        if accepts_loss { leave_out_losses(&mut backup, &*old).map_err(about(from))? } else { Vec::new() };
+    let explain = |error| explain_loss(error, backup.clone(), &*old);
+    let plan = backup.clone().plan(&*old, u64::from_le_bytes(random()), clock::wall_ms());
+    let plan = plan.map_err(explain).map_err(about(from))?;
 
     let bucket = provision::bucket_url(bucket)?;
     let (settings, mut targets) = (plan.settings(&bucket), Vec::new());
     for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
         let location = settings.bucket_in(&region.name).expect("a restored region has a bucket");
         let new = open(&location)?;
-        expect_unused(&*new, &plan, origin).map_err(about(&location))?;
+        expect_unused(&*new, &plan, origin)
+            .and_then(|()| plan.claim(origin, &*new))
+            .map_err(about(&location))?;
         targets.push((origin, new));
     }
-    let streams = copy(&plan, &*old, &targets, progress).map_err(NodeError::Restore)?;
+    let streams = copy(&plan, &*old, &targets, progress).map_err(explain).map_err(NodeError::Restore)?;
 
+    let is_repeated = unfinished.exists();
+    write_file(&unfinished, "Run `sennit restore` again. Do not start these nodes.\n", Secrecy::Public)?;
     provision::write_cluster(folder, &mut cluster)?;
     for (origin, _) in targets {
         let node = &cluster.regions[usize::from(origin.0)].nodes[0];
         let path = folder.join(&node.name).join(DATA_FOLDER);
         let identity = Identity { cluster: cluster.id, node: node.id, origin, layout: cluster.layout() };
-        let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams, &bucket));
+        if is_repeated && path.exists() {
+            fs::remove_dir_all(&path).map_err(|cause| NodeError::Unwritable { path: path.clone(), cause })?;
+        }
+        let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams, &settings));
         seeded.map_err(|cause| NodeError::Unwritable { path, cause })?;
     }
+    fs::remove_file(&unfinished).map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
     let point = |(origin, region): (Origin, &Region)| {
         let own =
             || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);
@@ -97,7 +125,76 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     };
     let point = cluster.origins().zip(&cluster.regions).map(point).collect();
     let overtaken = streams.values().flat_map(|it| it.overtaken.keys().copied()).collect();
-    Ok(Restored { source: region_of(plan.backup()).into(), settings, point, overtaken, cluster })
+    let (undone_trims, losses) = (plan.undone_trims().clone(), describe(&losses, plan.backup()));
+    Ok(Restored {
+        undone_trims,
+        losses,
+        source: region_of(plan.backup()).into(),
+        settings,
+        point,
+        overtaken,
+        cluster,
+    })
+}
+
+/// Reads the whole backup, and ends each stream before its first loss. Returns all the losses.
+fn leave_out_losses(backup: &mut Backup, bucket: &dyn Bucket) -> io::Result<Vec<Lost>> {
+    let (waiting, whole) = (Mutex::new(Vec::from_iter(backup.streams())), &*backup);
+    let next = || waiting.lock().pop();
+    let work =
+        || std::iter::from_fn(next).map(|stream| whole.find_losses(bucket, stream)).collect::<Vec<_>>();
+    let found = thread::scope(|scope| {
+        let threads = [(); THREADS].map(|()| scope.spawn(work));
+        threads
+            .into_iter()
+            .flat_map(|it| it.join().expect("it does not panic"))
+            .collect::<io::Result<Vec<_>>>()
+    });
+    let mut losses = found?.concat();
+    losses.sort_by_key(|lost| (lost.stream, *lost.records.start()));
+    backup.end_before(bucket, &losses).map(|()| losses)
+}
+
+/// If the error is from a lost object, says all that is lost, and how far a restore can go without it.
+fn explain_loss(error: io::Error, mut backup: Backup, bucket: &dyn Bucket) -> io::Error {
+    let losses = Lost::in_error(&error).and_then(|_| leave_out_losses(&mut backup, bucket).ok());
+    let Some(losses) = losses.filter(|losses| !losses.is_empty()) else { return error };
+    let (lost, regions) = (describe(&losses, &backup).join("\n  "), backup.regions().to_vec());
+    let way_on = match backup.plan(bucket, 0, 0) {
+        Ok(plan) => {
+            let epochs = (0..)
+                .map(Origin)
+                .zip(regions)
+                .map(|(it, name)| format!("epoch {} of {name}", plan.cut()[it]));
+            format!(
+                "add --accept-loss to restore only the last consistent point before that ({})",
+                Vec::from_iter(epochs).join(", ")
+            )
+        }
+        Err(error) => format!("give up this one: {error}"),
+    };
+    io::Error::other(format!(
+        "the bucket has lost\n  {lost}\nRestore from another region's bucket, or {way_on}"
+    ))
+}
+
+fn describe(losses: &[Lost], backup: &Backup) -> Vec<String> {
+    let line = |Lost { stream, records, cause }: &Lost| {
+        let region = &backup.regions()[usize::from(stream.origin.0)];
+        format!(
+            "records {} to {} of {region}'s lane {} ({cause})",
+            records.start(),
+            records.end(),
+            stream.lane
+        )
+    };
+    let more = losses.len().checked_sub(LISTED_LOSSES).filter(|more| *more > 0);
+    losses
+        .iter()
+        .take(LISTED_LOSSES)
+        .map(line)
+        .chain(more.map(|more| format!("and {more} more ranges")))
+        .collect()
 }
 
 fn open(location: &str) -> Result<Arc<dyn Bucket>, NodeError> {
@@ -112,7 +209,11 @@ fn region_of(backup: &Backup) -> &str {
     &backup.regions()[usize::from(backup.folder().region.0)]
 }
 
-fn choose(mut backups: Vec<Backup>, source: Option<&str>) -> io::Result<Backup> {
+fn choose(all: Vec<Result<Backup, (RegionFolder, Lane)>>, source: Option<&str>) -> io::Result<Backup> {
+    let incomplete = all.iter().filter_map(|it| it.as_ref().err());
+    let lacking: String =
+        incomplete.map(|(it, lane)| format!("; {} has no manifest of lane {lane}", it.name())).collect();
+    let mut backups: Vec<_> = all.into_iter().flatten().collect();
     let describe =
         |it: &Backup| format!("{} ({} of cluster {})", it.folder().name(), region_of(it), it.cluster());
     let found = backups.iter().map(describe).collect::<Vec<_>>().join(", ");
@@ -124,9 +225,9 @@ fn choose(mut backups: Vec<Backup>, source: Option<&str>) -> io::Result<Backup> 
     }
     backups.into_iter().max_by_key(Backup::newest_ms).ok_or_else(|| match source {
         Some(source) if !found.is_empty() => {
-            io::Error::other(format!("it has no backup of {source}, only {found}"))
+            io::Error::other(format!("it has no backup of {source}, only {found}{lacking}"))
         }
-        _ => io::Error::other("it has no backup"),
+        _ => io::Error::other(format!("it has no backup{lacking}")),
     })
 }
 

@@ -231,6 +231,22 @@ pub const EVICT_INTERVAL: Duration = Duration::from_millis(40);
 pub const MAX_BACKUP_LAG: Duration = Duration::from_secs(10);
 /// An object that the head cannot read is uploaded again after this long. Each attempt leaves an object behind.
 pub const UPLOAD_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A manifest that has not changed is written again this often, in case the bucket has lost it.
+pub const MANIFEST_REWRITE_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a node looks for its region's identity in the bucket.
+pub const MARKER_INTERVAL: Duration = Duration::from_secs(5);
+/// The same, while some node misses it.
+pub const MARKER_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// The least time between two steps of the scrub of one stream's objects.
+pub const BUCKET_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// A scrub waits this long after the bucket has failed it.
+pub const BUCKET_SCRUB_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A node's scrubs together take at least this long over each block, which costs two requests.
+pub const BUCKET_SCRUB_BLOCK_TIME: Duration = Duration::from_millis(50);
+/// How often a head verifies a stream's oldest object, which a bucket's lifecycle rule would take first.
+pub const OLDEST_OBJECT_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a node looks again for objects that seem to be lost.
+pub const LOST_OBJECT_INTERVAL: Duration = Duration::from_secs(1);
 
 // Reads
 

@@ -30,6 +30,8 @@ pub struct StreamLog {
     pub damaged: Vec<Piece>,
     /// What was carved from `extent_map` on request, and may still be in some file.
     pub released: RangeSet,
+    /// What this node gave up after it had itself read it in the bucket.
+    pub evicted: RangeSet,
     pub tip: Tip,
     pub tail: Tail,
     pub cache: Cache,
@@ -61,6 +63,7 @@ impl StreamLog {
             }
             self.extent_map.carve(0..=trim.index());
             self.released.remove(0..=trim.index());
+            self.evicted.remove(0..=trim.index());
             self.trim = Arc::new(trim);
         }
     }

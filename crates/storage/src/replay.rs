@@ -127,6 +127,9 @@ impl LogReplay {
             MetaRecord::Release(stream, first, last) if first <= last => {
                 self.catalog.stream(stream).released.insert(first..=last)
             }
+            MetaRecord::Evict(stream, first, last) if first <= last => {
+                self.catalog.stream(stream).evicted.insert(first..=last)
+            }
             MetaRecord::Reclaim(stream, first, last) => {
                 self.catalog.stream(stream).released.remove(first..=last)
             }

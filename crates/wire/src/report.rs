@@ -114,6 +114,10 @@ pub struct BucketReport {
     pub lag_ms: u64,
     /// Whether that is much longer than `upload_after` explains.
     pub is_behind: bool,
+    /// The region has objects, and the bucket that this node sees lacks its identity, or did until a moment ago.
+    pub lacks_identity: bool,
+    /// How many records it has found to be missing from the bucket, or damaged there.
+    pub lost_records: u64,
     /// These three count since the process started.
     pub uploaded_bytes: u64,
     pub downloaded_bytes: u64,

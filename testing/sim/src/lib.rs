@@ -59,6 +59,7 @@ pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
-    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice, Output,
-    Party, Process, ReaderId, Reading, SavedBookmark, Scope, SessionId, Shipment, World, WriterId,
+    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice,
+    ObjectHarm, Output, Party, Process, ReaderId, Reading, Restored, SavedBookmark, Scope, SessionId,
+    Shipment, World, WriterId,
 };

@@ -145,12 +145,14 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
     let releases = world.checks.holdings.releases_judged;
     let objects = world.checks.archives.objects_judged();
+    let losses = bucket.as_mut().map(|bucket| bucket.lose_for_good(&mut world)).unwrap_or_default();
     let restored = bucket.map_or(0, |bucket| bucket.restore(&mut world));
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Durable, "copies released"), releases);
     tally.evidence.insert((Promise::Durable, "drains called complete"), status_check.drains_judged);
     tally.evidence.insert((Promise::Durable, "objects committed"), objects);
     tally.evidence.insert((Promise::Durable, "entries restored from a bucket"), restored as u64);
+    tally.evidence.extend(losses.into_iter().map(|(what, count)| ((Promise::Durable, what), count)));
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
 

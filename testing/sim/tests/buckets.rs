@@ -255,20 +255,78 @@ fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
     let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
     (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(200)), 0);
     let mut world = World::healthy(shape);
-    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    let hold_uploads = |world: &mut World, lanes: &'static [u16]| {
+        world.clear_filter();
+        world.drop_messages(|it| {
+            matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Upload(it))) if lanes.contains(&it.stream.lane.0))
+        });
+    };
+    // The first entry of a world compresses to nothing, so no compaction would be spent on it.
+    append_to(&mut world, 0);
+    hold_uploads(&mut world, &[1]);
     append_to(&mut world, 1);
-    trim_to_the_end(&mut world, 1);
-    world.run_for(Duration::from_secs(5));
-    world.set_bucket_fault(EAST, BucketFault::default());
+    let (_, after_the_first) = read_what_is_left(&mut world, 1);
     let kept = append_to(&mut world, 1);
-    await_uploads(&mut world);
+    world.run_for(Duration::from_secs(1));
 
-    // Without these, the trim seems to lie beyond the cut, as it would if another lane's uploads had ended sooner.
-    let backup = world.bucket().clone();
-    backup.objects().retain(|path, _| !path.contains("/cutoffs/"));
-    world.restore_cluster(&backup, EAST).unwrap();
+    // Lane 0 uploads nothing more, so the trim lies beyond the cut. Lane 1 uploads only once it has compacted.
+    hold_uploads(&mut world, &[0, 1]);
+    append_to(&mut world, 0);
+    let session = world.new_session(EAST);
+    world.trim(session, vec![1.into()], after_the_first);
+    world.run_for(Duration::from_secs(5));
+    hold_uploads(&mut world, &[0]);
+    world.run_for(Duration::from_secs(3));
+    world.clear_filter();
+
+    let restored = world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
     await_uploads(&mut world);
     assert_eq!(read_what_is_left(&mut world, 1).0, [kept]);
+    assert_eq!(Vec::from_iter(restored.overtaken), [1.into()]);
+}
+
+#[test]
+fn a_restore_brings_back_no_trimmed_entry_in_silence() {
+    let mut world = World::healthy(with_bucket(Shape { trims_shards: true, ..Shape::plain(1) }));
+    append_to(&mut world, 1);
+    await_uploads(&mut world);
+    trim_to_the_end(&mut world, 1);
+    let kept = append_to(&mut world, 1);
+    await_uploads(&mut world);
+    let whole = world.bucket().clone();
+
+    // The next trim lies beyond the cut, so a restore needs the file that has the first one alone.
+    world.drop_messages(|it| {
+        matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Progress { stream: STREAM, .. })))
+    });
+    append_to(&mut world, 0);
+    trim_to_the_end(&mut world, 1);
+    world.run_for(Duration::from_secs(2));
+    world.clear_filter();
+
+    for (backup, is_whole) in [(world.bucket().clone(), false), (whole, true)] {
+        backup.objects().retain(|path, _| !path.contains("/cutoffs/"));
+        let restored = world.restore_cluster(&backup, EAST).unwrap();
+        await_uploads(&mut world);
+        assert_eq!(read_what_is_left(&mut world, 1).0 == [kept], is_whole);
+        assert_eq!(restored.restore.undone_trims().is_empty(), is_whole);
+    }
+}
+
+/// The manifest is all that a restore has of records that retention took before they were uploaded.
+#[test]
+fn status_shows_a_lag_until_a_trim_that_overtook_the_uploads_is_in_the_manifest() {
+    let mut shape = with_bucket(Shape::plain(1));
+    (shape.storage.retain_age, shape.tuning.upload_after) =
+        (Some(Duration::from_secs(2)), Duration::from_secs(8));
+    let mut world = World::healthy(shape);
+    await_uploads(&mut world);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    append(&mut world, EAST, 20);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(holders(&world, 10), 0);
+    let head = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap();
+    assert!(head.report().bucket.lag_ms >= 4000, "{:?}", head.report().bucket);
 }
 
 #[test]
@@ -287,19 +345,17 @@ fn a_folder_that_only_one_node_has_is_no_bucket() {
 #[test]
 fn status_says_when_the_bucket_has_lost_old_objects() {
     let mut world = World::healthy(with_bucket(Shape::plain(1)));
-    append(&mut world, EAST, 20);
+    append(&mut world, EAST, 200);
     await_uploads(&mut world);
     assert!(world.status().warnings.is_empty());
+    assert_eq!(holders(&world, 1), 0, "a disk would repair it");
     let oldest = world.bucket().objects().keys().find(|path| path.contains("/0/0/")).unwrap().clone();
     world.bucket().delete(&oldest).unwrap();
     world.run_for(Duration::from_secs(60));
     for _ in 0..5 {
         world.run_for(Duration::from_secs(3));
         let status = world.status();
-        assert!(
-            status.warnings.iter().any(|it| it.contains("history that was uploaded is missing")),
-            "{status}"
-        );
+        assert!(status.problems.iter().any(|it| it.contains("bucket has lost")), "{status}");
     }
 }
 

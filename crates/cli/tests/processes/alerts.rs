@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{CENTRAL, EAST, Rig, until};
+use crate::rig::{CENTRAL, EAST, Rig, Scratch, until};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
 
@@ -320,8 +320,10 @@ async fn unreadable_disk() -> Prometheus {
 }
 
 async fn absent_bucket() -> Prometheus {
+    let scratch = Scratch::new();
+    let folder = scratch.shell().path("not-mounted");
     let rig = Rig::one_region(|plan| {
-        plan.settings.bucket = Some("/not/mounted".into());
+        plan.settings.bucket = Some(folder.to_str().unwrap().into());
         plan.set("tuning", "upload_after", "100ms");
     })
     .await;
@@ -329,6 +331,13 @@ async fn absent_bucket() -> Prometheus {
     rig.until(EAST, "the uploads to lag", |view| view.reports().any(|it| it.bucket.is_behind)).await;
     prometheus.scrape_for(&rig, 10).await;
     prometheus.assert_firing(&rig, "SennitBackupBehind", "");
+
+    std::fs::create_dir(&folder).unwrap();
+    rig.until(EAST, "the uploads", |view| view.reports().all(|it| it.bucket.lag_ms == 0)).await;
+    std::fs::rename(&folder, scratch.shell().path("elsewhere")).unwrap();
+    rig.until(EAST, "a node to notice", |view| view.reports().any(|it| it.bucket.lacks_identity)).await;
+    prometheus.scrape_for(&rig, 5).await;
+    prometheus.assert_firing(&rig, "SennitBucketLoss", "");
     prometheus
 }
 

@@ -71,6 +71,36 @@ async fn history_outgrows_the_disks_and_replays_from_a_folder() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_says_what_is_lost_and_can_be_run_again() {
+    let folder = Scratch::new();
+    let (shell, bucket) = (folder.shell(), folder.shell().path("old"));
+    ["old", "new"].iter().for_each(|name| fs::create_dir(shell.path(name)).unwrap());
+    let rig = Rig::one_region(|plan| {
+        plan.settings.bucket = Some(bucket.to_str().unwrap().into());
+        plan.set("tuning", "upload_after", "100ms");
+    })
+    .await;
+    for _ in 0..2 {
+        rig.actor(EAST).append(&[1]).await.unwrap();
+        until_uploaded(&rig, EAST).await;
+    }
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+    let paths_in = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let objects = paths_in(paths_in(bucket).next().unwrap().join("1/0"));
+    fs::write(objects.max().unwrap(), "cut short").unwrap();
+
+    let restore = "restore --from old --bucket new --dir cluster east=127.0.0.1:1";
+    shell.run(restore).await.fails(1, "of east's lane 1");
+    // It stops at its last step, and leaves what a kill would.
+    let (restore, data) = (format!("{restore} --accept-loss"), shell.path("cluster/east-1/data"));
+    fs::create_dir_all(data.join("identity")).unwrap();
+    assert!(shell.run(&restore).await.status != Some(0) && shell.path("cluster/cluster.toml").exists());
+    let said = shell.run(&restore).await.succeeds();
+    assert!(said.contains("east: 1 entries") && said.contains("the bucket has lost records"), "{said}");
+    shell.run(&restore).await.fails(1, "there is already a cluster here");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it needs versitygw; .ci/run runs it"]
 async fn s3_lets_a_split_outlast_the_disks() {
     let s3 = S3::start().await;

@@ -195,7 +195,7 @@ impl<'a> RegionReports<'a> {
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
         }
-        let bucket = self.describe_bucket(&mut status.warnings);
+        let bucket = self.describe_bucket(&mut problems, &mut status.warnings);
         if !retired {
             status.problems.append(&mut problems);
         }
@@ -225,20 +225,35 @@ impl<'a> RegionReports<'a> {
         nodes.any(|node| self.report(node).is_none() && !report.history.unheard.contains(&node))
     }
 
-    /// These are only warnings. Appends go on, and the cure is often a rolling restart, which waits for health.
-    fn describe_bucket(&self, warnings: &mut Vec<String>) -> Option<BucketStatus> {
+    /// A loss is a problem, as a disk's is. A bucket that only fails or lags has lost nothing, and appends go on.
+    fn describe_bucket(
+        &self,
+        problems: &mut Vec<String>,
+        warnings: &mut Vec<String>,
+    ) -> Option<BucketStatus> {
         let buckets = || self.reports().map(|report| &report.bucket);
         let (is_used, lag_ms) = (buckets().any(|it| it.is_set), buckets().map(|it| it.lag_ms).max()?);
         if buckets().any(|it| it.is_behind) {
             warnings.push(format!("{}'s uploads to its bucket are {} s behind", self.name, lag_ms / 1000));
         }
+        if let Some(lost) = buckets().map(|it| it.lost_records).max().filter(|lost| *lost > 0) {
+            problems.push(format!(
+                "{}'s bucket has lost {lost} records or more; they are uploaded again if a disk or another region \
+                 has them, and the nodes' logs name them",
+                self.name
+            ));
+        }
         for Report { node, bucket, .. } in self.reports() {
             let name = self.node_name(*node);
-            if !bucket.is_set && (is_used || bucket.error.is_some()) {
-                warnings.push(format!(
-                    "{} keeps history in a bucket, and {name} has no `storage.bucket`",
+            if bucket.lacks_identity {
+                problems.push(format!(
+                    "the bucket that {name} sees does not bear {}'s identity: it was emptied, is not mounted, or is \
+                     another one",
                     self.name
                 ));
+            }
+            if let Some(error) = bucket.error.as_ref().filter(|_| !bucket.is_set) {
+                warnings.push(format!("{name} cannot read old entries: {error}"));
             } else if let Some(error) = &bucket.error {
                 warnings.push(format!(
                     "{name}'s bucket has failed {} requests, lately with: {error}",

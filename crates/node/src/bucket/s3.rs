@@ -84,7 +84,15 @@ impl Bucket for S3Bucket {
 
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         match range {
-            Some(range) => self.wait(self.store.get_range(&path.into(), range)),
+            // S3 refuses a range that begins beyond the object's end, with an error like any other.
+            Some(range) => self.wait(self.store.get_range(&path.into(), range.clone())).map_err(|error| {
+                let is_short =
+                    || self.wait(self.store.head(&path.into())).is_ok_and(|it| it.size < range.end);
+                match error.kind() != io::ErrorKind::NotFound && is_short() {
+                    true => io::Error::new(io::ErrorKind::UnexpectedEof, error),
+                    false => error,
+                }
+            }),
             None => self.wait(async { self.store.get(&path.into()).await?.bytes().await }),
         }
     }

@@ -1,18 +1,24 @@
 //! The head's part: it decides what is uploaded and when, commits each object, and keeps the lane's manifest.
+//!
+//! O6: records that the bucket has lost are uploaded again in the same way, from any disk that has them. If none has,
+//! the head first has them copied to its own, from another region.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Store, Ticket, Upload};
+use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Marker, Publication, Store, Ticket, Upload};
 use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
 
 use super::{LaneManifest, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
-use crate::state::{Change, Comparison, ExplicitCutoffs};
-use crate::timeouts::{UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT};
+use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
+use crate::timeouts::{
+    MANIFEST_REWRITE_INTERVAL, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
+};
 
 /// A manifest may be written this many times in each `upload_after`.
 const MANIFESTS_PER_INTERVAL: u32 = 4;
@@ -20,15 +26,11 @@ const MANIFESTS_PER_INTERVAL: u32 = 4;
 /// All that waits for an upload should take no more than this fraction of a disk.
 const WAITING_FRACTION: u64 = 8;
 
-/// How often a head looks for each stream's oldest object: usually, and while the bucket has errors to report.
-const PROBE_INTERVALS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
-
 pub(super) struct Archivist {
     lane: Lane,
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
-    probed_at: Option<Time>,
 }
 
 struct StreamUploads {
@@ -42,6 +44,8 @@ struct StreamUploads {
     retry_at: Time,
     /// Whether the last node that was asked failed to upload.
     has_failed: bool,
+    /// Whether the last upload was a replacement. They take turns with new objects, so that neither starves.
+    was_replacing: bool,
 }
 
 enum ArchiveStage {
@@ -67,6 +71,8 @@ struct Publisher {
     /// For the objects that no manifest names yet, and for those that the running one does: since when they have waited.
     waiting_since: [Option<Time>; 2],
     next_at: Time,
+    /// The manifest is written again at this time even if it has not changed, in case it was lost.
+    rewrite_at: Time,
 }
 
 #[derive(Default)]
@@ -91,6 +97,7 @@ impl Archivist {
                     stage: ArchiveStage::Idle,
                     retry_at: ctx.now,
                     has_failed: false,
+                    was_replacing: false,
                 },
             )
         };
@@ -99,7 +106,6 @@ impl Archivist {
             generation: ctx.tip(lane).position.generation,
             streams: ctx.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
-            probed_at: None,
         }
     }
 
@@ -127,17 +133,10 @@ impl Archivist {
                 ctx.store.measure_archive(uploads.stream);
             }
         }
-        let interval = PROBE_INTERVALS[usize::from(ctx.store.has_recent_bucket_error())];
-        if self.probed_at.is_none_or(|last| ctx.now - last >= interval) {
-            self.probed_at = Some(ctx.now);
-            self.streams.values().for_each(|uploads| ctx.store.probe_archive(uploads.stream));
-        }
-        if builder.state.archives.values().map(Archive::newest).eq(log
-            .state
-            .archives
-            .values()
-            .map(Archive::newest))
-        {
+        let ids = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::id));
+        if ctx.store.marker() != Marker::Present {
+            self.publisher.forget(ctx.now);
+        } else if ids(&builder.state) == ids(&log.state) {
             self.publisher.tick(ctx, self.lane, log);
         }
     }
@@ -189,13 +188,17 @@ impl StreamUploads {
             return None;
         }
         let follows =
-            builder.state.archives.get(&origin).is_none_or(|archive| archive.is_followed_by(&object));
+            builder.state.archives.get(&origin).is_none_or(|archive| archive.is_followed_by(&upload));
         assert!(follows, "O1: lane {lane} uploads one object of a stream at a time");
         reached!("an object was committed");
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
-        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(object.end.wall_ms));
         builder.change(ctx, Change::Archive(origin, upload));
-
+        if self.was_replacing {
+            reached!("a lost object was replaced");
+            tracing::info!(%lane, %origin, first = object.first, last = object.last(), "replaced lost records");
+            return Some(ctx.now);
+        }
+        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(object.end.wall_ms));
         let since = self.waiting_since.unwrap_or(ctx.now);
         self.waiting_since = Some(since + (ctx.now - since).saturating_sub(age));
         Some(since)
@@ -209,15 +212,22 @@ impl StreamUploads {
         if ctx.is_period_start(ctx.tuning.upload_after) {
             self.due_through = uploadable_epoch(ctx, stream);
         }
+        request_lost_records(ctx, stream);
         if ctx.now < self.retry_at {
             return;
         }
         match &mut self.stage {
-            ArchiveStage::Idle
-                if is_waiting
-                    && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered)) =>
-            {
-                self.begin(ctx, builder, &covered);
+            ArchiveStage::Idle if ctx.store.marker() == Marker::Present => {
+                let is_due = is_waiting
+                    && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered));
+                let archive = builder.state.archives.get(&stream.origin);
+                // Until the last replacement is committed, its records are still called lost.
+                let is_committed = archive.map(Archive::id) == ctx.store.archive(stream).map(Archive::id);
+                match replaceable(ctx, stream).filter(|_| is_committed && !(is_due && self.was_replacing)) {
+                    Some(records) => self.begin(ctx, archive, records, Epoch(u64::MAX)),
+                    None if is_due => self.begin_next(ctx, archive, &covered),
+                    None => {}
+                }
             }
             ArchiveStage::Uploading { heard, .. } if ctx.now - *heard >= UPLOAD_SILENCE_TIMEOUT => {
                 self.stage = ArchiveStage::Idle
@@ -232,37 +242,71 @@ impl StreamUploads {
                 self.stage = ArchiveStage::Idle;
             }
             ArchiveStage::Checking { upload, ticket: ticket @ None, .. } => {
-                *ticket = Some(ctx.store.check_upload(ctx.region_uuid(), stream, upload.object));
+                *ticket = Some(ctx.store.check_upload(stream, upload.object));
             }
             ArchiveStage::Idle | ArchiveStage::Checking { .. } | ArchiveStage::Checked(_) => {}
         }
     }
 
-    /// The head's own link is kept for appends, so it uploads only if no other node has the records, or one has failed.
-    fn begin(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder, covered: &StreamState) {
-        let (stream, first) = (self.stream, covered.position.index + 1);
-        let mut nodes = RangeMap::holders(ctx, stream, first);
-        // O1: two nodes must see a lane's first object, or a folder that only the head has would pass for a bucket.
-        let is_alone = ctx.map.placement(stream.lane).is_some_and(|it| it.nodes().count() == 1);
-        let may_upload_here = is_alone || !builder.state.archives.is_empty();
-        let has_failed = std::mem::take(&mut self.has_failed);
-        if (has_failed || nodes.is_empty()) && may_upload_here {
-            nodes.push(ctx.me.node);
-        }
-        let Some(node) = ctx.random.choice(nodes) else {
-            self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
-            return;
-        };
+    /// Begins the object that follows `covered`.
+    fn begin_next(&mut self, ctx: &mut NodeContext, archive: Option<&Archive>, covered: &StreamState) {
         // A trim can go as far as the record that closes an epoch, so an object that ends there can be deleted.
         // After a failure it has one epoch, or a bucket that is down would have megabytes compressed for it at each retry.
-        let wanted = if has_failed { Epoch(covered.closed.0 + 1) } else { Epoch(u64::MAX) };
-        let uploadable = Some(uploadable_epoch(ctx, stream)).filter(|it| *it > covered.closed);
+        let wanted = if self.has_failed { Epoch(covered.closed.0 + 1) } else { Epoch(u64::MAX) };
+        let uploadable = Some(uploadable_epoch(ctx, self.stream)).filter(|it| *it > covered.closed);
         let through = uploadable.map_or(Epoch(u64::MAX), |it| it.min(wanted));
-        let archive = builder.state.archives.get(&stream.origin).cloned().unwrap_or_default();
-        let request = Box::new(UploadRequest { id: ctx.random.u64(..), stream, archive, first, through });
+        self.begin(ctx, archive, covered.position.index + 1..=Index::MAX, through);
+    }
+
+    /// The head's own link is kept for appends, so it uploads only if no other node has the records, or one has failed.
+    fn begin(
+        &mut self,
+        ctx: &mut NodeContext,
+        archive: Option<&Archive>,
+        records: RangeInclusive<Index>,
+        through: Epoch,
+    ) {
+        let (stream, (first, last)) = (self.stream, records.into_inner());
+        let mut nodes = RangeMap::holders(ctx, stream, first);
+        if std::mem::take(&mut self.has_failed) || nodes.is_empty() {
+            nodes.push(ctx.me.node);
+        }
+        let node = ctx.random.choice(nodes).expect("there is one at least");
+        let archive = archive.cloned().unwrap_or_default();
+        self.was_replacing = first <= archive.index();
+        let request =
+            Box::new(UploadRequest { id: ctx.random.u64(..), stream, archive, first, last, through });
         send(ctx, node, ArchiveMessage::Upload(request.clone()));
         (self.stage, self.retry_at) =
             (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + UPLOAD_RETRY_INTERVAL);
+    }
+}
+
+/// The oldest lost records that some disk of the region has.
+fn replaceable(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
+    ctx.store.lost_in_bucket(stream).find_map(|lost| {
+        let ranges = RangeMap::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
+        let held = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.indexes());
+        let parts = held.map(|held| *held.start().max(lost.start())..=*held.end().min(lost.end()));
+        Some(parts.filter(|part| !part.is_empty()).map(|part| *part.start()).min()?..=*lost.end())
+    })
+}
+
+/// Has the oldest lost records copied to this node, unless a disk of the region has the first of them.
+fn request_lost_records(ctx: &mut NodeContext, stream: Stream) {
+    let Some(lost) = ctx.store.lost_in_bucket(stream).next() else { return };
+    let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
+    // A stream has one request at a time, and admissions must not wait for this one.
+    let is_free =
+        ctx.ranges.needed.get(&stream).is_none_or(|(it, _)| *it.end() <= ctx.store.archived(stream));
+    let has_source = ctx.remote_origins().any(|origin| ctx.regions.is_reachable(ctx.now, origin));
+    if has_source
+        && has_room
+        && is_free
+        && replaceable(ctx, stream).is_none_or(|held| held.start() > lost.start())
+    {
+        reached!("records that the bucket had lost were asked of other regions");
+        ctx.ranges.request(ctx.now, stream, lost);
     }
 }
 
@@ -302,6 +346,12 @@ impl Publisher {
         newest.trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
     }
 
+    /// The bucket may be empty, so all is to be written again.
+    fn forget(&mut self, now: Time) {
+        let [unnamed, named] = self.waiting_since;
+        *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
+    }
+
     fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, log: &Log) {
         if self.running.is_some() || ctx.now < self.next_at {
             return;
@@ -309,9 +359,10 @@ impl Publisher {
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
-        if manifest == self.published.manifest {
+        if manifest == self.published.manifest && ctx.now < self.rewrite_at {
             return;
         }
+        self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL;
         let trim = |origin| {
             let index = log.state.retention.trimmed_through(origin);
             (origin, (index, index.min(ctx.store.archived(Stream { lane, origin }))))
@@ -325,16 +376,15 @@ impl Publisher {
             as_of: tip.position,
             id: ctx.random.u64(..),
             manifest: manifest.clone(),
-            // O5: a trim raises `newest_entry` as an append would.
             cutoffs: (cutoffs != self.published.cutoffs)
-                .then(|| (tip.newest_entry, cutoffs.to_versioned_bytes(ctx.version()))),
+                .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_bytes(ctx.version()))),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
         };
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
         assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
-        let ticket = ctx.store.publish(ctx.region_uuid(), publication);
+        let ticket = ctx.store.publish(publication);
         self.running = Some((ticket, Published { manifest, cutoffs, trimmed }));
         self.waiting_since = [None, self.waiting_since[0]];
     }

@@ -3,27 +3,30 @@
 //! ```text
 //! head ──Upload──▶ a holder: reads the records, stores an object, reads it back
 //! head ◀─Uploaded─ holder
-//! head reads the object's directory, and commits the object ──▶ every node may evict those records
+//! head reads the object's directory, and commits the object ──▶ a node that reads it too may evict those records
 //! head writes the lane's manifest, and deletes what is trimmed
+//! head scrubs the objects, and has those that are lost uploaded again
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O5 are in docs/PROTOCOL.md, and the reasons in journal/111 and 113.
+//! The invariants O1 to O6 are in docs/PROTOCOL.md, and the reasons in journal/111, 113 and 170.
 
 mod archivist;
 pub mod restore;
+mod scrubber;
 mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Space, Ticket};
 use sennit_wire::{
-    BucketReport, ClusterId, Lane, Layout, NodeId, Origin, RegionSettings, Stamp, Stream, Wire,
+    BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp, Stream, Wire,
 };
 
 use self::archivist::Archivist;
+use self::scrubber::Scrubber;
 use self::uploader::Uploader;
-use crate::context::{NodeContext, RemoteRegions};
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
 use crate::messages::{ArchiveMessage, Message};
 use crate::replica::Replica;
@@ -66,6 +69,7 @@ pub(crate) struct Archiver {
     /// One for each lane that this node leads.
     archivists: BTreeMap<Lane, Archivist>,
     uploader: Uploader,
+    scrubber: Scrubber,
 }
 
 impl Archiver {
@@ -92,6 +96,7 @@ impl Archiver {
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.uploader.handle_outcome(ctx, ticket, outcome);
+        self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx.now, ticket, outcome));
     }
 
@@ -101,6 +106,7 @@ impl Archiver {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         if !ctx.store.options().has_bucket {
+            *self = Self::default();
             return;
         }
         self.uploader.tick(ctx.now);
@@ -119,6 +125,7 @@ impl Archiver {
             }
         }
         if ctx.is_period_start(EVICT_INTERVAL) {
+            self.scrubber.tick(ctx, |stream| self.archivists.contains_key(&stream.lane));
             evict(ctx, replicas);
         }
     }
@@ -129,26 +136,55 @@ impl Archiver {
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
+            lacks_identity: self.scrubber.may_be_emptied(),
+            lost_records: lost_records(ctx),
             ..ctx.store.bucket_report()
         }
     }
 }
 
+fn streams(ctx: &NodeContext) -> impl Iterator<Item = Stream> + use<> {
+    let origins = ctx.cluster.regions.len() as u8;
+    ctx.layout
+        .all_lanes()
+        .flat_map(move |lane| (0..origins).map(move |it| Stream { lane, origin: Origin(it) }))
+}
+
+/// How many this node has found the bucket to have lost.
+fn lost_records(ctx: &NodeContext) -> u64 {
+    streams(ctx).flat_map(|stream| ctx.store.lost_in_bucket(stream)).map(|it| it.end() + 1 - it.start()).sum()
+}
+
 /// H3 holds as it does for any release: what this region has yet to admit stays. What another has yet to admit goes
 /// only once the disk is half full without it, so that a heal seldom needs the bucket.
 fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
-    let (cache_bytes, half_bytes) = (ctx.store.cache_limit_bytes(), ctx.store.room_bytes() / 2);
-    if ctx.store.used_bytes() <= cache_bytes {
+    let (used_bytes, room_bytes) = (ctx.store.used_bytes(), ctx.store.room_bytes());
+    if used_bytes <= ctx.store.cache_limit_bytes() {
         return;
     }
-    let verified = replicas.iter().filter(|replica| replica.is_verified(ctx)).map(|it| it.log().lane);
-    let streams = verified.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin }));
-    let unneeded = streams.filter(|stream| !ctx.ranges.is_needed(*stream));
-    let admitted: BTreeMap<_, _> = unneeded.map(|stream| (stream, admitted_clock(ctx, stream))).collect();
+    let (cache_bytes, unshipped_bytes) = if ctx.store.space() != Space::Plenty {
+        // Compaction may have no room, and then only a segment that is evicted whole frees any.
+        (0, 0)
+    } else if RangeMap::has_loss_in_bucket(ctx) || lost_records(ctx) > 0 {
+        // O6: a bucket that has lost one object may lose more. But a repair can be larger than the disks that it
+        // passes through, and a loss that is never repaired must not end all appends.
+        (room_bytes / 4 * 3, room_bytes / 4 * 3)
+    } else {
+        (ctx.store.cache_limit_bytes(), room_bytes / 2)
+    };
+    let is_verified = |stream: &Stream| replicas[usize::from(stream.lane.0)].is_verified(ctx);
+    let admitted: BTreeMap<_, _> =
+        streams(ctx).filter(is_verified).map(|stream| (stream, admitted_clock(ctx, stream))).collect();
     let everywhere = RemoteRegions::shipped(ctx);
     let shipped = admitted.iter().map(|(it, clock)| (*it, Stamp::end_of(everywhere[it.origin]).min(*clock)));
-    ctx.ranges.is_stale |= ctx.store.evict_archived(cache_bytes, &shipped.collect())
-        || ctx.store.evict_archived(half_bytes, &admitted);
+    let mut chosen = ctx.store.choose_evictions(cache_bytes, &shipped.collect());
+    if chosen.is_empty() {
+        chosen = ctx.store.choose_evictions(unshipped_bytes, &admitted);
+    }
+    for (stream, last) in chosen {
+        let needed = ctx.ranges.needed.get(&stream).map_or(Index::MAX, |(records, _)| *records.start());
+        ctx.ranges.is_stale |= ctx.store.evict_oldest(stream, last.min(needed.saturating_sub(1)));
+    }
 }
 
 fn send(ctx: &mut NodeContext, to: NodeId, message: ArchiveMessage) {

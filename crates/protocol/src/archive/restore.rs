@@ -12,14 +12,17 @@
 //! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
 //! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
 //! The source is only read. See journal/112.
+//!
+//! If the bucket has lost an object, its stream can be [taken to end](Backup::end_before) there. The cut then falls
+//! earlier, exactly as if that lane's uploads had stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
 use sennit_storage::{
-    Archive, ArchiveReader, Bucket, Disk, Identity, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch, Store,
-    read_cutoffs, read_manifest, upload,
+    Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
+    Store, read_cutoffs, read_manifest, upload, write_marker,
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
@@ -34,10 +37,13 @@ use crate::state::{
 };
 
 /// What one region has uploaded.
+#[derive(Clone)]
 pub struct Backup {
     folder: RegionFolder,
     /// One for each lane.
     manifests: Vec<LaneManifest>,
+    /// For each stream that has lost an object, the last record before that.
+    intact_ends: BTreeMap<Stream, StreamState>,
 }
 
 /// A backup, and the point that it is to be restored to.
@@ -45,6 +51,7 @@ pub struct Restore {
     backup: Backup,
     /// The newest epoch of each origin that is restored.
     cut: EpochVector,
+    undone_trims: BTreeSet<Shard>,
     region_uuids: RegionUuids,
     /// Both are above any in the backup. They are those of each stream's last record.
     generation: Generation,
@@ -66,22 +73,26 @@ pub struct RestoredStream {
 }
 
 impl Backup {
-    /// Those in the bucket. A region that has yet to write a manifest for each of its lanes has none.
+    /// Those in the bucket. A region has none unless each of its lanes has a manifest.
     pub fn find_all(bucket: &dyn Bucket) -> io::Result<Vec<Self>> {
-        let folders = bucket.folders()?;
-        let folders = folders.iter().filter_map(|name| RegionFolder::parse(name));
-        folders.filter_map(|folder| Self::read(bucket, folder).transpose()).collect()
+        Ok(Self::read_all(bucket)?.into_iter().flatten().collect())
     }
 
-    fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Option<Self>> {
+    /// For each region's folder: its backup, or else the first lane that has no manifest there.
+    pub fn read_all(bucket: &dyn Bucket) -> io::Result<Vec<Result<Self, (RegionFolder, Lane)>>> {
+        let folders = bucket.folders()?;
+        let folders = folders.iter().filter_map(|name| RegionFolder::parse(name));
+        folders.map(|folder| Self::read(bucket, folder)).collect()
+    }
+
+    fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Result<Self, (RegionFolder, Lane)>> {
         let mut manifests = Vec::<LaneManifest>::new();
         while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
-            let Some(bytes) = read_manifest(bucket, folder, Lane(manifests.len() as u16))? else {
-                return Ok(None);
-            };
+            let lane = Lane(manifests.len() as u16);
+            let Some(bytes) = read_manifest(bucket, folder, lane)? else { return Ok(Err((folder, lane))) };
             manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
         }
-        Ok(Some(Self { folder, manifests }))
+        Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new() }))
     }
 
     pub fn folder(&self) -> RegionFolder {
@@ -107,7 +118,7 @@ impl Backup {
 
     /// The time of its newest record.
     pub fn newest_ms(&self) -> u64 {
-        self.streams().map(|stream| self.end(stream).wall_ms).max().unwrap_or(0)
+        self.streams().map(|stream| self.uploaded_end(stream).wall_ms).max().unwrap_or(0)
     }
 
     fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
@@ -132,9 +143,55 @@ impl Backup {
         trims.get(&stream.origin).map(|point| point.trim.through).unwrap_or_default()
     }
 
-    /// The last record that is in the bucket or trimmed.
-    fn end(&self, stream: Stream) -> StreamState {
+    /// The last record that was uploaded or trimmed.
+    fn uploaded_end(&self, stream: Stream) -> StreamState {
         std::cmp::max_by_key(self.trimmed(stream), self.archive(stream).end(), |end| end.position.index)
+    }
+
+    /// The last record that can be restored.
+    fn end(&self, stream: Stream) -> StreamState {
+        self.intact_ends.get(&stream).copied().unwrap_or_else(|| self.uploaded_end(stream))
+    }
+
+    /// Reads all of the stream's objects, and returns what is lost of them, oldest first.
+    pub fn find_losses(&self, bucket: &dyn Bucket, stream: Stream) -> io::Result<Vec<Lost>> {
+        let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
+        let (mut next, last) = (self.trimmed(stream).position.index + 1, self.archive(stream).index());
+        let mut losses = Vec::<Lost>::new();
+        while next <= last {
+            let mut verified = reader.verify(bucket, next..=last)?;
+            // The bytes may have been damaged only on their way here.
+            if !verified.lost.is_empty() {
+                verified = reader.verify(bucket, next..=last)?;
+            }
+            next = verified.next;
+            for lost in verified.lost {
+                match losses.last_mut().filter(|before| before.records.end() + 1 == *lost.records.start()) {
+                    Some(before) => before.records = *before.records.start()..=*lost.records.end(),
+                    None => losses.push(lost),
+                }
+            }
+        }
+        Ok(losses)
+    }
+
+    /// Leaves each stream's first loss, and all that follows it, out of the backup. A stream's losses must ascend.
+    pub fn end_before(&mut self, bucket: &dyn Bucket, losses: &[Lost]) -> io::Result<()> {
+        for &Lost { stream, ref records, .. } in losses {
+            if !self.intact_ends.contains_key(&stream) {
+                let (reader, trimmed) =
+                    (ArchiveReader::new(self.folder, stream, self.archive(stream)), self.trimmed(stream));
+                let last = records.start() - 1;
+                let block = if last > trimmed.position.index {
+                    reader.records_from(bucket, last)?
+                } else {
+                    Vec::new()
+                };
+                self.intact_ends
+                    .insert(stream, block.first().map_or(trimmed, |record| *record.stream_state()));
+            }
+        }
+        Ok(())
     }
 
     /// Gives `each` the stream's records after its trim, until that returns false.
@@ -146,11 +203,12 @@ impl Backup {
     ) -> io::Result<()> {
         let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
         let mut next = self.trimmed(stream).position.index + 1;
-        while next <= self.end(stream).position.index {
+        let end = self.end(stream).position.index;
+        while next <= end {
             let records = reader.records_from(bucket, next)?;
             let lacking = || io::Error::other(format!("the backup lacks record {next} of {stream:?}"));
             next = records.last().ok_or_else(lacking)?.index() + 1;
-            for record in records {
+            for record in records.into_iter().take_while(|it| it.index() <= end) {
                 if !each(record)? {
                     return Ok(());
                 }
@@ -191,23 +249,41 @@ impl Backup {
         Ok(cut)
     }
 
+    /// O5: a trim from beyond the cut is left out, since it may rest on a snapshot that is not restored. Returns the
+    /// shards that get entries back. A manifest has all of its lane's trims, so none is undone unreported,
+    /// whichever files of earlier cutoffs the bucket has lost.
+    fn undo_trims_after(&mut self, bucket: &dyn Bucket, through: Epoch) -> io::Result<BTreeSet<Shard>> {
+        let mut undone = BTreeSet::new();
+        for (lane, LaneManifest { retention, .. }) in (0..).map(Lane).zip(&mut self.manifests) {
+            if std::mem::take(&mut retention.explicit_epoch) <= through {
+                continue;
+            }
+            let all = retention.explicit_cutoffs();
+            retention.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
+            if let Some(bytes) = read_cutoffs(bucket, self.folder, lane, through)? {
+                retention.raise_explicit_cutoffs(
+                    ExplicitCutoffs::from_versioned_bytes(bytes).map_err(io::Error::other)?,
+                );
+            }
+            for (origin, shards) in all {
+                let is_undone =
+                    |(shard, stamp): &(Shard, Stamp)| retention.cutoffs[&origin].of(*shard) < *stamp;
+                undone.extend(shards.into_iter().filter(is_undone).map(|(shard, _)| shard));
+            }
+        }
+        Ok(undone)
+    }
+
     /// `seed` must be random.
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
         let cut = self.cut(bucket)?;
-        // O5: a trim from beyond the cut is left out. It may rest on a snapshot that is not restored.
-        let through = cut[self.folder.region];
-        for (lane, manifest) in (0..).map(Lane).zip(&mut self.manifests) {
-            if let Some(bytes) = read_cutoffs(bucket, self.folder, lane, through)? {
-                let cutoffs = ExplicitCutoffs::from_versioned_bytes(bytes).map_err(io::Error::other)?;
-                manifest.retention.raise_explicit_cutoffs(cutoffs);
-            }
-        }
+        let undone_trims = self.undo_trims_after(bucket, cut[self.folder.region])?;
         let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
         self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
         for origin in self.origins().filter(|origin| !region_uuids.is_known(*origin)).collect::<Vec<_>>() {
             region_uuids.0[origin] = RegionUuid(random.u64(1..));
         }
-        let ends = || self.streams().map(|stream| self.end(stream));
+        let ends = || self.streams().map(|stream| self.uploaded_end(stream));
         let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();
         let generation = ControllerEpoch::of(newest).next(random.u16(..)).generation_after(newest);
         // A cutoff can be newer than all that was uploaded, and must not take new entries.
@@ -216,7 +292,16 @@ impl Backup {
             cutoffs.flat_map(|it| it.topics.values().chain(it.shards.values()).chain([&it.default]));
         let highest = ends().map(|end| end.clock).chain(cutoffs.copied()).max().unwrap_or_default();
         let epoch = Epoch(highest.epoch().0 + 2);
-        Ok(Restore { cut, backup: self, region_uuids, generation, epoch, seed: random.u64(..), wall_ms })
+        Ok(Restore {
+            cut,
+            undone_trims,
+            backup: self,
+            region_uuids,
+            generation,
+            epoch,
+            seed: random.u64(..),
+            wall_ms,
+        })
     }
 }
 
@@ -228,6 +313,16 @@ impl Restore {
     /// The newest epoch of each origin that is restored.
     pub fn cut(&self) -> EpochVector {
         self.cut
+    }
+
+    /// The shards that the source region had trimmed further than the restored ones will have.
+    pub fn undone_trims(&self) -> &BTreeSet<Shard> {
+        &self.undone_trims
+    }
+
+    /// Makes a bucket that of a region of the new cluster.
+    pub fn claim(&self, region: Origin, bucket: &dyn Bucket) -> io::Result<()> {
+        write_marker(bucket, self.folder_of(region))
     }
 
     /// Where a region of the new cluster keeps its objects.
@@ -400,7 +495,7 @@ impl Restore {
         disk: &dyn Disk,
         identity: Identity,
         streams: &BTreeMap<Stream, RestoredStream>,
-        bucket: &str,
+        settings: &RegionSettings,
     ) -> io::Result<()> {
         let (region, layout) = (identity.origin, self.backup.layout());
         let (mut store, recovered) = Store::open(disk, identity, Options::default(), self.seed, self.wall_ms)
@@ -418,7 +513,7 @@ impl Restore {
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
             let mut state = self.state(local, streams);
             if local.lane == layout.epoch_lane() {
-                state.settings = self.settings(bucket);
+                state.settings = settings.clone();
             }
             store.install(local.lane, *streams[&local].last.stream_state(), state.to_bytes());
         }
@@ -488,8 +583,9 @@ impl Copier<'_> {
     fn flush(&mut self) -> io::Result<()> {
         let (records, id, mut object) = (std::mem::take(&mut self.waiting), self.random.u64(..), None);
         for (region, bucket) in self.targets.iter().filter(|_| !records.is_empty()) {
-            let uploaded =
-                upload(*bucket, (self.restore.folder_of(*region), &self.archive), id, self.first, &records)?;
+            let (folder, stream) = (self.restore.folder_of(*region), records[0].header().stream);
+            let reader = ArchiveReader::new(folder, stream, self.archive.clone());
+            let uploaded = upload(*bucket, &reader, id, self.first, &records)?;
             assert!(
                 object.replace(uploaded.clone()).is_none_or(|it| it == uploaded),
                 "the same records make the same object"

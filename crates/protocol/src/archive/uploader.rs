@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Want};
+use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Marker, Query, Ticket, Want};
 use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
 use super::send;
@@ -67,7 +67,7 @@ impl Uploader {
     ) {
         let (stream, id) = (request.stream, request.id);
         if self.uploads.get(&stream).is_none_or(|upload| upload.request.id != id) {
-            let is_able = ctx.store.options().has_bucket && is_trusted(ctx, replicas, stream);
+            let is_able = ctx.store.marker() == Marker::Present && is_trusted(ctx, replicas, stream);
             let stage =
                 if is_able { UploadStage::Queued } else { UploadStage::Ended(UploadProgress::Failed) };
             self.uploads
@@ -88,7 +88,7 @@ impl Uploader {
         for _ in gathering + self.sending.len()..MAX_OBJECTS {
             let queued = self.uploads.values_mut().filter(|it| matches!(it.stage, UploadStage::Queued));
             let Some(upload) = queued.min_by_key(|it| it.began) else { break };
-            let until = ctx.store.tip(upload.request.stream).position.index;
+            let until = ctx.store.tip(upload.request.stream).position.index.min(upload.request.last);
             upload.stage = UploadStage::Gathering(UploadBuffer {
                 records: Vec::new(),
                 bytes: 0,
@@ -168,7 +168,7 @@ impl PendingUpload {
         }
         // O1: a request may be carried out twice, and the second upload must not touch the first's object.
         let id = ctx.random.u64(..);
-        let ticket = ctx.store.upload(ctx.region_uuid(), archive.clone(), id, first, std::mem::take(records));
+        let ticket = ctx.store.upload(archive.clone(), id, first, std::mem::take(records));
         self.stage = UploadStage::Sending(ticket);
         Some(ticket)
     }

@@ -86,6 +86,18 @@ impl RangeMap {
         Self::current_holdings(ctx, stream).map(|holding| holding.archived).max().unwrap_or(0)
     }
 
+    /// Whether some node has a newer archive of the stream than this one.
+    pub fn has_newer_archive(ctx: &NodeContext, stream: Stream) -> bool {
+        let own = ctx.store.archive(stream).map_or(0, Archive::version);
+        Self::current_holdings(ctx, stream).any(|holding| holding.archive_version > own)
+    }
+
+    /// Whether some node has found the bucket to have lost an object.
+    pub fn has_loss_in_bucket(ctx: &NodeContext) -> bool {
+        let mut holdings = Self::live(ctx).flat_map(|(_, holder)| holder.inventory.streams.values());
+        holdings.any(|holding| !holding.lost_in_bucket.is_empty())
+    }
+
     fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {
         let active = ctx.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
         Self::holdings(ctx, stream)

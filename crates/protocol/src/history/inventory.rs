@@ -1,8 +1,9 @@
 //! Works out what this node holds, and how far each range can be trusted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use sennit_storage::{HeldRange, Store};
+use sennit_storage::{Archive, HeldRange, Store};
 use sennit_wire::{Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
@@ -17,12 +18,12 @@ impl Inventory {
             for origin in ctx.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
                 let holding = holding(ctx, replica, stream, leaving);
-                if !holding.ranges.is_empty() || holding.has_diverged {
+                if !holding.ranges.is_empty() || !holding.evicted.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
                 }
             }
         }
-        Self { streams }
+        Self { streams, marker: ctx.store.marker() }
     }
 }
 
@@ -71,6 +72,9 @@ fn holding(
         cutoffs: ctx.store.cutoffs(stream).version,
         may_leap,
         archived,
+        archive_version: ctx.store.archive(stream).map_or(0, Archive::version),
+        evicted: ctx.store.evicted(stream).map(RangeInclusive::into_inner).collect(),
+        lost_in_bucket: ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner).collect(),
         landmarks,
         ranges,
     }

@@ -243,13 +243,21 @@ impl HistoryKeeper {
         while let Some((stream, surplus)) = self.plan.surpluses.pop() {
             let Some(indexes) = releasable(ctx, stream, surplus) else { continue };
             let (first, last) = indexes.into_inner();
-            // O2: the bucket has vouched for these.
-            if last <= ctx.store.archived(stream) {
+            // O2: records in the bucket need no vouchers, once this node has read them there.
+            let archived = ctx.store.archived(stream).min(last);
+            if first <= archived {
+                if ctx.store.look_for(stream, first..=archived) < archived {
+                    continue;
+                }
+                ctx.store.record_evicted(stream, first..=archived);
+            }
+            if archived == last {
                 self.release(ctx, stream, first..=last);
                 continue;
             }
             let verified = ctx.map.placement(stream.lane).expect("only placed lanes are planned").active;
-            let request = VouchRequest { id: ctx.random.u64(..), stream, first, last, verified };
+            let request =
+                VouchRequest { id: ctx.random.u64(..), stream, first, last, seen: archived, verified };
             assert_eq!(self.releaser.pending(ctx.now), None, "H2: a node releases one range at a time");
             self.releaser.begin(ctx.now, request);
             for node in RangeMap::holders_within(ctx, stream, first..=last) {
@@ -272,7 +280,7 @@ impl HistoryKeeper {
             replica.log().verified_generation(ctx) >= request.verified,
             "H1: an old log vouched for {stream:?}"
         );
-        let trimmed = (0, replica.log().trimmed_through(stream.origin).max(ctx.store.archived(stream)));
+        let trimmed = (0, replica.log().trimmed_through(stream.origin));
         let end = doubtful_end(ctx, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
         let held = ctx.store.held(stream).map(|it| (request.first.max(*it.start()), end.min(*it.end())));
         let is_durable = |&(first, last): &(Index, Index)| ctx.store.holds_durably(stream, first..=last);

@@ -44,7 +44,7 @@ struct Range {
     bytes: u64,
     /// The nodes that are up and have it.
     holders: Vec<NodeId>,
-    /// Those of them that are going to keep it.
+    /// Those of them that are going to keep it. For records in the bucket, also the nodes that have evicted it.
     keepers: Vec<NodeId>,
     /// The holders that are sure to have it, or to get it. A range is still called growing for a while after its node
     /// has left the lane, or has leapt.
@@ -63,7 +63,7 @@ struct StreamPlanner<'a> {
     absent: Vec<Option<&'a Holding>>,
     /// How many copies each range should have.
     wanted: usize,
-    /// The bucket has the records up to this one, so they need no other copy.
+    /// The lane has put the records up to this one in the bucket.
     archived: Index,
 }
 
@@ -125,7 +125,8 @@ impl StreamPlanner<'_> {
         // A member that has yet to be given a new region's name reports nothing of its streams.
         plan.report.is_complete &= is_settled || stream.origin != self.ctx.origin;
         plan.surpluses.extend(self.unwanted_cache().map(|indexes| (stream, indexes)));
-        let ranges = self.ranges();
+        self.plan_cache(frontier, plan);
+        let ranges = self.ranges(RangeMap::trimmed(self.ctx, stream).max(self.archived) + 1);
         for range in &ranges {
             self.count_needed(range, &mut plan.report);
             // The members have everything from the frontier on, or are getting it.
@@ -162,6 +163,37 @@ impl StreamPlanner<'_> {
         plan.blocked_merges.extend(blocked.map(|(_, held, _)| (stream, held.indexes())));
     }
 
+    /// O2: records in the bucket are copied like any others, for as long as some disk has them. But a node that has
+    /// seen them in the bucket and evicted them counts as a copy. An empty disk has seen nothing, so it is filled.
+    fn plan_cache(&self, frontier: Index, plan: &mut RepairPlan) {
+        let (stream, start) = (self.stream, RangeMap::trimmed(self.ctx, self.stream) + 1);
+        let mut ranges = if start <= self.archived { self.ranges(start) } else { Vec::new() };
+        ranges.retain(|range| range.last <= self.archived && !range.holders.is_empty());
+        for range in &mut ranges {
+            let evictors = self.holdings.iter().filter(|(_, holding)| holding.has_evicted(range.first));
+            range.sure_holders.extend(evictors.map(|(node, _)| *node));
+            range.sure_holders.sort_unstable();
+            range.sure_holders.dedup();
+            range.keepers = self.staying(range).collect();
+        }
+        for range in &ranges {
+            self.count_needed(range, &mut plan.report);
+            if range.first < frontier {
+                self.count_short(range, &mut plan.report);
+                if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&self.ctx.me.node) {
+                    let Range { first, last, .. } = *range;
+                    plan.repairs.push(Repair {
+                        stream,
+                        first,
+                        last,
+                        is_requested: false,
+                        copies: self.wanted,
+                    });
+                }
+            }
+        }
+    }
+
     fn all_ranges(&self) -> impl Iterator<Item = (NodeId, &HeldRange, RangeState)> {
         self.holdings
             .iter()
@@ -183,10 +215,11 @@ impl StreamPlanner<'_> {
             .map(|(_, it, _)| it.first..=it.last.min(self.archived))
     }
 
-    /// Cuts the stream wherever some node's range begins or ends, from the trim or the bucket's end to the last such place.
-    fn ranges(&self) -> Vec<Range> {
-        let start = RangeMap::trimmed(self.ctx, self.stream).max(self.archived) + 1;
-        let mut cuts = vec![start];
+    /// Cuts the stream wherever some node's range begins or ends, from `start` to the last such place.
+    fn ranges(&self, start: Index) -> Vec<Range> {
+        let mut cuts = vec![start, self.archived + 1];
+        let evicted = self.holdings.iter().flat_map(|(_, holding)| &holding.evicted);
+        cuts.extend(evicted.flat_map(|(first, last)| [*first, last + 1]).filter(|cut| *cut <= self.archived));
         for (_, range, state) in self.all_ranges() {
             cuts.push(range.first);
             cuts.extend((state != RangeState::Growing).then_some(range.last + 1));
@@ -198,7 +231,9 @@ impl StreamPlanner<'_> {
     }
 
     fn describe(&self, first: Index, last: Index) -> Range {
-        let may_have = |holding: &&Option<&Holding>| holding.is_none_or(|it| it.range_at(first).is_some());
+        let may_have = |holding: &&Option<&Holding>| {
+            holding.is_none_or(|it| it.range_at(first).is_some() || it.has_evicted(first))
+        };
         let absent = self.absent.iter().filter(may_have).count();
         let (holders, keepers, sure_holders) = Default::default();
         let mut range =
@@ -269,7 +304,8 @@ impl StreamPlanner<'_> {
             let (has_room, is_able) = (self.has_room(node, holder, range), self.may_copy(node, holder));
             // A merge must add no range. Nor should a small hole in a node's own range become one elsewhere.
             let fit = if is_merge { (before, after) } else { (before && after, false) };
-            if is_able && !holds(range.first) && (!is_merge || (has_room && (before || after))) {
+            let is_new = !holds(range.first) && !range.keepers.contains(&node);
+            if is_able && is_new && (!is_merge || (has_room && (before || after))) {
                 candidates.push((
                     !has_room,
                     Reverse((self.reach(node, range, ranges), fit, self.rank(node))),

@@ -79,7 +79,8 @@ impl PendingRelease {
             self.vouched.values().filter(|parts| parts.iter().any(has_it)).count()
         };
         let after_ends = self.vouched.values().flatten().map(|(_, last)| last.saturating_add(1));
-        let later = after_ends.filter(|index| self.request.indexes().contains(index));
-        later.map(vouchers).fold(vouchers(self.request.first), usize::min)
+        let first = self.request.first.max(self.request.seen + 1);
+        let later = after_ends.filter(|index| (first..=self.request.last).contains(index));
+        later.map(vouchers).fold(vouchers(first), usize::min)
     }
 }

@@ -61,7 +61,7 @@ pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archi
     for origin in ctx.cluster.origins() {
         let (stream, none) = (Stream { lane, origin }, Archive::default());
         let archive = archives.get(&origin).unwrap_or(&none);
-        if ctx.store.archive(stream).and_then(Archive::newest) != archive.newest() {
+        if ctx.store.archive(stream).map_or(0, Archive::id) != archive.id() {
             ctx.store.set_archive(ctx.region_uuid(), stream, archive);
         }
     }

@@ -10,13 +10,15 @@ pub enum ArchiveMessage {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct UploadRequest {
+pub struct UploadRequest {
     /// Random, and repeated for as long as the head waits.
     pub id: u64,
     pub stream: Stream,
-    /// What the object is to follow.
+    /// What the object is to follow, or to replace some of.
     pub archive: Archive,
     pub first: Index,
+    /// The object ends at the latest with this record, or the bundle that has it.
+    pub last: Index,
     /// The object ends at the latest with the first record that closes this epoch.
     pub through: Epoch,
 }

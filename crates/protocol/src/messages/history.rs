@@ -28,6 +28,8 @@ pub(crate) struct VouchRequest {
     pub stream: Stream,
     pub first: Index,
     pub last: Index,
+    /// The sender has read the records up to this one in the bucket, so they need no vouchers.
+    pub seen: Index,
     /// A voucher must have verified its copy against this generation, or a later one.
     pub verified: Generation,
 }
@@ -35,6 +37,6 @@ pub(crate) struct VouchRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Wire)]
 pub(crate) struct Vouch {
     pub id: u64,
-    /// The first and last index of each part that the voucher has, or knows to be trimmed or in the bucket.
+    /// The first and last index of each part that the voucher has, or knows to be trimmed.
     pub parts: Vec<(Index, Index)>,
 }

@@ -355,7 +355,7 @@ impl Replica {
             ctx.store.first_held(stream).is_some()
                 && (log.verified_generation(ctx) < placement.active
                     || log.trimmed_through(stream.origin) < RangeMap::trimmed(ctx, stream)
-                    || ctx.store.archived(stream) < RangeMap::archived(ctx, stream)
+                    || RangeMap::has_newer_archive(ctx, stream)
                     || RangeMap::has_newer_cutoffs(ctx, stream))
         };
         if !log.has_diverged()

@@ -245,7 +245,8 @@ impl DamageDetector {
             let last =
                 sources.iter().try_fold(gap_last, |last, source| Some(last.min(*lacking.get(source)?)));
             self.lacking.insert((stream, first), lacking);
-            if let Some(last) = last.filter(|_| has_all_sources) {
+            // O4: an object that the bucket has lost may yet be put back.
+            if let Some(last) = last.filter(|_| has_all_sources && first > ctx.store.archived(stream)) {
                 damaged.push(Damage { stream, first, last });
                 gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
             }

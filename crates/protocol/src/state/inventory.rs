@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use sennit_storage::HeldRange;
+use sennit_storage::{HeldRange, Marker};
 use sennit_wire::{BootId, Generation, Index, Stream, StreamState, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Inventory {
     pub streams: BTreeMap<Stream, Holding>,
+    /// Whether the bucket that it sees bears the region's identity.
+    pub marker: Marker,
 }
 
 /// One node's part of one stream.
@@ -25,6 +27,12 @@ pub(crate) struct Holding {
     pub may_leap: bool,
     /// How far it knows the stream to be in the bucket.
     pub archived: Index,
+    /// The version of that archive.
+    pub archive_version: u64,
+    /// The first and last of the records that it gave up after seeing them in the bucket. That stands for its copy.
+    pub evicted: Vec<(Index, Index)>,
+    /// The same for those that it has found the bucket to have lost.
+    pub lost_in_bucket: Vec<(Index, Index)>,
     /// With a bucket: how each range's first extent ends. No range tells where the evicted records before it do, so a
     /// seek by clock needs these to see that it is not among those.
     pub landmarks: Vec<StreamState>,
@@ -33,6 +41,10 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
+    pub fn has_evicted(&self, index: Index) -> bool {
+        self.evicted.iter().any(|(first, last)| (*first..=*last).contains(&index))
+    }
+
     /// The range that has this record, or is going to.
     pub fn range_at(&self, index: Index) -> Option<&(HeldRange, RangeState)> {
         let begun = &self.ranges[..self.ranges.partition_point(|(it, _)| it.first <= index)];

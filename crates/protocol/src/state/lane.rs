@@ -80,6 +80,10 @@ impl LaneState {
         for change in Change::all_in(record) {
             match change? {
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
+                Change::Retention(change) if change.is_explicit_trim() => {
+                    self.retention.explicit_epoch = record.stream_state().newest_entry;
+                    self.retention.apply(*change);
+                }
                 change => self.apply(change, tuning),
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::Trim;
-use sennit_wire::{Cutoffs, EpochVector, Index, Origin, PerOrigin, Shard, Stamp, StreamState, Wire};
+use sennit_wire::{Cutoffs, Epoch, EpochVector, Index, Origin, PerOrigin, Shard, Stamp, StreamState, Wire};
 
 /// How far applications have trimmed a lane's shards, in each origin's stream.
 pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
@@ -15,6 +15,8 @@ pub(crate) struct RetentionState {
     pub trims: BTreeMap<Origin, TrimPoint>,
     pub ages: Ages,
     pub cutoffs: BTreeMap<Origin, Cutoffs>,
+    /// O5: the epoch of the last explicit trim, which counts as an entry.
+    pub explicit_epoch: Epoch,
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     pub topic_ages: BTreeMap<u64, Ages>,
 }
@@ -32,11 +34,9 @@ impl RetentionState {
         }
     }
 
-    /// What holds in a restored region, whatever point it is restored to.
+    /// The clocks of retention start again in a restored region.
     pub fn for_manifest(&self) -> Self {
-        let mut state = Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() };
-        state.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
-        state
+        Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() }
     }
 
     pub fn explicit_cutoffs(&self) -> ExplicitCutoffs {
@@ -72,6 +72,12 @@ pub(crate) enum RetentionChange {
     Cutoffs(Origin, Cutoffs),
     /// The default stops the counting of that age.
     TopicAge(u64, Ages),
+}
+
+impl RetentionChange {
+    pub fn is_explicit_trim(&self) -> bool {
+        matches!(self, Self::Cutoffs(_, change) if !change.shards.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

@@ -9,13 +9,13 @@ use bytes::Bytes;
 
 /// Objects, under paths such as `folder/name`. Every call blocks, and ends within some time limit.
 ///
-/// It is trusted to keep what it has acknowledged and given back once. It is not trusted to answer, nor to
-/// return the right bytes. It need not support conditional writes.
+/// It is not trusted to answer, to return the right bytes, or to keep an object. It need not support conditional writes.
 pub trait Bucket: Send + Sync {
     /// Stores an object whole or not at all, and returns once it would survive a power cut.
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()>;
 
-    /// Part of an object, or all of it.
+    /// Part of an object, or all of it. The error is `NotFound` if there is no such object. If the object ends
+    /// before the range does, there are fewer bytes, or the error is `UnexpectedEof`.
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
 
     /// It is no error if there is no such object.

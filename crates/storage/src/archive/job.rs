@@ -1,27 +1,36 @@
 //! Jobs for the bucket. They run on threads of their own, so that a bucket that hangs holds up no disk.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use bytes::Bytes;
 use sennit_wire::{Index, Record};
 
-use super::{Archive, ArchiveReader, Bucket, Object, Publication, RegionFolder, Upload, upload};
+use super::{
+    ArchiveReader, Bucket, Lost, Marker, Object, Publication, RegionFolder, Upload, Verified, upload,
+    write_marker,
+};
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
 #[must_use = "the store waits for every job that it hands out"]
-pub struct BucketJob(pub(crate) Ticket, pub(crate) Box<Task>);
+pub struct BucketJob {
+    pub(crate) ticket: Ticket,
+    pub(crate) folder: RegionFolder,
+    pub(crate) task: Box<Task>,
+}
 
 #[derive(Debug)]
 pub(crate) enum Task {
     Read(ArchiveReader, Query),
     TrimScan(ArchiveReader, Trim, TrimLimit),
     Sample(ArchiveReader, Index),
-    Upload { folder: RegionFolder, archive: Archive, id: u64, first: Index, records: Vec<Record> },
+    Upload { reader: ArchiveReader, id: u64, first: Index, records: Vec<Record> },
     Check(ArchiveReader, Object),
-    Probe(ArchiveReader, Index),
-    Publish(RegionFolder, Publication),
+    Verify(ArchiveReader, RangeInclusive<Index>),
+    Publish(Publication),
+    FindMarker,
+    WriteMarker,
 }
 
 pub(crate) enum Product {
@@ -29,6 +38,7 @@ pub(crate) enum Product {
     Trim(Trim),
     Samples(Vec<Object>),
     Upload(Upload),
+    Verified(Verified),
     Nothing,
 }
 
@@ -37,6 +47,8 @@ pub(crate) enum Product {
 pub struct BucketDone {
     pub(crate) ticket: Ticket,
     pub(crate) result: io::Result<Box<Product>>,
+    /// It is unknown unless the job looked for it.
+    pub(crate) marker: Marker,
     pub(crate) uploaded_bytes: u64,
     pub(crate) downloaded_bytes: u64,
 }
@@ -44,15 +56,18 @@ pub struct BucketDone {
 impl BucketJob {
     /// Whether a reader waits for it. Such jobs should not queue behind the others, nor the others behind them.
     pub fn is_read(&self) -> bool {
-        matches!(*self.1, Task::Read(..))
+        matches!(*self.task, Task::Read(..))
     }
 
     /// Does the work, blocking on the bucket.
     pub fn run(self, bucket: &dyn Bucket) -> BucketDone {
         let metered = Metered { bucket, uploaded_bytes: 0.into(), downloaded_bytes: 0.into() };
+        let mut marker = Marker::Unknown;
+        let result = self.task.run(&metered, self.folder, &mut marker).map(Box::new);
         BucketDone {
-            ticket: self.0,
-            result: self.1.run(&metered).map(Box::new),
+            ticket: self.ticket,
+            result,
+            marker,
             uploaded_bytes: metered.uploaded_bytes.into_inner(),
             downloaded_bytes: metered.downloaded_bytes.into_inner(),
         }
@@ -60,20 +75,47 @@ impl BucketJob {
 }
 
 impl Task {
-    fn run(self, bucket: &dyn Bucket) -> io::Result<Product> {
-        Ok(match self {
-            Self::Read(reader, query) => Product::Answer(reader.answer(bucket, query)?),
-            Self::TrimScan(reader, trim, limit) => Product::Trim(reader.trim_scan(bucket, trim, limit)?),
-            Self::Sample(reader, trimmed) => Product::Samples(reader.sample(bucket, trimmed)?),
-            Self::Upload { folder, archive, id, first, records } => {
-                Product::Upload(upload(bucket, (folder, &archive), id, first, &records)?)
+    /// Nothing is written before the marker has been seen. Nothing is called intact or lost unless it is seen afterwards.
+    fn run(self, bucket: &dyn Bucket, folder: RegionFolder, marker: &mut Marker) -> io::Result<Product> {
+        let mut find_marker = || {
+            let result;
+            (*marker, result) = Marker::find(bucket, folder);
+            result.map(|()| *marker)
+        };
+        let mut expect_marker = || match find_marker()? {
+            Marker::Present => Ok(()),
+            _ => Err(io::Error::other(format!("the bucket has no file {}", folder.of_marker()))),
+        };
+        let product = match self {
+            Self::Read(reader, query) => reader.answer(bucket, query).map(Product::Answer),
+            Self::TrimScan(reader, trim, limit) => reader.trim_scan(bucket, trim, limit).map(Product::Trim),
+            Self::Sample(reader, trimmed) => reader.sample(bucket, trimmed).map(Product::Samples),
+            Self::Upload { reader, id, first, records } => {
+                expect_marker()?;
+                upload(bucket, &reader, id, first, &records).map(Product::Upload)
             }
-            Self::Check(reader, object) => reader.check(bucket, &object).map(|()| Product::Nothing)?,
-            Self::Probe(reader, trimmed) => reader.probe(bucket, trimmed).map(|()| Product::Nothing)?,
-            Self::Publish(folder, publication) => {
-                publication.write(bucket, folder).map(|()| Product::Nothing)?
+            Self::Check(reader, object) => {
+                expect_marker()?;
+                reader.check(bucket, &object).map(|()| Product::Nothing)
             }
-        })
+            Self::Verify(reader, records) => {
+                let verified = reader.verify(bucket, records)?;
+                expect_marker().map(|()| Product::Verified(verified))
+            }
+            Self::Publish(publication) => {
+                expect_marker()?;
+                publication.write(bucket, folder).map(|()| Product::Nothing)
+            }
+            Self::WriteMarker => {
+                write_marker(bucket, folder)?;
+                expect_marker().map(|()| Product::Nothing)
+            }
+            Self::FindMarker => return find_marker().map(|_| Product::Nothing),
+        };
+        if product.as_ref().is_err_and(|error| Lost::in_error(error).is_some()) {
+            expect_marker()?;
+        }
+        product
     }
 }
 
@@ -110,13 +152,14 @@ impl Bucket for Metered<'_> {
 
 impl fmt::Debug for BucketJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let kind = match *self.1 {
+        let kind = match *self.task {
             Task::Read(..) => "read",
             Task::TrimScan(..) => "survey",
             Task::Sample(..) => "sample",
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",
-            Task::Probe(..) => "probe",
+            Task::Verify(..) => "verify",
+            Task::FindMarker | Task::WriteMarker => "marker",
             Task::Publish(..) => "publish",
         };
         write!(f, "BucketJob({kind})")

@@ -1,43 +1,55 @@
 //! A stream's *archive*: its older records, as immutable objects in a [`Bucket`].
 //!
 //! ```text
-//! REGION-BIRTH/LANE/ORIGIN/LAST_INDEX-ID           an object:  block…  directory
-//! REGION-BIRTH/LANE/manifests/GENERATION-INDEX     what a restore starts from
-//! REGION-BIRTH/LANE/cutoffs/EPOCH-INDEX            the lane's explicit trims, as of that epoch
+//! REGION-UUID/identity                            says that this is the region's bucket
+//! REGION-UUID/LANE/ORIGIN/LAST_INDEX-ID           an object:  block…  directory  trailer
+//! REGION-UUID/LANE/manifests/GENERATION-INDEX     what a restore starts from
+//! REGION-UUID/LANE/cutoffs/EPOCH-INDEX            the lane's explicit trims, as of that epoch
 //! ```
 //!
 //! A stream gains thousands of objects a day, so nobody keeps a list of them. They form a Fenwick tree: object `n`
 //! has the objects `n - 1`, `n - 2`, `n - 4` and so on as its children, for each power of two below the lowest bit
-//! of `n`. Its directory names them. An [`Archive`] is only the roots, and a search reads one directory for each
-//! level. Children are older than their parent, so a trim can delete from the front. See journal/111.
+//! of `n`. An [`Archive`] is only the roots. An object's directory names the roots as they were before it, which
+//! include its children, and a search reads one directory for each level. Children are older than their parent, so a
+//! trim can delete from the front. See journal/111.
+//!
+//! A *replacement* holds records again whose object is lost. It becomes a root, and so do the objects that a search
+//! passes on its way to those records. Searches then end at the replacement, and no other object is rewritten. If it
+//! begins inside a lost object, its directory names that one too, so a replacement never hides a record. See journal/170.
 
 mod bucket;
 mod cache;
 pub(crate) mod job;
+mod marker;
 mod reader;
 mod writer;
 
 use std::collections::BTreeMap;
 
 use sennit_wire::{
-    Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, Stamp, Stream, StreamState,
-    Wire,
+    Generation, Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, Stamp, Stream,
+    StreamState, Wire,
 };
 
 pub use self::bucket::{Bucket, MemoryBucket};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
-pub use self::reader::ArchiveReader;
+pub use self::marker::{Marker, write_marker};
+pub use self::reader::{ArchiveReader, Lost, Verified};
 pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Section;
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Archive {
-    /// Oldest first. There is one for each bit that is set in the count of objects.
+    /// Oldest first. Without replacements, there is one for each bit that is set in the count of objects.
     roots: Vec<Object>,
     /// With this, a reader of a quiet shard can tell without the bucket that it has nothing there.
     newest: NewestEntries,
+    /// How many objects it has taken.
+    version: u64,
+    /// The id of the last of those.
+    id: u64,
 }
 
 /// Each shard's newest entry, in an archive or in some first objects of one.
@@ -49,17 +61,23 @@ struct NewestEntries(BTreeMap<Shard, Stamp>);
 pub struct Upload {
     pub object: Object,
     newest: NewestEntries,
+    /// The id of the archive that it was made for.
+    archive: u64,
+    /// For a replacement: the objects that lead to all the records before it.
+    earlier: Option<Vec<Object>>,
 }
 
 /// What it takes to find an object and to verify it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Object {
-    /// Its place in its archive, from 1.
-    number: u64,
+    /// How many objects its subtree has.
+    subtree_size: u64,
     /// Random, so that no upload can overwrite another.
     id: u64,
     /// Its first record. A bundle that holds that record may begin earlier.
     pub first: Index,
+    /// The generation of the record before that.
+    previous: Generation,
     pub end: StreamState,
     /// The size of its records and of all before them in the archive.
     total_bytes: u64,
@@ -68,16 +86,15 @@ pub struct Object {
 
 #[derive(Clone, Debug, Wire)]
 struct ObjectDirectory {
-    /// Oldest first.
-    children: Vec<Object>,
+    /// The objects that lead to all the records before this one's. Oldest first.
+    earlier: Vec<Object>,
     /// Each holds some consecutive records, and ends with this one.
     blocks: Vec<(StreamState, Section)>,
-    /// Of this object and all before it.
+    /// Of this object and, unless it is a replacement, all before it.
     newest: NewestEntries,
     /// Those of the last record.
     open_reservations: Vec<OpenReservation>,
-    /// Retention took the records before its first before they were uploaded.
-    follows_a_gap: bool,
+    is_replacement: bool,
 }
 
 /// One life of one region. Each has a folder of its own, so any number can share a bucket.
@@ -98,13 +115,19 @@ impl Archive {
         self.roots.last().map_or(0, |newest| newest.end.position.index)
     }
 
-    /// Its id is random, so this stands for the whole archive.
-    pub fn newest(&self) -> Option<&Object> {
-        self.roots.last()
+    /// Random, and new with each object, so it stands for the whole archive.
+    pub fn id(&self) -> u64 {
+        self.id
     }
 
-    pub fn object_count(&self) -> u64 {
-        self.roots.last().map_or(0, |newest| newest.number)
+    /// It rises with each object.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The object that it took last.
+    pub fn latest(&self) -> Option<&Object> {
+        self.roots.iter().find(|root| root.id == self.id)
     }
 
     /// The size of all the records that it has ever been given.
@@ -112,16 +135,22 @@ impl Archive {
         self.roots.last().map_or(0, |newest| newest.total_bytes)
     }
 
-    /// Whether the object can be the next.
-    pub fn is_followed_by(&self, object: &Object) -> bool {
-        object.number == self.object_count() + 1 && object.first > self.index()
+    /// Whether the object was [uploaded](upload) on top of this very archive.
+    pub fn is_followed_by(&self, upload: &Upload) -> bool {
+        upload.archive == self.id
     }
 
-    /// Adds an object that was [uploaded](upload) on top of this very archive.
-    pub fn push(&mut self, Upload { object, newest }: Upload) {
-        self.newest.0.extend(newest.0);
-        self.roots.truncate(self.roots.len() - self.children_of_next().len());
+    /// Adds an object that [follows](Self::is_followed_by) it.
+    pub fn push(&mut self, Upload { object, newest, earlier, .. }: Upload) {
+        newest.0.into_iter().for_each(|(shard, stamp)| self.newest.raise(shard, stamp));
+        let later = self.roots.split_off(self.roots.partition_point(|root| root.last() <= object.last()));
+        if let Some(earlier) = earlier {
+            self.roots = earlier;
+        }
+        self.roots.truncate(self.roots.len() - children_among(&self.roots).len());
         self.roots.push(object);
+        self.roots.extend(later);
+        (self.version, self.id) = (self.version + 1, object.id);
     }
 
     /// Whether it has an entry of a selected shard that is stamped above `after`.
@@ -129,13 +158,19 @@ impl Archive {
         self.newest.is_any_above(selection, after)
     }
 
-    fn children_of_next(&self) -> &[Object] {
-        &self.roots[self.roots.len().saturating_sub(self.object_count().trailing_ones() as usize)..]
-    }
-
     pub(crate) fn roots(&self) -> &[Object] {
         &self.roots
     }
+}
+
+/// Those of these roots that the next object takes as its children, as a carry takes the low bits of a binary counter.
+fn children_among(roots: &[Object]) -> &[Object] {
+    let (mut kept, mut size) = (roots.len(), 1);
+    while kept > 0 && roots[kept - 1].subtree_size <= size {
+        kept -= 1;
+        size += roots[kept].subtree_size;
+    }
+    &roots[kept..]
 }
 
 impl NewestEntries {
@@ -175,6 +210,10 @@ impl RegionFolder {
             region_uuid: RegionUuid(u64::from_str_radix(region_uuid, 16).ok()?),
         };
         (folder.name() == name).then_some(folder)
+    }
+
+    fn of_marker(self) -> String {
+        format!("{}/identity", self.name())
     }
 
     fn of_stream(self, stream: Stream) -> String {

@@ -1,17 +1,22 @@
-//! Finding and reading a stream's objects. Every byte is checked against a sum that leads back to the lane's log.
+//! Finding, reading and verifying a stream's objects. Every byte is checked against a sum that leads back to the lane's log.
+//!
+//! An object is *lost* if the bucket says that it has no such object, or returns bytes that fail their checksum. Any
+//! other error says nothing of the object. A lost object costs only its own records: the objects that only its directory
+//! named are found again by listing, and are believed if they are of the same log.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
 
-use super::writer::damaged;
-use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder};
+use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
+use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, sortable};
 use crate::format::pack::Section;
 use crate::query::page_through;
 use crate::{Answer, Query, Trim, TrimLimit, Want};
 
-/// Bounds the requests behind one trim scan.
+/// Bounds the requests behind one trim scan, one verification, or one search for what a lost directory named.
 const MAX_OBJECTS_AT_ONCE: usize = 32;
 
 /// Retention gets the exact sizes of this many of a stream's oldest objects.
@@ -29,6 +34,69 @@ pub struct ArchiveReader {
     pub(crate) stream: Stream,
     pub(crate) archive: Arc<Archive>,
     pub(crate) cache: Arc<ObjectCache>,
+}
+
+/// Records that an archive should have, and that the bucket has lost. It is the cause inside an [`io::Error`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("records {} to {} of lane {}, origin {}: {cause}", records.start(), records.end(), stream.lane, stream.origin)]
+pub struct Lost {
+    pub stream: Stream,
+    pub records: RangeInclusive<Index>,
+    /// What the bucket said.
+    pub cause: String,
+}
+
+/// What [`ArchiveReader::verify`] found.
+#[derive(Debug, Default)]
+pub struct Verified {
+    pub intact: Vec<RangeInclusive<Index>>,
+    pub lost: Vec<Lost>,
+    /// The first record that it did not get to.
+    pub next: Index,
+    pub read_bytes: u64,
+    /// Some of the objects were found by listing, so their lane may never have committed them.
+    pub has_listed: bool,
+}
+
+/// Where a search ended.
+#[derive(Default)]
+struct Place {
+    /// The objects that fall short of the seek, and that lead to all the others which do. Oldest first.
+    passed: Vec<Object>,
+    /// The objects that reach it, from a root downwards.
+    path: Vec<Object>,
+    /// The first record that may reach it.
+    from: Index,
+    has_listed: bool,
+}
+
+impl Lost {
+    pub fn in_error(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl Place {
+    /// A replacement lies higher on the path than what it replaces.
+    fn holder(&self) -> Option<&Object> {
+        self.path.iter().find(|object| object.first <= self.from)
+    }
+
+    /// The last record before the next object on the path begins.
+    fn last(&self) -> Index {
+        let later = self.path.iter().filter(|object| object.first > self.from);
+        later.map(|object| object.first - 1).chain(self.holder().map(Object::last)).min().unwrap_or(0)
+    }
+}
+
+fn is_loss(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), NotFound | InvalidData | UnexpectedEof)
+}
+
+/// None for a loss.
+pub(super) fn unless_lost<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
 }
 
 impl ArchiveReader {
@@ -61,20 +129,21 @@ impl ArchiveReader {
         loop {
             let is_of_no_use = |object: &Object, directory: &ObjectDirectory| {
                 selection.as_ref().is_some_and(|it| !directory.newest.is_any_above(it, after))
+                    && !directory.is_replacement
                     && !query.ends_at(object.end.closed)
             };
-            let Some((object, directory)) = self.search(bucket, &query.seek, |_| {}, is_of_no_use)? else {
-                break;
-            };
+            let place = self.search(bucket, &query.seek, |_| {}, is_of_no_use)?;
+            let Some((object, directory)) = self.open(bucket, &place)? else { break };
             if let Some(selection) = selection.as_ref().filter(|_| is_of_no_use(&object, &directory)) {
                 reached!("a reader passed over objects without its shards");
                 passed = Some(page_through(&object.end, &directory.open_reservations, selection));
                 query.seek.from = object.last() + 1;
-            } else if directory.follows_a_gap && query.seek.from < object.first {
-                break;
+            } else if place.holder().is_none() {
+                return Err(self.gap_at(&place));
             } else {
-                query.seek.from = query.seek.from.max(object.first);
-                return self.answer_from(bucket, &object, &directory, &query);
+                query.seek.from = place.from;
+                let answer = self.answer_from(bucket, &object, &directory, &query);
+                return answer.map_err(|error| self.explain(error, &place));
             }
         }
         Ok(passed.map_or(Answer::Missing, Answer::Page))
@@ -103,38 +172,110 @@ impl ArchiveReader {
         Ok(adjoining.next().map_or(Answer::Missing, |records| query.answer_from(records.iter())))
     }
 
-    /// The first object that reaches the seek.
-    fn find(&self, bucket: &dyn Bucket, seek: &Seek) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
-        self.search(bucket, seek, |_| {}, |_, _| false)
+    /// Where the record is, or would be.
+    fn find(&self, bucket: &dyn Bucket, from: Index) -> io::Result<Place> {
+        self.search(bucket, &Seek { from, ..Seek::default() }, |_| {}, |_, _| false)
     }
 
-    /// Goes down the tree to that object, unless it `stops_at` a later one on the way. `visit` is shown all that reach
-    /// the seek, as it comes across them.
+    /// Goes down the tree to the first object that reaches the seek, unless it `stops_at` a later one on the way.
+    /// `visit` is shown all that reach the seek, as it comes across them.
     fn search(
         &self,
         bucket: &dyn Bucket,
         seek: &Seek,
         mut visit: impl FnMut(&[Object]),
         stops_at: impl Fn(&Object, &ObjectDirectory) -> bool,
-    ) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
-        let mut first_of = |objects: &[Object]| {
-            let reaching = &objects[objects.partition_point(|it| !seek.is_reached_by(&it.end))..];
+    ) -> io::Result<Place> {
+        let (mut place, mut objects) =
+            (Place { from: seek.from, ..Place::default() }, self.archive.roots().to_vec());
+        loop {
+            let (passed, reaching) =
+                objects.split_at(objects.partition_point(|it| !seek.is_reached_by(&it.end)));
+            let known = place.passed.last().map_or(0, Object::last);
+            place.passed.extend(passed.iter().filter(|object| object.last() > known));
+            place.from = place.from.max(place.passed.last().map_or(0, Object::last) + 1);
+            let is_new = |object: &Object| place.holder().is_none() && !place.path.contains(object);
+            let Some(next) = reaching.first().copied().filter(is_new) else { return Ok(place) };
             visit(reaching);
-            reaching.first().copied()
-        };
-        let (mut next, mut found) = (first_of(self.archive.roots()), None);
-        while let Some(object) = next {
-            let directory = self.directory(bucket, &object)?;
-            next = first_of(&directory.children).filter(|_| !stops_at(&object, &directory));
-            found = Some((object, directory));
+            place.path.push(next);
+            if next.first <= place.from {
+                return Ok(place);
+            }
+            objects = match unless_lost(self.directory(bucket, &next))? {
+                Some(directory) if stops_at(&next, &directory) => return Ok(place),
+                Some(directory) => directory.earlier.clone(),
+                None => {
+                    place.has_listed = true;
+                    self.list_earlier(bucket, &next)?
+                }
+            };
         }
-        Ok(found)
+    }
+
+    /// Stands in for the list in a lost directory: the newest intact object before the lost one, and all that it names.
+    ///
+    /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
+    /// head writes a generation's records (R2), so an object that ends in the generation of the record before `lost`
+    /// is of the same log.
+    fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<Vec<Object>> {
+        reached!("the objects before a lost one were found by listing");
+        let folder = self.folder.of_stream(self.stream);
+        for name in bucket.list(&folder, &sortable(lost.first))?.iter().rev().take(MAX_OBJECTS_AT_ONCE) {
+            if let Some(bytes) = unless_lost(bucket.get(&format!("{folder}/{name}"), None))?
+                && let Some(object) = read_trailer(&bytes)
+                && object.end.position.generation == lost.previous
+                && let Some(directory) = object.directory.value::<ObjectDirectory>(0, &bytes)
+                && directory.blocks.iter().all(|(_, block)| block.open(0, &bytes).is_some())
+            {
+                let earlier = directory.earlier.into_iter().filter(|it| it.last() < object.first);
+                return Ok(earlier.chain([object]).collect());
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The object at which a search ended.
+    fn open(&self, bucket: &dyn Bucket, place: &Place) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
+        let Some(object) = place.holder().or(place.path.last()) else { return Ok(None) };
+        let directory = self.directory(bucket, object).map_err(|error| self.explain(error, place))?;
+        Ok(Some((*object, directory)))
+    }
+
+    /// Says which records are lost, if the error shows that any are.
+    fn explain(&self, error: io::Error, place: &Place) -> io::Error {
+        if !is_loss(&error) {
+            return error;
+        }
+        let (records, cause) = (place.from..=place.last(), error.to_string());
+        io::Error::new(error.kind(), Lost { stream: self.stream, records, cause })
+    }
+
+    fn gap_at(&self, place: &Place) -> io::Error {
+        self.explain(io::Error::new(io::ErrorKind::NotFound, "no object that is left has them"), place)
+    }
+
+    /// For a replacement that begins with this record: the objects that end before it, and the one that has the
+    /// record before it if none of those does.
+    pub(super) fn objects_before(
+        &self,
+        bucket: &dyn Bucket,
+        first: Index,
+    ) -> io::Result<(Vec<Object>, Option<Object>)> {
+        let place = self.find(bucket, first)?;
+        let is_adjacent = place.passed.last().map_or(0, Object::last) + 1 == first;
+        let cut_into = place.path.first().copied().filter(|_| !is_adjacent);
+        Ok((place.passed, cut_into))
+    }
+
+    /// No less than the size of the archive's records up to this one. More can only make retention keep more.
+    pub(super) fn total_bytes_through(&self, bucket: &dyn Bucket, last: Index) -> io::Result<u64> {
+        Ok(self.find(bucket, last)?.path.last().map_or(self.archive.total_bytes(), Object::total_bytes))
     }
 
     fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<ObjectDirectory>> {
         self.cache.directories.get((object.id, object.directory.offset), || {
             let directory: ObjectDirectory = self.load(bucket, object, &object.directory)?;
-            let lists = size_of_val(&directory.children[..]) + size_of_val(&directory.blocks[..]);
+            let lists = size_of_val(&directory.earlier[..]) + size_of_val(&directory.blocks[..]);
             let bytes = size_of::<ObjectDirectory>() + lists + 48 * directory.newest.0.len();
             Ok((directory, bytes as u64))
         })
@@ -157,16 +298,51 @@ impl ArchiveReader {
         self.load::<ObjectDirectory>(bucket, object, &object.directory).map(drop)
     }
 
-    /// Whether the oldest object after a trim is still there.
-    pub(super) fn probe(&self, bucket: &dyn Bucket, trimmed: Index) -> io::Result<()> {
-        let found = self.find(bucket, &Seek { from: trimmed + 1, ..Seek::default() });
-        let checked = found.and_then(|found| found.map_or(Ok(()), |(object, _)| self.check(bucket, &object)));
-        checked.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => {
-                io::Error::other(format!("history that was uploaded is missing: {error}"))
+    /// Reads the records' objects from the bucket, and never from the cache. It stops early after about an object's
+    /// worth of bytes.
+    pub fn verify(&self, bucket: &dyn Bucket, records: RangeInclusive<Index>) -> io::Result<Verified> {
+        let mut found = Verified { next: *records.start(), ..Verified::default() };
+        for _ in 0..MAX_OBJECTS_AT_ONCE {
+            if found.next > self.archive.index().min(*records.end()) || found.read_bytes >= MAX_OBJECT_BYTES {
+                break;
             }
-            _ => error,
-        })
+            let place = self.find(bucket, found.next)?;
+            found.has_listed |= place.has_listed;
+            if let Err(error) = self.verify_object(bucket, &place, *records.end(), &mut found) {
+                let Some(lost) = Lost::in_error(&error) else { return Err(error) };
+                let lost = Lost { records: found.next..=*lost.records.end(), ..lost.clone() };
+                found.next = lost.records.end() + 1;
+                found.lost.push(lost);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Verifies its directory, and its blocks from `found.next` to the one that has the record `until`.
+    fn verify_object(
+        &self,
+        bucket: &dyn Bucket,
+        place: &Place,
+        until: Index,
+        found: &mut Verified,
+    ) -> io::Result<()> {
+        let object = place.holder().ok_or_else(|| self.gap_at(place))?;
+        let (path, explain) = (self.folder.path_of(self.stream, object), |error| self.explain(error, place));
+        let directory: ObjectDirectory = self.load(bucket, object, &object.directory).map_err(explain)?;
+        for (end, block) in directory.blocks.iter().filter(|(end, _)| end.position.index >= place.from) {
+            let stored = bucket.get(&path, Some(block.range())).map_err(explain)?;
+            found.read_bytes += stored.len() as u64;
+            if !block.is_intact(&stored) {
+                return Err(explain(damaged(&path)));
+            }
+            let last = end.position.index.min(place.last());
+            found.intact.push(found.next..=last);
+            found.next = last + 1;
+            if last >= until.min(place.last()) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// The furthest trim within the limit. It takes whole objects, by their directories, and goes into one
@@ -180,21 +356,26 @@ impl ArchiveReader {
         let epoch = limit.stamp.epoch();
         let admits_more =
             |stream_state: &StreamState| limit.deps.is_some_and(|deps| !deps.covers(&stream_state.deps));
+        let is_due = |end: &StreamState| end.clock.min(Stamp::end_of(end.newest_entry)) <= limit.stamp;
+        let is_within = |end: &StreamState| is_due(end) && end.closed < epoch && !admits_more(end);
         for _ in 0..MAX_OBJECTS_AT_ONCE {
-            let seek = Seek { from: trim.index() + 1, ..Seek::default() };
-            let Some((object, directory)) = self.find(bucket, &seek)? else { break };
+            let from = trim.index() + 1;
+            let place = self.find(bucket, from)?;
+            let found = match unless_lost(self.open(bucket, &place))? {
+                Some(None) => None,
+                Some(found) if place.holder().is_some() => found,
+                _ => self.beyond_loss(bucket, &place)?.filter(|(object, _)| is_within(&object.end)),
+            };
+            let Some((object, directory)) = found.filter(|(object, _)| is_due(&object.end)) else { break };
             let end = object.end;
-            if seek.from < object.first || end.clock.min(Stamp::end_of(end.newest_entry)) > limit.stamp {
-                break;
-            }
-            if end.closed < epoch && !admits_more(&end) {
+            if is_within(&end) {
                 (trim.through, trim.open_reservations) = (end, Some(directory.open_reservations.clone()));
                 directory.newest.0.iter().for_each(|(shard, stamp)| trim.account_for(*shard, *stamp));
                 continue;
             }
             // An idle stream's last object ends in records that no other region has admitted.
             if trim.through.closed < end.newest_entry.min(epoch) {
-                for record in self.records_from(bucket, seek.from)? {
+                for record in self.records_from(bucket, from)? {
                     let is_closing = record.stream_state().closed >= epoch;
                     if trim.through.closed >= epoch
                         || (is_closing && record.is_bundle())
@@ -212,15 +393,30 @@ impl ArchiveReader {
         Ok(trim)
     }
 
+    /// An early object whose directory accounts for the lost records at this place, so that a trim can pass them.
+    fn beyond_loss(
+        &self,
+        bucket: &dyn Bucket,
+        place: &Place,
+    ) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
+        let next = self.find(bucket, place.last() + 1)?;
+        let later = next.path.iter().rev().chain(self.archive.roots()).filter(|it| it.last() > place.last());
+        for object in later {
+            if let Some(directory) =
+                unless_lost(self.directory(bucket, object))?.filter(|it| !it.is_replacement)
+            {
+                return Ok(Some((*object, directory)));
+            }
+        }
+        Ok(None)
+    }
+
     /// The oldest objects after a trim, and later ones at growing distances. Ascending.
     pub(super) fn sample(&self, bucket: &dyn Bucket, trimmed: Index) -> io::Result<Vec<Object>> {
         let (mut objects, mut seek) = (Vec::new(), Seek { from: trimmed + 1, ..Seek::default() });
         for _ in 0..MEASURED_OBJECTS {
-            let Some((object, _)) =
-                self.search(bucket, &seek, |seen| objects.extend_from_slice(seen), |_, _| false)?
-            else {
-                break;
-            };
+            let place = self.search(bucket, &seek, |seen| objects.extend_from_slice(seen), |_, _| false)?;
+            let Some(object) = place.path.last() else { break };
             seek.from = object.last() + 1;
         }
         objects.sort_by_key(Object::last);

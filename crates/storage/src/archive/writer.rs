@@ -5,7 +5,11 @@ use std::io;
 use bytes::Bytes;
 use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
-use super::{Archive, Bucket, NewestEntries, Object, ObjectDirectory, RegionFolder, Upload, sortable};
+use super::reader::unless_lost;
+use super::{
+    ArchiveReader, Bucket, NewestEntries, Object, ObjectDirectory, RegionFolder, Upload, children_among,
+    sortable,
+};
 use crate::format::pack::PackOutput;
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
@@ -14,19 +18,20 @@ pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
 /// A block is read with one request, so this sets how fast one stream replays from a distant bucket.
 const BLOCK_BYTES: usize = 2 << 20;
 
-/// Makes an object of consecutive records, the first of which has the record `first`. It returns only once the
-/// bucket has given the same bytes back. `id` must be random.
+/// Ends the name of the second copy of a manifest, or of a lane's cutoffs.
+const SECOND_COPY: &str = ".copy";
+
+/// Makes an object of consecutive records, the first of which has the record `first`. It is a replacement if the
+/// reader's archive should have that record already. It returns only once the bucket has given the same bytes back.
+/// `id` must be random.
 pub fn upload(
     bucket: &dyn Bucket,
-    (folder, archive): (RegionFolder, &Archive),
+    reader: &ArchiveReader,
     id: u64,
     first: Index,
     records: &[Record],
 ) -> io::Result<Upload> {
-    assert!(
-        first > archive.index() && records[0].header().indexes().contains(&first),
-        "an archive only grows"
-    );
+    assert!(records[0].header().indexes().contains(&first), "an object has its first record");
     assert!(records.is_sorted_by(|one, next| next.first_index() <= one.index() + 1), "an object has no gap");
     // The last record closes an epoch. A trim of that epoch must end there, and cannot split a bundle.
     let (earlier, closing) = records.split_at(records.len() - 1);
@@ -44,34 +49,62 @@ pub fn upload(
         (block, rest) = rest.split_at(rest.iter().take_while(has_room).count());
         blocks.push((*block[block.len() - 1].stream_state(), output.put(&block.to_vec().to_bytes())));
     }
-    let (mut added, mut newest) = (NewestEntries::default(), archive.newest.clone());
-    records.iter().flat_map(Record::chunks).for_each(|chunk| added.raise(chunk.shard, chunk.newest));
-    added.0.retain(|shard, stamp| newest.0.get(shard).is_none_or(|before| before < stamp));
-    newest.0.extend(&added.0);
-    let (children, follows_a_gap) = (archive.children_of_next().to_vec(), first > archive.index() + 1);
-    let directory = ObjectDirectory {
-        children,
+    let (archive, mut own) = (&*reader.archive, NewestEntries::default());
+    records.iter().flat_map(Record::chunks).for_each(|chunk| own.raise(chunk.shard, chunk.newest));
+    let mut added = own.clone();
+    added.0.retain(|shard, stamp| archive.newest.0.get(shard).is_none_or(|before| before < stamp));
+    let mut directory = ObjectDirectory {
+        earlier: archive.roots.clone(),
         blocks,
-        newest,
+        newest: own,
         open_reservations: last.open_reservations.clone(),
-        follows_a_gap,
+        is_replacement: first <= archive.index(),
     };
-    // A bundle that repeats records counts as nothing. That can only make retention keep more.
-    let mut next = first;
-    let is_new = |it: &&Record| std::mem::replace(&mut next, it.index() + 1) <= it.first_index();
-    let bytes: u64 = records.iter().filter(is_new).map(|it| it.bytes().len() as u64).sum();
+    let (earlier, total_bytes) = if directory.is_replacement {
+        let (passed, cut_into) = reader.objects_before(bucket, first)?;
+        directory.earlier = passed.iter().copied().chain(cut_into).collect();
+        (Some(passed), reader.total_bytes_through(bucket, last.stream_state.position.index)?)
+    } else {
+        directory.newest = archive.newest.clone();
+        directory.newest.0.extend(&added.0);
+        // A bundle that repeats records counts as nothing. That can only make retention keep more.
+        let mut next = first;
+        let is_new = |it: &&Record| std::mem::replace(&mut next, it.index() + 1) <= it.first_index();
+        let bytes: u64 = records.iter().filter(is_new).map(|it| it.bytes().len() as u64).sum();
+        (None, archive.total_bytes() + bytes)
+    };
+    let children = children_among(earlier.as_ref().unwrap_or(&archive.roots));
     let object = Object {
-        number: archive.object_count() + 1,
+        subtree_size: 1 + children.iter().map(|child| child.subtree_size).sum::<u64>(),
         id,
         first,
+        previous: records[0].generation_at(first - 1).unwrap_or_default(),
         end: last.stream_state,
-        total_bytes: archive.total_bytes() + bytes,
+        total_bytes,
         directory: output.put(&directory.to_bytes()),
     };
+    let trailer = checksummed(object.to_bytes());
+    output.bytes.extend_from_slice(&trailer);
+    output.bytes.extend_from_slice(&(trailer.len() as u32).to_le_bytes());
 
-    let path = folder.path_of(last.stream, &object);
-    put_and_verify(bucket, &path, output.bytes.into())?;
-    Ok(Upload { object, newest: added })
+    put_and_verify(bucket, &reader.folder.path_of(last.stream, &object), output.bytes.into())?;
+    Ok(Upload { object, newest: added, archive: archive.id, earlier })
+}
+
+/// What a whole object says of itself, if that is intact. It is needed only once the directory that names it is lost.
+pub(super) fn read_trailer(bytes: &Bytes) -> Option<Object> {
+    let (rest, length) = bytes.split_last_chunk()?;
+    let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
+    Object::from_bytes(checked(bytes.slice(start..rest.len()))?).ok()
+}
+
+fn checksummed(body: Bytes) -> Bytes {
+    (checksum(&body), body).to_bytes()
+}
+
+fn checked(bytes: Bytes) -> Option<Bytes> {
+    let (sum, body) = <(u32, Bytes)>::from_bytes(bytes).ok()?;
+    (sum == checksum(&body)).then_some(body)
 }
 
 /// What fails is deleted if possible, so `path` must be one that nothing refers to.
@@ -97,7 +130,7 @@ pub struct Publication {
     /// Random. Each file has a name of its own, so that a deposed head's cannot replace a newer one.
     pub id: u64,
     pub manifest: Bytes,
-    /// The lane's explicit trims if they have changed, and an epoch that none of them came after.
+    /// The lane's explicit trims if they have changed, and the epoch of the last.
     pub cutoffs: Option<(Epoch, Bytes)>,
     /// Retention has taken this epoch, so no restore can go back before it.
     pub expired: Epoch,
@@ -111,13 +144,13 @@ impl Publication {
             |first: u64| format!("{}-{}-{:016x}", sortable(first), sortable(self.as_of.index), self.id);
         if let Some((epoch, body)) = self.cutoffs {
             let cutoffs = folder.of_cutoffs(self.lane);
-            put_checksummed(bucket, &format!("{cutoffs}/{}", name(epoch.0)), body)?;
+            put_twice(bucket, &format!("{cutoffs}/{}", name(epoch.0)), body)?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
-                delete_before(bucket, &cutoffs, &oldest_needed)?;
+                delete_before(bucket, &cutoffs, oldest_needed.trim_end_matches(SECOND_COPY))?;
             }
         }
         let (manifests, name) = (folder.of_manifests(self.lane), name(self.as_of.generation.0));
-        put_checksummed(bucket, &format!("{manifests}/{name}"), self.manifest)?;
+        put_twice(bucket, &format!("{manifests}/{name}"), self.manifest)?;
         delete_before(bucket, &manifests, &name)?;
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
         (self.trimmed.iter()).try_for_each(|(stream, last)| {
@@ -126,8 +159,11 @@ impl Publication {
     }
 }
 
-fn put_checksummed(bucket: &dyn Bucket, path: &str, body: Bytes) -> io::Result<()> {
-    put_and_verify(bucket, path, (checksum(&body), body).to_bytes())
+/// A restore can do nothing without a lane's manifest, and there is no disk left by then to repair it from.
+fn put_twice(bucket: &dyn Bucket, path: &str, body: Bytes) -> io::Result<()> {
+    let bytes = checksummed(body);
+    put_and_verify(bucket, path, bytes.clone())?;
+    put_and_verify(bucket, &format!("{path}{SECOND_COPY}"), bytes)
 }
 
 /// The body of the lane's newest manifest, if it has any.
@@ -135,14 +171,14 @@ pub fn read_manifest(bucket: &dyn Bucket, folder: RegionFolder, lane: Lane) -> i
     read_newest(bucket, &folder.of_manifests(lane), "~")
 }
 
-/// The lane's explicit trims, without any that came after this epoch.
+/// The lane's explicit trims, without any that came after this epoch, nor any whose files are lost.
 pub fn read_cutoffs(
     bucket: &dyn Bucket,
     folder: RegionFolder,
     lane: Lane,
     through: Epoch,
 ) -> io::Result<Option<Bytes>> {
-    read_newest(bucket, &folder.of_cutoffs(lane), &sortable(through.0 + 1))
+    unless_lost(read_newest(bucket, &folder.of_cutoffs(lane), &sortable(through.0 + 1))).map(Option::flatten)
 }
 
 fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Option<Bytes>> {
@@ -160,13 +196,13 @@ fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Optio
     }
 }
 
-/// The newest may be one that failed its verification. Then the one before it is still there.
+/// The newest may be damaged, or have failed its verification. Then its copy, or the one before it, is still there.
 fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::Result<Option<Bytes>> {
     let mut error = None;
     for path in names.iter().rev().map(|name| format!("{folder}/{name}")) {
-        match <(u32, Bytes)>::from_bytes(bucket.get(&path, None)?) {
-            Ok((sum, body)) if sum == checksum(&body) => return Ok(Some(body)),
-            _ => error = Some(damaged(&path)),
+        match checked(bucket.get(&path, None)?) {
+            Some(body) => return Ok(Some(body)),
+            None => error = Some(damaged(&path)),
         }
     }
     error.map_or(Ok(None), Err)

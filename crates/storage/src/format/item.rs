@@ -77,6 +77,8 @@ pub enum MetaRecord {
     Version(u32),
     /// See [`Store::set_settings`](crate::Store::set_settings).
     Settings(RegionSettings),
+    /// This node has [evicted](crate::Store::record_evicted) these records.
+    Evict(Stream, Index, Index),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -5,7 +5,8 @@
 //!        trim                                                archive's end       tip
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream};
@@ -13,10 +14,11 @@ use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shar
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BucketDone, BucketJob, Object, ObjectCache, Publication, RegionFolder, Upload,
+    Archive, ArchiveReader, BucketDone, BucketJob, Lost, Marker, Object, ObjectCache, Publication,
+    RegionFolder, Upload, Verified,
 };
-use crate::catalog::Segment;
 use crate::job::read::ReadSnapshot;
+use crate::ranges::RangeSet;
 use crate::{Answer, Found, Options, Query, Ticket, TrimLimit};
 
 /// With this many jobs out, as when the bucket hangs, no more are begun for readers or for retention.
@@ -25,9 +27,18 @@ const MAX_JOBS: usize = 256;
 /// An error is reported until the bucket has gone without one for this long.
 const RECENT_ERROR_MS: u64 = 10_000;
 
+/// Records that were seen in the bucket may be evicted for this long after the node last read on.
+const SEEN_MS: u64 = 1000;
+
+/// Eviction waits this long after the bucket has failed it.
+const RETRY_MS: u64 = 300;
+
 #[derive(Debug)]
 pub struct ArchiveStore {
     folder: RegionFolder,
+    marker: Marker,
+    /// A job with an earlier ticket ran on a bucket that the region no longer uses.
+    moved_at: Option<Ticket>,
     streams: BTreeMap<Stream, Archived>,
     cache: Arc<ObjectCache>,
     /// Reads of the disk that go on to the bucket if they find nothing.
@@ -44,6 +55,15 @@ struct Archived {
     /// Some of the objects, for retention to measure by, and the trim and the archive's end when they were chosen.
     samples: Vec<Object>,
     sampled: (Index, Index),
+    /// The records that this node has found to be lost, and has not found again.
+    lost: RangeSet,
+    /// The records of the last replacement. A job with an earlier ticket does not know of it, and may call them lost.
+    replaced: Option<(Ticket, RangeInclusive<Index>)>,
+    /// The records that it has read in order to evict them, and when it last read any.
+    seen: RangeSet,
+    seen_ms: u64,
+    /// When such a read last failed.
+    failed_ms: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -51,8 +71,9 @@ enum Purpose {
     Read(Box<Query>, ReadSnapshot),
     TrimScan(Stream),
     Sample(Stream, (Index, Index)),
-    /// With the stream's trim when it began.
-    Probe(Stream, Index),
+    Scrub(Stream),
+    /// With the last record that is wanted.
+    Eviction(Stream, Index),
     /// The store's caller began it.
     Archiving,
 }
@@ -64,9 +85,11 @@ pub enum BucketOutcome {
     Answer(Answer),
     /// Of [`Store::upload`].
     Uploaded(Box<Upload>),
-    /// Of [`Store::check_upload`] or [`Store::publish`].
+    /// Of [`Store::verify_archive`].
+    Verified(Verified),
+    /// Of [`Store::check_upload`], [`Store::publish`] or [`Store::check_marker`].
     Succeeded,
-    /// Of any of those three.
+    /// Of any but the first.
     Failed,
 }
 
@@ -74,6 +97,8 @@ impl ArchiveStore {
     pub fn new(options: &Options) -> Self {
         Self {
             folder: RegionFolder::default(),
+            marker: Marker::Unknown,
+            moved_at: None,
             streams: BTreeMap::new(),
             cache: Arc::new(ObjectCache::new(options.cache_bytes / 2)),
             fallbacks: BTreeMap::new(),
@@ -89,9 +114,14 @@ impl Store {
     /// Says what the stream's lane has committed to having in the bucket. A store forgets that when it is closed.
     pub fn set_archive(&mut self, region_uuid: RegionUuid, stream: Stream, archive: &Archive) {
         self.archives.folder = self.folder(region_uuid);
+        let now = self.new_ticket();
         let known = self.archives.streams.entry(stream).or_default();
         if archive.index() < known.archive.index() {
             *known = Archived::default();
+        }
+        if let Some(replacement) = archive.latest().filter(|latest| latest.first <= known.archive.index()) {
+            known.lost.remove(replacement.first..=replacement.last());
+            known.replaced = Some((now, replacement.first..=replacement.last()));
         }
         known.archive = Arc::new(archive.clone());
     }
@@ -109,7 +139,7 @@ impl Store {
         self.archives.streams.get(&stream).map(|known| &*known.archive)
     }
 
-    /// The last record in the bucket, or zero. All before it are there too, or are trimmed.
+    /// The last record that the lane has put in the bucket, or zero. It has put or trimmed all before it too.
     pub fn archived(&self, stream: Stream) -> Index {
         self.archive(stream).map_or(0, Archive::index)
     }
@@ -142,8 +172,18 @@ impl Store {
 
     fn submit(&mut self, ticket: Ticket, purpose: Purpose, task: Task) -> Ticket {
         self.archives.running.insert(ticket, purpose);
-        self.archives.ready.push_back(BucketJob(ticket, Box::new(task)));
+        self.archives.ready.push_back(BucketJob {
+            ticket,
+            folder: self.archives.folder,
+            task: Box::new(task),
+        });
         ticket
+    }
+
+    /// Begins a job for the store's caller.
+    fn submit_for_caller(&mut self, task: Task) -> Ticket {
+        let ticket = self.new_ticket();
+        self.submit(ticket, Purpose::Archiving, task)
     }
 
     fn may_submit(&self) -> bool {
@@ -186,45 +226,80 @@ impl Store {
         None
     }
 
-    /// Uploads consecutive records, of which `first` is the first that the archive lacks. `id` must be random.
-    pub fn upload(
-        &mut self,
-        region_uuid: RegionUuid,
-        archive: Archive,
-        id: u64,
-        first: Index,
-        records: Vec<Record>,
-    ) -> Ticket {
-        let (ticket, folder) = (self.new_ticket(), self.folder(region_uuid));
-        self.submit(ticket, Purpose::Archiving, Task::Upload { folder, archive, id, first, records })
+    /// What this node last found where its region's identity should be.
+    pub fn marker(&self) -> Marker {
+        self.archives.marker
+    }
+
+    /// Looks for the region's marker, after writing it if `is_to_be_written`. No job below may begin before it is found.
+    pub fn check_marker(&mut self, region_uuid: RegionUuid, is_to_be_written: bool) -> Ticket {
+        self.archives.folder = self.folder(region_uuid);
+        self.submit_for_caller(if is_to_be_written { Task::WriteMarker } else { Task::FindMarker })
+    }
+
+    /// Uploads consecutive records, from `first` on, to follow the archive or to replace some of it. `id` must be random.
+    pub fn upload(&mut self, archive: Archive, id: u64, first: Index, records: Vec<Record>) -> Ticket {
+        let reader =
+            ArchiveReader { archive: Arc::new(archive), ..self.archive_reader(records[0].header().stream) };
+        self.submit_for_caller(Task::Upload { reader, id, first, records })
     }
 
     /// Finds out whether this node can read an object that another has uploaded.
-    pub fn check_upload(&mut self, region_uuid: RegionUuid, stream: Stream, object: Object) -> Ticket {
-        let (ticket, reader) = (
-            self.new_ticket(),
-            ArchiveReader { folder: self.folder(region_uuid), ..self.archive_reader(stream) },
-        );
-        self.submit(ticket, Purpose::Archiving, Task::Check(reader, object))
+    pub fn check_upload(&mut self, stream: Stream, object: Object) -> Ticket {
+        self.submit_for_caller(Task::Check(self.archive_reader(stream), object))
     }
 
     /// Writes a lane's manifest, and then deletes the objects that are trimmed.
-    pub fn publish(&mut self, region_uuid: RegionUuid, publication: Publication) -> Ticket {
-        let (ticket, folder) = (self.new_ticket(), self.folder(region_uuid));
-        self.submit(ticket, Purpose::Archiving, Task::Publish(folder, publication))
+    pub fn publish(&mut self, publication: Publication) -> Ticket {
+        self.submit_for_caller(Task::Publish(publication))
     }
 
-    /// Looks for the stream's oldest object, and reports an error if it is gone. Uploads alone would not notice a bucket
-    /// that was emptied or swapped, or that expires old objects.
-    pub fn probe_archive(&mut self, stream: Stream) {
-        let trimmed = self.trim(stream).index();
-        if trimmed < self.archived(stream)
-            && self.may_submit()
-            && !self.archives.running.values().any(|it| matches!(it, Purpose::Probe(of, _) if *of == stream))
+    /// [Verifies](ArchiveReader::verify) untrimmed records, and brings [`Self::lost_in_bucket`] up to date.
+    pub fn verify_archive(&mut self, stream: Stream, records: RangeInclusive<Index>) -> Ticket {
+        let (ticket, task) = (self.new_ticket(), Task::Verify(self.archive_reader(stream), records));
+        self.submit(ticket, Purpose::Scrub(stream), task)
+    }
+
+    /// The untrimmed records that this node has found the bucket to have lost, ascending.
+    pub fn lost_in_bucket(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
+        let untrimmed = self.trim(stream).index() + 1..=Index::MAX;
+        self.archives.streams.get(&stream).into_iter().flat_map(move |it| it.lost.within(untrimmed.clone()))
+    }
+
+    /// For a node that no longer hears of the stream's trims and replacements.
+    pub fn forget_bucket_losses(&mut self, stream: Stream) {
+        self.archives.streams.entry(stream).and_modify(|known| known.lost = RangeSet::default());
+    }
+
+    /// Returns how far this node has just seen these records in the bucket, and has it read the rest.
+    pub fn look_for(&mut self, stream: Stream, records: RangeInclusive<Index>) -> Index {
+        let is_reading =
+            self.archives.running.values().any(|it| matches!(it, Purpose::Eviction(of, _) if *of == stream));
+        if let Some(known) = self.archives.streams.get_mut(&stream)
+            && self.wall_ms.abs_diff(known.seen_ms) > SEEN_MS
+            && !is_reading
         {
-            let (ticket, task) = (self.new_ticket(), Task::Probe(self.archive_reader(stream), trimmed));
-            self.submit(ticket, Purpose::Probe(stream, trimmed), task);
+            known.seen = RangeSet::default();
         }
+        let (seen, last) = (self.seen_through(stream, *records.start()), *records.end());
+        let has_failed = |it: &Archived| self.wall_ms.abs_diff(it.failed_ms) < RETRY_MS;
+        let is_due = !is_reading && !self.archives.streams.get(&stream).is_none_or(has_failed);
+        if seen < last && is_due && self.marker() == Marker::Present && self.may_submit() {
+            self.read_for_eviction(stream, seen + 1..=last);
+        }
+        seen.min(last)
+    }
+
+    /// The last of the consecutive records from `first` on that it has seen, or else the record before `first`.
+    pub(super) fn seen_through(&self, stream: Stream, first: Index) -> Index {
+        let seen =
+            self.archives.streams.get(&stream).and_then(|it| it.seen.within(first..=Index::MAX).next());
+        seen.filter(|seen| *seen.start() == first).map_or(first - 1, |seen| *seen.end())
+    }
+
+    fn read_for_eviction(&mut self, stream: Stream, records: RangeInclusive<Index>) {
+        let (ticket, purpose) = (self.new_ticket(), Purpose::Eviction(stream, *records.end()));
+        self.submit(ticket, purpose, Task::Verify(self.archive_reader(stream), records));
     }
 
     /// Trim scans the bucket, if the records that follow the trim are there and not here.
@@ -271,12 +346,14 @@ impl Store {
         let mut objects: Vec<_> = known.samples.iter().chain(known.archive.roots()).collect();
         objects.retain(|object| object.last() > self.trim(stream).index());
         objects.sort_by_key(|object| object.last());
-        objects.dedup();
+        objects.dedup_by_key(|object| object.last());
         // Nobody asks for the size of the first part, but only for what follows it.
         let mut before = (self.trim(stream).index(), objects.first().map_or(0, |it| it.total_bytes()));
         let part = |object: &Object| {
-            let (last, total_bytes) = std::mem::replace(&mut before, (object.last(), object.total_bytes()));
-            let bytes = object.total_bytes().saturating_sub(total_bytes);
+            // A replacement's total may be higher than a later object's.
+            let (last, total_bytes) = before;
+            before = (object.last(), object.total_bytes().max(total_bytes));
+            let bytes = before.1 - total_bytes;
             HeldRange { first: last + 1, last: object.last(), bytes, end: object.end }
         };
         objects.into_iter().map(part).collect()
@@ -291,71 +368,20 @@ impl Store {
         self.catalog.streams.keys().flat_map(waiting).sum()
     }
 
-    /// Whether the log has so little room left that compaction should not wait for its records to age.
-    pub(super) fn is_cache_crowded(&self) -> bool {
-        self.options.has_bucket && self.used_bytes() > self.cache_limit_bytes() / 2 * 3
-    }
-
-    /// A disk is kept half empty. That half takes the appends while space is being freed.
-    pub fn cache_limit_bytes(&self) -> u64 {
-        (self.room_bytes() / 2).min(self.options.local_bytes.unwrap_or(u64::MAX))
-    }
-
-    /// Releases records that are in the bucket, the oldest segments first, until the rest will fit in `kept_bytes`.
-    /// `limits` has the highest clock that may go of each stream. Returns whether any did.
-    pub fn evict_archived(&mut self, kept_bytes: u64, limits: &BTreeMap<Stream, Stamp>) -> bool {
-        self.catalog.count_live_bytes();
-        // Compaction leaves a segment as it is unless that frees a fifth of it.
-        let size = |it: &Segment| (it.packed_bytes() / 4 * 5).min(it.disk_bytes());
-        let mut bytes = self.writer.segment_bytes() + self.catalog.segments.values().map(size).sum::<u64>();
-
-        // Each stream's first piece that could go. The work is in proportion to what does, and not to what stays.
-        let next = |stream: Stream, from: Index, end: Index| {
-            let piece =
-                self.log(stream).extent_map.overlapping(from..=end).next().filter(|it| it.last <= end)?;
-            let segment = &self.catalog.segments[&piece.extent.segment];
-            let freed =
-                u128::from(size(segment)) * u128::from(piece.bytes) / u128::from(segment.live_bytes?.max(1));
-            Some((segment.rolled_ms(), stream, (piece.last, end), freed as u64))
-        };
-        let first = |(stream, limit): (&Stream, &Stamp)| {
-            next(*stream, self.trim(*stream).index() + 1, self.evictable(*stream, *limit))
-        };
-        let (mut oldest, mut evicted) =
-            (BTreeSet::from_iter(limits.iter().filter_map(first)), BTreeMap::new());
-        while bytes > kept_bytes
-            && let Some((_, stream, (last, end), freed)) = oldest.pop_first()
-        {
-            evicted.insert(stream, last);
-            bytes = bytes.saturating_sub(freed);
-            oldest.extend(next(stream, last + 1, end));
-        }
-        for (stream, last) in &evicted {
-            reached!("records that are in the bucket were evicted");
-            assert!(*last <= self.archived(*stream), "O2: only what the bucket has is evicted");
-            self.release(*stream, 0..=*last);
-        }
-        !evicted.is_empty()
-    }
-
-    /// The last record that may be evicted. The newest extent within the limit stays: it shows a seek for what follows
-    /// that nothing lies in the gap, so tails and admissions never wait for the bucket.
-    fn evictable(&self, stream: Stream, limit: Stamp) -> Index {
-        let log = self.log(stream);
-        let beyond = log.extent_map.seek(&Seek { after: limit, ..Seek::default() });
-        let last = beyond.map_or(log.tip.index(), |piece| piece.first - 1);
-        log.extent_map.piece_at(last).map_or(last, |piece| piece.first - 1).min(self.archived(stream))
-    }
-
     pub fn poll_bucket_job(&mut self) -> Option<BucketJob> {
         self.archives.ready.pop_front()
     }
 
     pub fn handle_bucket_done(&mut self, done: BucketDone) -> Option<(Ticket, BucketOutcome)> {
-        let BucketDone { ticket, result, uploaded_bytes, downloaded_bytes } = done;
+        let BucketDone { ticket, mut result, marker, uploaded_bytes, downloaded_bytes } = done;
         let purpose = self.archives.running.remove(&ticket).expect("each job is handed back once");
         self.archives.totals.uploaded_bytes += uploaded_bytes;
         self.archives.totals.downloaded_bytes += downloaded_bytes;
+        if self.archives.moved_at.is_some_and(|moved_at| ticket < moved_at) {
+            result = Err(std::io::Error::other("the region has moved to another bucket"));
+        } else if marker != Marker::Unknown {
+            self.handle_marker(marker);
+        }
         let outcome = match (purpose, result.map(|product| *product)) {
             // Its records were trimmed while it was out, and their object may be gone.
             (Purpose::Read(query, snapshot), _) if snapshot != self.snapshot(&query) => {
@@ -376,23 +402,84 @@ impl Store {
                 (known.samples, known.sampled) = (samples, sampled);
                 return None;
             }
-            (Purpose::Probe(stream, trimmed), result)
-                if result.is_ok() || trimmed != self.trim(stream).index() =>
-            {
+            (Purpose::Scrub(stream), Ok(Product::Verified(verified))) => {
+                self.handle_verified(stream, ticket, &verified);
+                BucketOutcome::Verified(verified)
+            }
+            (Purpose::Eviction(stream, last), Ok(Product::Verified(verified))) => {
+                self.handle_verified(stream, ticket, &verified);
+                self.handle_seen(stream, last, verified);
                 return None;
             }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(_)) => BucketOutcome::Succeeded,
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);
+                Lost::in_error(&error).into_iter().for_each(|lost| self.record_loss(ticket, lost));
                 match purpose {
                     Purpose::Read(..) => BucketOutcome::Answer(Answer::Missing),
-                    Purpose::TrimScan(_) | Purpose::Sample(..) | Purpose::Probe(..) => return None,
-                    Purpose::Archiving => BucketOutcome::Failed,
+                    Purpose::TrimScan(_) | Purpose::Sample(..) => return None,
+                    Purpose::Eviction(stream, _) => {
+                        let known = self.archives.streams.get_mut(&stream)?;
+                        (known.seen, known.failed_ms) = (RangeSet::default(), self.wall_ms);
+                        return None;
+                    }
+                    Purpose::Archiving | Purpose::Scrub(_) => BucketOutcome::Failed,
                 }
             }
         };
         Some((ticket, outcome))
+    }
+
+    /// The region's settings name another bucket, in which this node has found nothing yet.
+    pub(super) fn forget_bucket(&mut self) {
+        self.archives.moved_at = Some(self.new_ticket());
+        self.handle_marker(Marker::NoBucket);
+    }
+
+    /// What a node knew of one bucket says nothing of another.
+    fn handle_marker(&mut self, marker: Marker) {
+        if std::mem::replace(&mut self.archives.marker, marker) != marker {
+            tracing::info!(?marker, "looked for the region's identity in the bucket");
+        }
+        for known in self.archives.streams.values_mut().filter(|_| marker.is_missing()) {
+            (known.lost, known.seen) = Default::default();
+        }
+    }
+
+    fn handle_verified(&mut self, stream: Stream, ticket: Ticket, verified: &Verified) {
+        let Some(known) = self.archives.streams.get_mut(&stream) else { return };
+        verified.intact.iter().for_each(|records| known.lost.remove(records.clone()));
+        verified.lost.iter().for_each(|lost| self.record_loss(ticket, lost));
+    }
+
+    fn handle_seen(&mut self, stream: Stream, wanted: Index, verified: Verified) {
+        let (trimmed, archived) = (self.trim(stream).index(), self.archived(stream));
+        let Some(known) = self.archives.streams.get_mut(&stream) else { return };
+        if !verified.lost.is_empty() || verified.has_listed {
+            return known.failed_ms = self.wall_ms;
+        }
+        let wanted_parts = verified.intact.iter().map(|it| *it.start()..=wanted.min(*it.end()));
+        wanted_parts.for_each(|records| known.seen.insert(records));
+        known.seen_ms = self.wall_ms;
+        if trimmed < verified.next && verified.next <= wanted.min(archived) {
+            self.read_for_eviction(stream, verified.next..=wanted);
+        }
+    }
+
+    /// `ticket` is that of the job that found it.
+    fn record_loss(&mut self, ticket: Ticket, lost: &Lost) {
+        let is_trimmed = *lost.records.end() <= self.trim(lost.stream).index();
+        let Some(known) = self.archives.streams.get_mut(&lost.stream).filter(|_| !is_trimmed) else { return };
+        reached!("the bucket was found to have lost an object");
+        if known.lost.gaps(lost.records.clone()).next().is_some() {
+            tracing::error!(%lost, "the bucket has lost an object");
+        }
+        known.lost.insert(lost.records.clone());
+        if let Some((_, replaced)) = known.replaced.clone().filter(|(later, _)| ticket < *later) {
+            known.lost.remove(replaced);
+        }
+        known.seen = RangeSet::default();
     }
 
     fn record_bucket_error(&mut self, error: &std::io::Error) {
@@ -404,7 +491,7 @@ impl Store {
         (totals.errors, totals.error, *error_ms) = (totals.errors + 1, Some(error.to_string()), self.wall_ms);
     }
 
-    pub fn has_recent_bucket_error(&self) -> bool {
+    fn has_recent_bucket_error(&self) -> bool {
         self.archives.totals.errors > 0 && self.wall_ms.abs_diff(self.archives.error_ms) < RECENT_ERROR_MS
     }
 
@@ -413,8 +500,9 @@ impl Store {
         let ArchiveStore { totals, streams, .. } = &self.archives;
         let error = match self.options.has_bucket {
             true => totals.error.clone().filter(|_| self.has_recent_bucket_error()),
-            false => (streams.keys().any(|stream| self.is_archived(*stream, &Seek::default())))
-                .then(|| "its region keeps history in a bucket, and `storage.bucket` is not set".into()),
+            false => (streams.keys().any(|stream| self.is_archived(*stream, &Seek::default()))).then(|| {
+                "its region has history in a bucket, and none in its settings; see `sennit admin set`".into()
+            }),
         };
         BucketReport { is_set: self.options.has_bucket, error, ..totals.clone() }
     }

@@ -165,6 +165,9 @@ impl Store {
             for range in log.released.within(0..=Index::MAX) {
                 self.writer.put_meta(&MetaRecord::Release(*stream, *range.start(), *range.end()));
             }
+            for range in log.evicted.within(0..=Index::MAX) {
+                self.writer.put_meta(&MetaRecord::Evict(*stream, *range.start(), *range.end()));
+            }
             for placed in &mut log.tail.0 {
                 *placed = self.writer.put_record(ItemKind::Staged, placed.record.clone());
             }

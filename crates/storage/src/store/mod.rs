@@ -11,6 +11,7 @@ mod background;
 mod checkpoint;
 mod compaction;
 mod cutoffs;
+mod eviction;
 mod find;
 mod release;
 mod retention;
@@ -327,6 +328,9 @@ impl Store {
     /// Keeps the region's settings on disk, and sizes segments and extents to suit them. This deletes nothing.
     pub fn set_settings(&mut self, settings: &RegionSettings) {
         self.writer.put_meta(&MetaRecord::Settings(settings.clone()));
+        if self.settings.bucket.is_some() && settings.bucket != self.settings.bucket {
+            self.forget_bucket();
+        }
         self.settings = settings.clone();
         self.options.follow(settings);
         self.space_tracker.resize_ballast(&self.options);

@@ -2,37 +2,83 @@
 //!
 //! ```text
 //! O1        at the moment that any node takes records to be in the bucket, it has exactly their entries
-//! O2        is H2, with such records counted as kept
+//! O2        is H2, but for the records whose objects the node has itself read
 //! O3        no object is deleted before its lane has trimmed all of it
+//! O6        a loss that some disk or region can repair is repaired, though nobody reads it
 //! settled   the bucket has every closed and admitted epoch, and no object that is wholly trimmed
-//! restored  every region reads exactly the entries inside the cut, and the cut is closed under links
+//! restored  every region reads, in order, the entries inside the cut but for those that had expired or were trimmed
+//!           inside it, and the cut is closed under links
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_protocol::restore::Backup;
 use sennit_storage::{Archive, ArchiveReader, Bucket, MemoryBucket, RegionFolder};
-use sennit_wire::{ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream};
+use sennit_wire::{
+    ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream, Time,
+};
 
+use super::cutoffs;
 use super::holdings::streams;
-use super::kept::Entry;
-use crate::World;
+use super::kept::{Entry, Trim};
+use crate::{Restored, World};
 
 #[derive(Default)]
 pub struct Archives {
     /// For each region's copy of each stream, the furthest that any node has known it to be archived and trimmed.
     archived: BTreeMap<(Origin, Stream), Index>,
     trimmed: BTreeMap<(Origin, Stream), Index>,
-    /// The objects that some archive has taken, each with its last record.
-    objects: BTreeMap<String, ((Origin, Stream), Index)>,
+    versions: BTreeMap<(Origin, Stream), u64>,
+    /// The objects that some archive has taken, each with its records.
+    objects: BTreeMap<String, ((Origin, Stream), RangeInclusive<Index>)>,
+    /// What each object held before it was lost or damaged.
+    harmed: BTreeMap<String, Bytes>,
 }
 
 impl Archives {
+    pub fn record_harmed(&mut self, path: &str, bytes: Bytes) {
+        self.harmed.entry(path.into()).or_insert(bytes);
+    }
+
+    pub fn is_harmed(&self, path: &str) -> bool {
+        self.harmed.contains_key(path)
+    }
+
+    pub fn has_harmed(&self, region: Origin) -> bool {
+        self.harmed.keys().any(|path| path.starts_with(&format!("{}-", region.0)))
+    }
+
+    /// What the harmed objects held, but for those that are trimmed. Other files are left out.
+    pub fn take_harmed(&mut self) -> Vec<(String, Bytes)> {
+        let is_needed = |(path, _): &(String, Bytes)| {
+            parse(path).is_some_and(|(key, last)| self.trimmed.get(&key).is_none_or(|it| last > *it))
+        };
+        std::mem::take(&mut self.harmed).into_iter().filter(is_needed).collect()
+    }
+
+    /// The region's committed objects that have untrimmed records, each with those.
+    pub fn objects_of(
+        &self,
+        region: Origin,
+    ) -> impl Iterator<Item = (&String, Stream, RangeInclusive<Index>)> {
+        let objects = self.objects.iter().filter(move |(_, (key, _))| key.0 == region);
+        let untrimmed = objects
+            .map(|(path, (key, it))| (path, key.1, *it.start().max(&(self.trimmed[key] + 1))..=*it.end()));
+        untrimmed.filter(|(.., records)| !records.is_empty())
+    }
+
+    /// The records of the objects that the node's process has read.
+    pub fn seen_by(world: &World, node: NodeId, stream: Stream) -> Vec<RangeInclusive<Index>> {
+        let paths = world.node(node).process.iter().flat_map(|process| &process.read_objects);
+        let objects = paths.filter_map(|path| world.checks.archives.objects.get(path));
+        objects.filter(|((_, of), _)| *of == stream).map(|(_, records)| records.clone()).collect()
+    }
+
     /// The records up to this one need no copy on any of the region's disks.
     pub fn archived(&self, region: Origin, stream: Stream) -> Index {
         self.archived.get(&(region, stream)).copied().unwrap_or(0)
@@ -49,27 +95,45 @@ impl Archives {
         for stream in streams(world) {
             let trimmed = archives.trimmed.entry((region, stream)).or_default();
             *trimmed = store.trim(stream).index().max(*trimmed);
-            if let Some(archive) =
-                store.archive(stream).filter(|it| it.index() > archives.archived(region, stream))
-            {
-                archives.judge_growth(world, store.region_folder(), stream, archive);
+            let (key, folder) = ((region, stream), store.region_folder());
+            let (first, version) = (*trimmed + 1, archives.versions.entry(key).or_default());
+            let Some(archive) = store.archive(stream).filter(|it| it.version() > *version) else { continue };
+            let has_leapt = std::mem::replace(version, archive.version()) + 1 < archive.version();
+            let (archived, latest) =
+                (archives.archived(region, stream), archive.latest().expect("it has one"));
+            // A replacement must have its records, and hide no others.
+            if latest.first <= archived || has_leapt {
+                archives.judge_from(world, folder, stream, archive, first);
             }
+            archives.judge_from(world, folder, stream, archive, first.max(latest.first.min(archived + 1)));
+            archives.archived.insert(key, archive.index());
         }
         world.checks.archives = archives;
     }
 
-    fn judge_growth(&mut self, world: &World, folder: RegionFolder, stream: Stream, archive: &Archive) {
+    fn judge_from(
+        &mut self,
+        world: &World,
+        folder: RegionFolder,
+        stream: Stream,
+        archive: &Archive,
+        mut next: Index,
+    ) {
         let (key, truth) = ((folder.region, stream), world.checks.commits.records(stream));
-        let (reader, bucket) =
-            (ArchiveReader::new(folder, stream, archive.clone()), Watched::new(world.bucket()));
+        let reader = ArchiveReader::new(folder, stream, archive.clone());
+        let bucket = Watched { bucket: world.bucket(), harmed: &self.harmed, last_read: Mutex::default() };
         let admitted = world.checks.admissions.admitted_by(folder.region)[stream.origin];
-        let mut next = self.archived(folder.region, stream).max(self.trimmed[&key]) + 1;
+        let archived = self.archived(folder.region, stream);
         while next <= archive.index() {
             let records = reader.records_from(&bucket, next).unwrap_or_default();
             assert!(
                 !records.is_empty(),
                 "O1: the bucket lacks what a lane has committed to it: {next} of {key:?}"
             );
+            let path = bucket.last_read.lock().expect("nothing panicked").clone();
+            let (_, last) = parse(&path).expect("only objects are read");
+            let (_, known) = self.objects.entry(path).or_insert((key, next..=last));
+            *known = next.min(*known.start())..=last;
             for record in records {
                 let (first, last) = (record.first_index().max(next) as usize, record.index() as usize);
                 assert!(
@@ -81,24 +145,31 @@ impl Archives {
                     .checked_sub(2)
                     .map_or(Epoch(0), |it| truth[it].stream_state().closed);
                 assert!(
-                    stream.origin == folder.region || closed_before < admitted,
+                    stream.origin == folder.region
+                        || closed_before < admitted
+                        || record.first_index() <= archived,
                     "O1: the bucket has a record that is not admitted: {record:?} of {key:?}"
                 );
                 next = record.index() + 1;
             }
         }
-        for path in bucket.read.into_inner().expect("nothing panicked") {
-            let last = path.rsplit('/').next().and_then(|name| name.split('-').next()?.parse().ok());
-            self.objects.insert(path, (key, last.expect("an object's name begins with its last record")));
-        }
-        self.archived.insert(key, archive.index());
     }
 
     pub fn judge_deletion(&self, path: &str) {
-        if let Some((key, last)) = self.objects.get(path) {
-            assert!(*last <= self.trimmed[key], "O3: an object was deleted that retention must keep: {path}");
+        if let Some((key, records)) = self.objects.get(path) {
+            assert!(
+                *records.end() <= self.trimmed[key],
+                "O3: an object was deleted that retention must keep: {path}"
+            );
         }
     }
+}
+
+/// The region, the stream and the last record of the object that has this path. None for any other file.
+fn parse(path: &str) -> Option<((Origin, Stream), Index)> {
+    let [folder, lane, origin, name] = path.split('/').collect::<Vec<_>>()[..] else { return None };
+    let stream = Stream { lane: sennit_wire::Lane(lane.parse().ok()?), origin: Origin(origin.parse().ok()?) };
+    Some(((RegionFolder::parse(folder)?.region, stream), name.split('-').next()?.parse().ok()?))
 }
 
 /// Whether a record has exactly these records' entries, but for those that its tombstones stand for. Admissions are
@@ -131,20 +202,53 @@ pub fn obstacle(world: &World) -> Option<String> {
         if let Some(report) = reports.find(|report| report.bucket.lag_ms > 0) {
             return Some(format!("uploads lag: n{} has {:?}", report.node, report.bucket));
         }
-        let is_stale = |(path, (key, last)): &(&String, &((Origin, Stream), Index))| {
-            key.0 == region && *last <= trimmed[key] && world.bucket().objects().contains_key(*path)
+        if !world.paths_of(region).iter().any(|path| path.ends_with("/identity")) {
+            return Some(format!("a bucket bears no identity: region {region}'s"));
+        }
+        let is_stale = |(path, (key, records)): &(&String, &((Origin, Stream), RangeInclusive<Index>))| {
+            key.0 == region && *records.end() <= trimmed[key] && world.bucket().objects().contains_key(*path)
         };
         objects.iter().find(is_stale).map(|(path, _)| format!("a trimmed object is not deleted: {path}"))
     })
 }
 
-/// Restores the cluster from a copy of the bucket, and judges what it then holds. If the cluster was settled and
-/// showed no lag when the copy was made, nothing may be lost. Returns how many entries were restored.
-pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, was_settled: bool) -> usize {
+/// O6: the first records that a lane of the region has committed to the bucket, and that are not there intact.
+pub fn unrepaired(world: &World, region: Origin) -> Option<String> {
+    streams(world).find_map(|stream| {
+        let store = world.server(world.replicas(region, stream.lane)[0])?.store();
+        let reader = ArchiveReader::new(store.region_folder(), stream, store.archive(stream)?.clone());
+        let mut next = store.trim(stream).index() + 1;
+        while next <= store.archived(stream) {
+            let verified = reader.verify(world.bucket(), next..=Index::MAX).expect("it does not fail");
+            if let Some(lost) = verified.lost.first() {
+                return Some(format!("O6: a loss is not repaired: region {region} lacks {lost}"));
+            }
+            next = verified.next;
+        }
+        None
+    })
+}
+
+/// A copy of the bucket.
+pub struct Snapshot {
+    pub bucket: MemoryBucket,
+    pub taken_at: Time,
+    /// The cluster was settled and showed no lag, so nothing may be lost.
+    pub was_settled: bool,
+    /// Some of its objects had been lost or damaged.
+    pub was_harmed: bool,
+}
+
+/// Restores the cluster from the snapshot, and judges what it then holds. Returns how many entries were restored.
+///
+/// A cluster that goes on trimming could hide what its restore had lost. So it is restored without its retention and
+/// read, and then with it.
+pub fn judge_restore(world: &mut World, snapshot: &Snapshot, source: Origin) -> usize {
+    let &Snapshot { bucket: ref backup, was_settled, .. } = snapshot;
     let has_backup =
         Backup::find_all(backup).is_ok_and(|all| all.iter().any(|it| it.folder().region == source));
-    let restore = match world.restore_cluster(backup, source) {
-        Ok(restore) => restore,
+    let restored = match world.restore_with(backup, source, false) {
+        Ok(restored) => restored,
         Err(error)
             if !was_settled && (!has_backup || error.to_string().contains("retention has overtaken")) =>
         {
@@ -152,7 +256,27 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
         }
         Err(error) => panic!("a backup cannot be restored: of region {source}: {error}"),
     };
-    let (cut, entries) = (restore.cut(), Vec::from_iter(world.checks.kept.entries()));
+    assert!(snapshot.was_harmed || restored.losses.is_empty(), "a backup has lost {:?}", restored.losses);
+    let count = judge_contents(world, snapshot, source, &restored);
+    let settings = restored.restore.settings("");
+    if settings.retain_age().is_some() || settings.retain_bytes.is_some() {
+        judge_new_life(world);
+        world.restore_cluster(backup, source).expect("it has been restored once");
+        await_health(world);
+    }
+    judge_new_life(world);
+    count
+}
+
+fn await_health(world: &mut World) {
+    world.outwait(|world| {
+        world.status().problems.first().map(|it| format!("a restored cluster is not healthy: {it}"))
+    });
+}
+
+fn judge_contents(world: &mut World, snapshot: &Snapshot, source: Origin, restored: &Restored) -> usize {
+    let was_settled = snapshot.was_settled;
+    let (cut, entries) = (restored.restore.cut(), Vec::from_iter(world.checks.kept.entries()));
     judge_cut(world, &cut);
     let is_inside = |entry: &&Entry| entry.stamp.epoch() <= cut[entry.stamp.origin()];
     let admitted = world.checks.admissions.admitted_by(source);
@@ -161,22 +285,32 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
     if let Some(entry) = entries.iter().filter(|_| was_settled).filter(is_owed).find(|it| !is_inside(it)) {
         panic!("a backup with no lag lacks an entry: region {source}'s ends at {cut:?}, before {entry:?}");
     }
-    world.outwait(|world| {
-        world.status().problems.first().map(|it| format!("a restored cluster is not healthy: {it}"))
-    });
+    await_health(world);
 
+    // O5: a trim may be applied only if the cut has all that the region had when it was asked for.
+    let is_applicable = |trim: &&Trim| {
+        trim.region == source
+            && entries.iter().all(|it| is_inside(&it) || it.stamp > trim.end[it.stamp.origin()])
+    };
+    let (kept, overtaken) = (&world.checks.kept, &restored.overtaken);
+    let applicable: Vec<_> = kept.trims.iter().filter(is_applicable).collect();
+    let may_be_gone = |entry: &Entry| {
+        kept.may_expire(snapshot.taken_at, source, entry)
+            || applicable.iter().any(|trim| trim.covers(entry))
+            || (overtaken.contains(&entry.shard) && kept.may_go(snapshot.taken_at, source, entry))
+    };
+    let numbered = || entries.iter().filter(is_inside).filter(|it| it.shard.is_numbered());
+    let owed: Vec<_> = numbered().filter(|it| !may_be_gone(it)).collect();
+    let may_be_read = |it: &&Entry| !was_settled || !cutoffs::is_trimmed(world, source, it);
+    let allowed: BTreeSet<_> = numbered().filter(may_be_read).map(|it| it.id).collect();
     let inside: BTreeMap<_, _> = entries.iter().filter(is_inside).map(|it| (it.id, *it)).collect();
     let shards: Vec<_> = (0..world.cluster.shards).collect();
     for region in world.regions() {
         let session = world.new_session(region);
         let reader = world.read(session, &shards, Start::Oldest, Until::End);
         world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
-        let (reading, may_trim) = (world.reading(reader), world.shape.may_trim());
-        assert!(
-            may_trim || reading.ending == Some(Ok(())),
-            "a restored region cannot be read: {:?}",
-            reading.ending
-        );
+        let reading = world.reading(reader);
+        assert!(reading.ending == Some(Ok(())), "a restored region cannot be read: {:?}", reading.ending);
         let place = |id| {
             let entry = inside
                 .get(id)
@@ -186,17 +320,17 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
             (admitting.min(Epoch(cut[region].0 + 2)), stamp)
         };
         let places: Vec<_> = reading.delivered.iter().map(place).collect();
-        assert!(
-            may_trim || places.is_sorted_by(|a, b| a < b),
-            "a restore changed the order of region {region}"
-        );
+        assert!(places.is_sorted_by(|a, b| a < b), "a restore changed the order of region {region}");
         let delivered = BTreeSet::from_iter(&reading.delivered);
-        let is_lost = |it: &&Entry| it.shard.is_numbered() && !delivered.contains(&it.id);
-        if let Some(entry) = entries.iter().filter(is_inside).find(is_lost).filter(|_| !may_trim) {
+        if let Some(id) = delivered.iter().find(|id| !allowed.contains(id)) {
+            panic!("O5: a restore brought back a trimmed entry: region {region} has {id:?}");
+        }
+        // The source may have trimmed the admission that placed an entry here, if that had expired here.
+        let has_expired = |it: &Entry| world.checks.kept.may_expire(snapshot.taken_at, region, it);
+        if let Some(entry) = owed.iter().find(|it| !delivered.contains(&it.id) && !has_expired(it)) {
             panic!("O5: a restore lost an entry inside its cut: region {region} lacks {entry:?}");
         }
     }
-    judge_new_life(world, &shards);
     inside.len()
 }
 
@@ -210,7 +344,8 @@ fn judge_cut(world: &World, cut: &EpochVector) {
 }
 
 /// Each region takes an append to all shards, and every region reads it.
-fn judge_new_life(world: &mut World, shards: &[u32]) {
+fn judge_new_life(world: &mut World) {
+    let shards = &Vec::from_iter(0..world.cluster.shards);
     let follow = |world: &mut World, region| {
         let session = world.new_session(region);
         let reader = world.read(session, shards, Start::End, Until::Forever);
@@ -232,22 +367,20 @@ fn judge_new_life(world: &mut World, shards: &[u32]) {
     });
 }
 
-/// Notes which objects are read.
+/// The bucket as it would be had nothing been harmed.
 struct Watched<'a> {
     bucket: &'a MemoryBucket,
-    read: Mutex<BTreeSet<String>>,
-}
-
-impl<'a> Watched<'a> {
-    fn new(bucket: &'a MemoryBucket) -> Self {
-        Self { bucket, read: Mutex::default() }
-    }
+    harmed: &'a BTreeMap<String, Bytes>,
+    last_read: Mutex<String>,
 }
 
 impl Bucket for Watched<'_> {
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
-        self.read.lock().expect("nothing panicked").insert(path.into());
-        self.bucket.get(path, range)
+        *self.last_read.lock().expect("nothing panicked") = path.into();
+        match (self.harmed.get(path), range) {
+            (Some(bytes), Some(range)) => Ok(bytes.slice(range.start as usize..range.end as usize)),
+            (_, range) => self.bucket.get(path, range),
+        }
     }
 
     fn put(&self, _: &str, _: Bytes) -> io::Result<()> {

@@ -7,7 +7,7 @@ use super::kept::Entry;
 use crate::{ReaderId, World};
 
 /// Whether a trim that was acknowledged in the region covers the entry.
-fn is_trimmed(world: &World, region: Origin, entry: &Entry) -> bool {
+pub fn is_trimmed(world: &World, region: Origin, entry: &Entry) -> bool {
     let trims = world.checks.kept.trims.iter().filter(|it| it.region == region && it.is_acknowledged);
     trims.filter(|it| it.covers(entry)).any(|it| entry.stamp <= it.end[entry.stamp.origin()])
 }

@@ -7,6 +7,7 @@
 //! settled   no surplus is left, and no stream has more than `max_ranges`, but for what extents or zones prevent
 //! ```
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use sennit_protocol::Server;
 use sennit_storage::{HeldRange, Store};
 use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Stream, Time};
 
+use super::archives::Archives;
 use super::kept;
 use crate::World;
 use crate::faults::durable_records;
@@ -46,7 +48,7 @@ struct SeenDisk {
 }
 
 /// Records that a node had at its last step, and that it has neither kept, trimmed nor found to be damaged, and
-/// that are not in the bucket.
+/// that it has not itself read in the bucket (O2).
 pub struct Release {
     stream: Stream,
     indexes: Vec<Index>,
@@ -104,11 +106,16 @@ impl Holdings {
                 let trimmed = self.trimmed.entry((region, stream)).or_default();
                 *trimmed = store.trim(stream).index().max(*trimmed);
                 let before = std::mem::replace(before, store.held(stream).collect());
-                let kept_from = world.checks.archives.archived(region, stream).max(*trimmed) + 1;
+                let (kept_from, seen) =
+                    (*trimmed + 1, LazyCell::new(|| Archives::seen_by(world, node, stream)));
                 let untrimmed = before.into_iter().map(|it| kept_from.max(*it.start())..=*it.end());
                 let changed = untrimmed.filter(|range| !store.holds(stream, range.clone()));
-                let indexes: Vec<_> =
-                    changed.flatten().filter(|it| !store.holds(stream, *it..=*it)).collect();
+                let indexes: Vec<_> = changed
+                    .flatten()
+                    .filter(|it| {
+                        !store.holds(stream, *it..=*it) && !seen.iter().any(|seen| seen.contains(it))
+                    })
+                    .collect();
                 if !indexes.is_empty() && loss_count.is_some() && !(has_lost && disk.is_flipped) {
                     releases.push(Release { stream, indexes });
                 }
@@ -135,7 +142,9 @@ impl Holdings {
                 false => vec![false; last as usize],
             };
             for (index, copies) in indexes.iter().zip(&mut copies) {
-                let has_it = is_excused || (believes(*index) && durable[*index as usize - 1]);
+                // O2 was judged when the other node evicted it.
+                let has_evicted = store.is_some_and(|it| it.evicted(*stream).any(|it| it.contains(index)));
+                let has_it = is_excused || has_evicted || (believes(*index) && durable[*index as usize - 1]);
                 copies.extend(has_it.then_some(other));
             }
         }

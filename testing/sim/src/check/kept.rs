@@ -175,17 +175,21 @@ impl Kept {
         *self.leaps.entry(region).or_default() += by;
     }
 
-    /// Whether a trim covers the entry in the region, or it has expired under a retention while that was in force.
     pub fn may_go(&self, now: Time, region: Origin, entry: &Entry) -> bool {
+        self.trims.iter().any(|trim| trim.region == region && trim.covers(entry))
+            || self.may_expire(now, region, entry)
+    }
+
+    /// Whether the entry has expired in the region, under a retention while that was in force.
+    pub fn may_expire(&self, now: Time, region: Origin, entry: &Entry) -> bool {
         let changes = entry.shard.topic().and_then(|topic| self.retentions.get(&(region, topic)));
         let changes = changes.map_or(&[(Time(0), Retain::Default)][..], |it| it);
         let ends = changes.iter().skip(1).map(|(since, _)| *since).chain([now]);
-        self.trims.iter().any(|trim| trim.region == region && trim.covers(entry))
-            || changes.iter().zip(ends).any(|((since, retain), end)| match retain {
-                Retain::Default => self.has_expired_in_region(*since..end, region, entry),
-                Retain::For(age) => self.has_expired(end, region, entry, Some(*age), None),
-                Retain::Forever => false,
-            })
+        changes.iter().zip(ends).any(|((since, retain), end)| match retain {
+            Retain::Default => self.has_expired_in_region(*since..end, region, entry),
+            Retain::For(age) => self.has_expired(end, region, entry, Some(*age), None),
+            Retain::Forever => false,
+        })
     }
 
     /// Whether the entry expired under one of the region's settings that were in force during this time.

@@ -1,15 +1,19 @@
 //! One seed in seven has a bucket. It fails on a schedule of its own, beside the seed's other faults, and the seed
 //! ends by restoring the cluster from it.
+//!
+//! In half of those the bucket also loses things: it is emptied, an object is lost or damaged, or a node sees another
+//! bucket. During the faults that may take the last copy, so the objects are put back when they end. Once the cluster
+//! has settled, it loses some that can be repaired, and for good.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_storage::MemoryBucket;
-use sennit_wire::Time;
+use sennit_wire::{Index, Origin, Stream, Time};
 
-use crate::check::archives;
+use crate::check::archives::{self, Snapshot};
 use crate::rng::{RngExt, ms};
-use crate::{BucketFault, Shape, World};
+use crate::{BucketFault, ObjectHarm, Shape, World};
 
 /// These found bugs before there were buckets, and must go on doing what they did then.
 const EARLIER_REGRESSIONS: &[u64] = &[210, 14938, 15281];
@@ -20,8 +24,16 @@ pub struct BucketFaults {
     pub next_at: Time,
     mean_gap: Duration,
     /// The bucket as it was at some moment of the faults.
-    snapshot: Option<MemoryBucket>,
+    snapshot: Option<Snapshot>,
     snapshot_count: u32,
+    losses: Option<Losses>,
+}
+
+struct Losses {
+    random: Rng,
+    /// A seed has one or the other. With both, a node's other bucket could be taken for the one that was emptied.
+    has_other_buckets: bool,
+    counts: BTreeMap<&'static str, u64>,
 }
 
 impl BucketFaults {
@@ -35,7 +47,12 @@ impl BucketFaults {
         shape.storage.local_bytes = random.pick(&[Some(0), Some(0), Some(16 << 10), Some(128 << 10), None]);
         shape.tuning.upload_after = ms(random.pick(&[100, 100, 300, 1000]));
         let mean_gap = ms(random.pick(&[150, 600, 3000]));
-        Some(Self { random, next_at: Time(0), mean_gap, snapshot: None, snapshot_count: 0 })
+        let losses = (seed / 7 % 2 == 1).then(|| Losses {
+            random: Rng::with_seed(seed.rotate_left(16)),
+            has_other_buckets: (seed / 14).is_multiple_of(4),
+            counts: BTreeMap::new(),
+        });
+        Some(Self { random, next_at: Time(0), mean_gap, snapshot: None, snapshot_count: 0, losses })
     }
 
     pub fn act(&mut self, world: &mut World) {
@@ -52,20 +69,102 @@ impl BucketFaults {
         // Reservoir sampling, with the later moments favoured since they have more.
         self.snapshot_count += 1;
         if random.u32(..self.snapshot_count) < 2 {
-            self.snapshot = Some(world.bucket().clone());
+            self.snapshot = Some(snapshot(world, false));
         }
+        self.losses.iter_mut().for_each(|losses| losses.act(world));
     }
 
     pub fn heal(&self, world: &mut World) {
         world.cluster.origins().for_each(|region| world.set_bucket_fault(region, BucketFault::default()));
+        world.put_back_objects();
+        assert_eq!(world.take_other_buckets(), 0, "O1: a node wrote to a bucket that is not its region's");
+    }
+
+    /// The cluster must be settled. Returns how often the seed's bucket has met each kind of loss.
+    pub fn lose_for_good(&mut self, world: &mut World) -> BTreeMap<&'static str, u64> {
+        let Some(mut losses) = self.losses.take() else { return BTreeMap::new() };
+        losses.lose_for_good(world);
+        losses.counts
     }
 
     /// The cluster must be settled, and is of no more use afterwards. Returns how many entries were restored.
     pub fn restore(mut self, world: &mut World) -> usize {
         let source = self.random.pick(&world.regions());
-        match self.snapshot.filter(|_| !self.random.one_in(3)) {
-            Some(snapshot) => archives::judge_restore(world, &snapshot, source, false),
-            None => archives::judge_restore(world, &world.bucket().clone(), source, true),
+        let earlier = self.snapshot.filter(|_| !self.random.one_in(3));
+        let snapshot = earlier.unwrap_or_else(|| snapshot(world, true));
+        archives::judge_restore(world, &snapshot, source)
+    }
+}
+
+fn snapshot(world: &World, was_settled: bool) -> Snapshot {
+    let was_harmed = !was_settled && world.cluster.origins().any(|it| world.checks.archives.has_harmed(it));
+    Snapshot { bucket: world.bucket().clone(), taken_at: world.now(), was_settled, was_harmed }
+}
+
+impl Losses {
+    fn act(&mut self, world: &mut World) {
+        let region = self.random.pick(&world.regions());
+        let paths = world.paths_of(region);
+        let objects = world.checks.archives.objects_of(region).map(|(path, ..)| path.clone());
+        let is_intact = |path: &String| paths.contains(path) && !world.checks.archives.is_harmed(path);
+        let objects: Vec<_> = objects.filter(is_intact).collect();
+        if objects.is_empty() || self.random.bool() {
+            return;
+        }
+        if self.has_other_buckets {
+            assert_eq!(
+                world.take_other_buckets(),
+                0,
+                "O1: a node wrote to a bucket that is not its region's"
+            );
+            if world.nodes_of(region).len() > 2 && !self.random.one_in(3) {
+                world.give_other_bucket(self.random.pick(&world.nodes_of(region)));
+                self.count("nodes that saw another bucket");
+            }
+        } else if self.random.one_in(3) {
+            world.empty_bucket(region);
+            self.count("buckets emptied during faults");
+        } else {
+            world.harm_object(
+                &objects[self.random.usize(..objects.len())],
+                self.random.pick(&ObjectHarm::ALL),
+            );
+            self.count("objects harmed during faults");
         }
     }
+
+    fn lose_for_good(&mut self, world: &mut World) {
+        let region = self.random.pick(&world.regions());
+        let (repairable, others): (Vec<_>, Vec<_>) =
+            (world.checks.archives.objects_of(region)).partition(|(_, stream, records)| {
+                records.clone().all(|it| has_other_copy(world, region, *stream, it))
+            });
+        if repairable.is_empty() {
+            return;
+        } else if others.is_empty() && self.random.bool() {
+            world.empty_bucket(region);
+            self.count("buckets emptied and filled again");
+        } else {
+            let path = repairable[self.random.usize(..repairable.len())].0.clone();
+            world.harm_object(&path, self.random.pick(&ObjectHarm::ALL));
+            self.count("objects harmed and replaced");
+        }
+        world.outwait(|world| {
+            world.run_for(ms(500));
+            let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
+            archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
+        });
+    }
+
+    fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+}
+
+/// Whether one of the region's disks has the record, or another region that never trims has it somewhere.
+fn has_other_copy(world: &World, region: Origin, stream: Stream, index: Index) -> bool {
+    let mut servers = world.nodes_of(region).into_iter().filter_map(|node| world.server(node));
+    let has_it = |other: &Origin| *other != region && index <= world.checks.archives.archived(*other, stream);
+    servers.any(|server| server.store().holds(stream, index..=index))
+        || (!world.shape.may_trim() && world.regions().iter().any(has_it))
 }

@@ -1,6 +1,6 @@
 //! The bucket that all regions share, each region's faults on the way to it, and restoring from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -10,8 +10,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sennit_protocol::Input;
 use sennit_protocol::restore::{Backup, Restore};
-use sennit_storage::{Bucket, BucketDone, BucketJob, MemoryBucket, MemoryDisk};
-use sennit_wire::{NodeId, Origin};
+use sennit_storage::{Bucket, BucketDone, BucketJob, Lost, MemoryBucket, MemoryDisk};
+use sennit_wire::{NodeId, Origin, Shard};
 
 use super::{DAWN_MS, Event, NodeRole, World};
 use crate::check::archives::Archives;
@@ -36,6 +36,38 @@ impl BucketFault {
     pub const DOWN: Self = Self { delay: Duration::ZERO, error_percent: 100, damage_percent: 0 };
 }
 
+/// What can become of an object after it was stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectHarm {
+    Delete,
+    /// It loses its second half, which has its directory.
+    Cut,
+    /// A bit of its first block changes.
+    Flip,
+}
+
+impl ObjectHarm {
+    pub const ALL: [Self; 3] = [Self::Delete, Self::Cut, Self::Flip];
+
+    pub fn apply(self, bucket: &MemoryBucket, path: &str) {
+        let mut bytes = bucket.objects().remove(path).expect("there is such an object").to_vec();
+        match self {
+            Self::Delete => return,
+            Self::Cut => bytes.truncate(bytes.len() / 2),
+            Self::Flip => bytes[0] ^= 1,
+        }
+        bucket.objects().insert(path.into(), bytes.into());
+    }
+}
+
+/// What a restore said of itself.
+pub struct Restored {
+    pub restore: Restore,
+    pub losses: Vec<Lost>,
+    /// The shards that lack entries because of a trim from beyond the cut.
+    pub overtaken: BTreeSet<Shard>,
+}
+
 impl World {
     pub fn bucket(&self) -> &MemoryBucket {
         &self.bucket
@@ -49,6 +81,40 @@ impl World {
     /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
     pub fn hide_bucket_from(&mut self, nodes: Vec<NodeId>) {
         self.without_bucket = nodes;
+    }
+
+    /// The node sees an empty bucket that no other does, like the bare mount point of a folder that failed to mount.
+    pub fn give_other_bucket(&mut self, node: NodeId) {
+        trace!("n{node} sees another bucket");
+        self.other_buckets.insert(node, MemoryBucket::default());
+    }
+
+    /// Every node sees the shared bucket again. Returns how many files they had put in the others.
+    pub fn take_other_buckets(&mut self) -> usize {
+        std::mem::take(&mut self.other_buckets).values().map(|bucket| bucket.objects().len()).sum()
+    }
+
+    /// The paths of all that the region has in the bucket.
+    pub fn paths_of(&self, region: Origin) -> Vec<String> {
+        let prefix = format!("{}-", region.0);
+        self.bucket.objects().keys().filter(|path| path.starts_with(&prefix)).cloned().collect()
+    }
+
+    pub fn empty_bucket(&mut self, region: Origin) {
+        self.paths_of(region).iter().for_each(|path| self.harm_object(path, ObjectHarm::Delete));
+    }
+
+    pub fn harm_object(&mut self, path: &str, harm: ObjectHarm) {
+        trace!("{path} meets {harm:?}");
+        let bytes = self.bucket.objects()[path].clone();
+        harm.apply(&self.bucket, path);
+        self.checks.archives.record_harmed(path, bytes);
+    }
+
+    /// An operator finds copies of the objects that were harmed, and puts back those that are not trimmed.
+    pub fn put_back_objects(&mut self) {
+        trace!("the harmed objects are put back");
+        self.bucket.objects().extend(self.checks.archives.take_harmed());
     }
 
     fn bucket_fault(&self, id: NodeId) -> BucketFault {
@@ -68,9 +134,10 @@ impl World {
     pub(super) fn finish_bucket_job(&mut self, id: NodeId, number: u64, job: BucketJob) {
         trace!("n{id} finishes {job:?}");
         self.excuse_reads(id, &job);
-        let done = self.run_bucket_job(id, job);
+        let (done, read) = self.run_bucket_job(id, job);
         let Some(process) = &mut self.node_mut(id).process else { return };
         if process.bucket_jobs.extract_if(.., |own| *own == number).next().is_some() {
+            process.read_objects.extend(read);
             self.give(id, Input::Bucket(done));
         }
     }
@@ -78,31 +145,49 @@ impl World {
     /// A failing bucket excuses a region from the timed promises only if something there has to read from it.
     fn excuse_reads(&mut self, id: NodeId, job: &BucketJob) {
         let region = self.region_of(id);
-        if job.is_read() && self.bucket_fault(id) != BucketFault::default() && !self.is_troubled(region) {
+        let is_failing = self.bucket_fault(id) != BucketFault::default()
+            || self.other_buckets.contains_key(&id)
+            || self.checks.archives.has_harmed(region);
+        if job.is_read() && is_failing && !self.is_troubled(region) {
             self.declare_troubled(region);
         }
     }
 
-    fn run_bucket_job(&mut self, id: NodeId, job: BucketJob) -> BucketDone {
+    /// Also returns the intact objects that the job read.
+    fn run_bucket_job(&mut self, id: NodeId, job: BucketJob) -> (BucketDone, Vec<String>) {
         let (fault, random) = (self.bucket_fault(id), Mutex::new(self.random.fork()));
         let is_watched = self.is_checked && self.node(id).role != NodeRole::Impostor;
-        job.run(&Faulty {
-            bucket: &self.bucket,
-            fault,
-            random,
-            checks: is_watched.then_some(&self.checks.archives),
-        })
+        let (bucket, checks) = (self.other_buckets.get(&id), is_watched.then_some(&self.checks.archives));
+        let faulty =
+            Faulty { bucket: bucket.unwrap_or(&self.bucket), fault, random, checks, read: Mutex::default() };
+        let done = job.run(&faulty);
+        let mut read = faulty.read.into_inner().expect("nothing panicked");
+        read.retain(|path| bucket.is_none() && !self.checks.archives.is_harmed(path));
+        (done, read)
     }
 
     /// Loses every disk, every client and the bucket, and restores the cluster from what `region` had uploaded to
-    /// `backup`. The cluster then has a second history, so the usual checks stop.
-    pub fn restore_cluster(&mut self, backup: &MemoryBucket, region: Origin) -> io::Result<Restore> {
+    /// `backup`, up to whatever that has lost. The cluster then has a second history, so the usual checks stop.
+    pub fn restore_cluster(&mut self, backup: &MemoryBucket, region: Origin) -> io::Result<Restored> {
+        self.restore_with(backup, region, true)
+    }
+
+    pub(crate) fn restore_with(
+        &mut self,
+        backup: &MemoryBucket,
+        region: Origin,
+        keeps_retention: bool,
+    ) -> io::Result<Restored> {
         let mut backups = Backup::find_all(backup)?.into_iter();
-        let found = backups.find(|it| it.folder().region == region).ok_or(io::ErrorKind::NotFound)?;
+        let mut found = backups.find(|it| it.folder().region == region).ok_or(io::ErrorKind::NotFound)?;
+        let losses = found.streams().map(|stream| found.find_losses(backup, stream));
+        let losses = losses.collect::<io::Result<Vec<_>>>()?.concat();
+        found.end_before(backup, &losses)?;
         let restore = found.plan(backup, self.random.u64(..), DAWN_MS + self.now.0 / 1_000_000)?;
         let living: Vec<_> = self.cluster.origins().filter(|it| !restore.backup().is_retired(*it)).collect();
         let target = MemoryBucket::default();
         let targets: Vec<_> = living.iter().map(|region| (*region, &target as &dyn Bucket)).collect();
+        living.iter().try_for_each(|region| restore.claim(*region, &target))?;
         let copy = |stream| Ok((stream, restore.copy(stream, backup, &targets, |_| {})?));
         let streams = restore.backup().streams().map(copy).collect::<io::Result<BTreeMap<_, _>>>()?;
 
@@ -122,13 +207,19 @@ impl World {
             self.restore(node, &MemoryDisk::new());
             self.node_mut(node).role = NodeRole::Member;
         }
+        let mut settings = restore.settings(BUCKET_URL);
+        if !keeps_retention {
+            settings.retain_bytes = None;
+            settings.set_retain_age(None);
+        }
         for region in living {
             let seeded = self.random.pick(&self.nodes_of(region));
-            restore.seed(self.disk(seeded), self.identity(seeded), &streams, BUCKET_URL)?;
+            restore.seed(self.disk(seeded), self.identity(seeded), &streams, &settings)?;
             self.disk(seeded).power_loss(0);
         }
         self.all_nodes().for_each(|node| self.start(node));
-        Ok(restore)
+        let overtaken = streams.values().flat_map(|it| it.overtaken.keys().copied()).collect();
+        Ok(Restored { restore, losses, overtaken })
     }
 }
 
@@ -137,6 +228,7 @@ struct Faulty<'a> {
     fault: BucketFault,
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
+    read: Mutex<Vec<String>>,
 }
 
 impl Faulty<'_> {
@@ -180,7 +272,9 @@ impl Bucket for Faulty<'_> {
 
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.may_fail()?;
-        self.bucket.get(path, range).map(|bytes| self.may_damage(bytes))
+        let bytes = self.bucket.get(path, range)?;
+        self.read.lock().expect("nothing panicked").push(path.into());
+        Ok(self.may_damage(bytes))
     }
 
     fn delete(&self, path: &str) -> io::Result<()> {

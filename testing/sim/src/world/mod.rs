@@ -28,7 +28,7 @@ use sennit_wire::{Cluster, NodeId, Origin, Response, Time};
 
 pub(crate) use self::agenda::Agenda;
 use self::bandwidth::{Bandwidth, Flow};
-pub use self::bucket::BucketFault;
+pub use self::bucket::{BucketFault, ObjectHarm, Restored};
 pub use self::client::ClientId;
 use self::client::SimClient;
 pub use self::filter::{Counter, Fate, Shipment};
@@ -87,6 +87,8 @@ pub struct World {
     bucket: MemoryBucket,
     bucket_faults: BTreeMap<Origin, BucketFault>,
     without_bucket: Vec<NodeId>,
+    /// The nodes that see a bucket of their own in place of the shared one.
+    other_buckets: BTreeMap<NodeId, MemoryBucket>,
     clients: Vec<SimClient>,
     operations: Operations,
     troubled: BTreeSet<Origin>,
@@ -164,6 +166,7 @@ impl World {
             bucket: MemoryBucket::default(),
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
+            other_buckets: BTreeMap::new(),
             now: Time(0),
             random,
             agenda: Agenda::default(),

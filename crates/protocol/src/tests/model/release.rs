@@ -85,7 +85,7 @@ impl World {
         match action {
             Action::Begin { node, first, last } => {
                 let (id, stream) = (self.requests.len() as u64, Stream { lane: Lane(0), origin: Origin(0) });
-                let request = VouchRequest { id, stream, first, last, verified: Generation(0) };
+                let request = VouchRequest { id, stream, first, last, seen: 0, verified: Generation(0) };
                 let Node { releaser, now, .. } = &mut self.nodes[node];
                 releaser.begin(*now, request);
                 self.requests.push((node, request));

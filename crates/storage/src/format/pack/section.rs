@@ -59,12 +59,17 @@ impl Section {
         self.offset..self.offset.saturating_add(self.stored_bytes.into())
     }
 
+    /// Whether these are the bytes that were stored at its range.
+    pub fn is_intact(&self, stored: &[u8]) -> bool {
+        stored.len() == self.stored_bytes as usize && checksum(stored) == self.sum
+    }
+
     /// Its plain bytes, if it is intact within `bytes`, which were read at `offset`.
     pub fn open<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         let start = usize::try_from(self.offset.checked_sub(offset)?).ok()?;
         let stored = bytes.get(start..)?.get(..self.stored_bytes as usize)?;
         let plain_bytes = self.plain_bytes as usize;
-        if checksum(stored) != self.sum || plain_bytes > MAX_PLAIN_BYTES {
+        if !self.is_intact(stored) || plain_bytes > MAX_PLAIN_BYTES {
             None
         } else if plain_bytes == stored.len() {
             Some(stored.into())

@@ -1,0 +1,328 @@
+//! The bucket can lose a copy, as a disk can: O2 and O6 of docs/PROTOCOL.md.
+
+use std::time::Duration;
+
+use sennit_protocol::messages::{ArchiveMessage, Message};
+use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
+use sennit_wire::{Lane, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The disks keep everything if `local_bytes` is None.
+fn world_with(mut shape: Shape, local_bytes: Option<u64>) -> World {
+    (shape.storage.has_bucket, shape.storage.local_bytes) = (true, local_bytes);
+    shape.tuning.upload_after = Duration::from_millis(100);
+    World::healthy(shape)
+}
+
+/// Appends to shard 0 of east, one entry at a time.
+fn append(world: &mut World, count: usize) -> Vec<AppendId> {
+    let session = world.new_session(EAST);
+    let appends = (0..count).map(|_| {
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        world.run_for(Duration::from_millis(20));
+        append
+    });
+    appends.collect()
+}
+
+fn holders(world: &World, index: u64) -> usize {
+    let servers = world.nodes_of(EAST).into_iter().filter_map(|node| world.server(node));
+    servers.filter(|server| server.store().holds(STREAM, index..=index)).count()
+}
+
+fn tip(world: &World) -> u64 {
+    world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap().store().tip(STREAM).position.index
+}
+
+fn await_uploads(world: &mut World) {
+    world.outwait(|world| {
+        let status = world.status();
+        let is_done =
+            status.healthy && status.regions.iter().all(|it| it.bucket.as_ref().unwrap().lag_ms == 0);
+        (!is_done).then(|| status.to_string())
+    });
+}
+
+fn has_problem(world: &World, words: &str) -> bool {
+    world.status().problems.iter().any(|it| it.contains(words))
+}
+
+fn await_problem(world: &mut World, words: &str) {
+    let began = world.now();
+    while !has_problem(world, words) {
+        assert!(world.now() - began < 30 * SECOND, "nobody noticed:\n{}", world.status());
+        world.run_for(Duration::from_millis(5));
+    }
+}
+
+/// East's objects of the stream, oldest first.
+fn objects(world: &World) -> Vec<String> {
+    world.paths_of(EAST).into_iter().filter(|path| path.contains("/0/0/")).collect()
+}
+
+/// Loses every disk, and reads what east's bucket had.
+fn restored(world: &mut World) -> Vec<AppendId> {
+    let losses = world.restore_cluster(&world.bucket().clone(), EAST).unwrap().losses;
+    assert!(losses.is_empty(), "{losses:?}");
+    await_uploads(world);
+    world.replay(EAST, &[0])
+}
+
+/// Replaces each of east's disks as the runbook says, waiting for `status` in between.
+fn replace_disks(world: &mut World) {
+    for node in world.nodes_of(EAST) {
+        world.wipe(node);
+        world.start(node);
+        world.run_until("status to be healthy", |world| world.status().healthy);
+    }
+}
+
+#[test]
+fn a_head_that_sees_another_bucket_uploads_nothing_to_it() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    let mut appends = append(&mut world, 20);
+    await_uploads(&mut world);
+    let head = world.replicas(EAST, STREAM.lane)[0];
+    world.give_other_bucket(head);
+    world.hide_bucket_from(world.nodes_of(EAST).into_iter().filter(|node| *node != head).collect());
+    let first = tip(&world) + 1;
+    appends.extend(append(&mut world, 200));
+    assert_eq!(holders(&world, first), 3);
+    await_problem(&mut world, "does not bear");
+
+    assert_eq!(world.take_other_buckets(), 0);
+    world.hide_bucket_from(Vec::new());
+    await_uploads(&mut world);
+    assert_eq!(restored(&mut world), appends);
+}
+
+#[test]
+fn a_node_that_cannot_see_an_object_keeps_its_copy() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    let follower = world.replicas(EAST, STREAM.lane)[1];
+    world.hide_bucket_from(vec![follower]);
+    append(&mut world, 200);
+    world.run_until("the others to evict", |world| holders(world, 1) <= 1);
+    world.run_for(2 * SECOND);
+    assert!(world.server(follower).unwrap().store().holds(STREAM, 1..=1));
+
+    world.hide_bucket_from(Vec::new());
+    world.run_until("it to evict", |world| holders(world, 1) == 0);
+    world.finish();
+}
+
+/// The bucket does not answer meanwhile, so nobody can know of the loss.
+#[test]
+fn replaced_disks_copy_what_they_have_not_seen_in_the_bucket() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 50);
+    await_uploads(&mut world);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.empty_bucket(EAST);
+    replace_disks(&mut world);
+    assert_eq!((holders(&world, 1), world.replay(EAST, &[0])), (3, appends));
+}
+
+#[test]
+fn an_emptied_bucket_is_filled_again_from_the_disks() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 100);
+    await_uploads(&mut world);
+    world.empty_bucket(EAST);
+    await_problem(&mut world, "does not bear");
+    await_uploads(&mut world);
+    assert_eq!(restored(&mut world), appends);
+}
+
+#[test]
+fn an_emptied_bucket_is_filled_again_from_another_region() {
+    let mut world = world_with(Shape::plain(2), Some(0));
+    let appends = append(&mut world, 200);
+    await_uploads(&mut world);
+    assert_eq!(holders(&world, 1), 0);
+    world.isolate(CENTRAL);
+    world.empty_bucket(EAST);
+    await_problem(&mut world, "has lost");
+    world.mend_all();
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+    assert_eq!(restored(&mut world), appends);
+}
+
+/// The sixteenth object names all the earlier ones.
+#[test]
+fn an_object_that_nobody_reads_is_found_to_be_lost_and_is_replaced() {
+    for harm in ObjectHarm::ALL {
+        let mut world = world_with(Shape::plain(1), None);
+        let appends = append(&mut world, 150);
+        await_uploads(&mut world);
+        let before = objects(&world);
+        [6, 15].iter().for_each(|place| world.harm_object(&before[*place], harm));
+        await_problem(&mut world, "has lost");
+        await_uploads(&mut world);
+        assert_eq!(objects(&world).iter().filter(|it| !before.contains(it)).count(), 2, "{harm:?}");
+        assert_eq!(restored(&mut world), appends, "{harm:?}");
+    }
+}
+
+#[test]
+fn a_damaged_object_is_found_before_its_records_are_evicted() {
+    let mut shape = Shape { entry_bytes: 3000, ..Shape::plain(1) };
+    shape.storage.compact_after = Some(Duration::from_millis(100));
+    let mut world = world_with(shape, Some(256 << 10));
+    let mut appends = append(&mut world, 20);
+    await_uploads(&mut world);
+    world.harm_object(objects(&world).last().unwrap(), ObjectHarm::Flip);
+    let harmed = tip(&world);
+    assert_eq!(holders(&world, 1), 3);
+    appends.extend(append(&mut world, 300));
+    assert_eq!(holders(&world, harmed), 0);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+    world.finish();
+}
+
+#[test]
+fn a_loss_that_nothing_can_repair_stops_eviction_and_hides_no_other_object() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    let mut appends = append(&mut world, 300);
+    await_uploads(&mut world);
+    let (path, copy) = (objects(&world)[15].clone(), world.bucket().clone());
+    world.harm_object(&path, ObjectHarm::Delete);
+    await_problem(&mut world, "has lost");
+    let first = tip(&world) + 1;
+    appends.extend(append(&mut world, 200));
+    assert!(has_problem(&world, "has lost"));
+    assert_eq!(holders(&world, first), 3);
+
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], sennit::Start::Beginning, sennit::Until::Forever);
+    world.run_for(2 * SECOND);
+    assert!(world.reading(reader).delivered.len() > 50, "the objects before it cannot be read");
+
+    // An operator finds a copy.
+    world.bucket().objects().insert(path.clone(), copy.objects()[&path].clone());
+    await_uploads(&mut world);
+    world.run_until("eviction to go on", |world| holders(world, first) == 0);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+}
+
+#[test]
+fn a_lost_manifest_is_written_again() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 10);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let manifests = world.paths_of(EAST).into_iter().filter(|path| path.contains("/0/manifests/"));
+    manifests.for_each(|path| world.harm_object(&path, ObjectHarm::Delete));
+    world.run_for(61 * SECOND);
+    assert_eq!(restored(&mut world), appends);
+}
+
+#[test]
+fn retention_passes_a_loss_that_nothing_can_repair() {
+    let mut shape = Shape::plain(1);
+    shape.storage.retain_age = Some(20 * SECOND);
+    let mut world = world_with(shape, Some(0));
+    append(&mut world, 200);
+    world.harm_object(&objects(&world)[3], ObjectHarm::Delete);
+    await_problem(&mut world, "has lost");
+    await_uploads(&mut world);
+    world.run_until("every object to be deleted", |world| objects(world).is_empty());
+}
+
+/// Only the sixteenth object names the earlier ones.
+#[test]
+fn a_restore_names_a_lost_object_and_goes_on_to_the_last_point_before_it() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 150);
+    await_uploads(&mut world);
+    let (whole, path) = (world.bucket().clone(), objects(&world)[15].clone());
+    let store = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap().store();
+    assert!(store.archive(STREAM).unwrap().version() > 16);
+    for harm in ObjectHarm::ALL {
+        let backup = whole.clone();
+        harm.apply(&backup, &path);
+        let losses = world.restore_cluster(&backup, EAST).unwrap().losses;
+        assert!(
+            matches!(&losses[..], [lost] if path.contains(&format!("0{}-", lost.records.end()))),
+            "{losses:?}"
+        );
+        await_uploads(&mut world);
+        let left = world.replay(EAST, &[0]);
+        assert!(
+            (40..100).contains(&left.len()) && appends.starts_with(&left),
+            "{harm:?} left {}",
+            left.len()
+        );
+    }
+}
+
+#[test]
+fn a_restore_needs_no_one_manifest() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 10);
+    await_uploads(&mut world);
+    let manifests = world.paths_of(EAST).into_iter().filter(|path| path.contains("/0/manifests/"));
+    let backups =
+        manifests.flat_map(|path| ObjectHarm::ALL.map(|harm| (world.bucket().clone(), path.clone(), harm)));
+    for (backup, path, harm) in backups.collect::<Vec<_>>() {
+        harm.apply(&backup, &path);
+        world.restore_cluster(&backup, EAST).unwrap();
+        await_uploads(&mut world);
+        assert_eq!(world.replay(EAST, &[0]), appends);
+    }
+}
+
+/// Each segment has records of every lane, and a disk has room for only four, so compaction has none once it is full.
+#[test]
+fn small_full_disks_take_appends_again_once_the_bucket_is_back() {
+    let mut shape = Shape::of(&[3], 4, 4);
+    (shape.storage.segment_bytes, shape.entry_bytes) = (2 << 20, 8);
+    let mut world = world_with(shape, None);
+    await_uploads(&mut world);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(8 << 20)));
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    let session = world.new_session(EAST);
+    let is_taken = |world: &mut World, shard| {
+        let append = world.append_sized(session, &[shard], 20_000);
+        world.await_append(append).is_ok()
+    };
+    assert!((0..1000).any(|count| !is_taken(&mut world, count % 4)), "the disks never filled");
+    world.run_for(5 * SECOND);
+
+    // Lanes upload at their own pace, and three of them are enough to meet the target of eviction.
+    world.drop_messages(|it| {
+        matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Progress { stream: STREAM, .. })))
+    });
+    world.set_bucket_fault(EAST, BucketFault::default());
+    world.run_for(10 * SECOND);
+    world.clear_filter();
+    await_uploads(&mut world);
+    assert!(is_taken(&mut world, 0));
+}
+
+#[test]
+fn a_replacement_for_part_of_an_object_does_not_hide_the_rest() {
+    let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::plain(1) }, Some(256 << 10));
+    // The records gather in one object, of which the disks keep only the end.
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    let appends = append(&mut world, 200);
+    world.set_bucket_fault(EAST, BucketFault::default());
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let (before, last) = (objects(&world), tip(&world));
+    assert!(before.len() <= 2 && [20, last - 20].map(|it| holders(&world, it)) == [0, 3], "{before:?}");
+    before.iter().for_each(|path| world.harm_object(path, ObjectHarm::Delete));
+    world.run_until("the end to be replaced", |world| !objects(world).is_empty());
+    world.run_for(5 * SECOND);
+    assert!(has_problem(&world, "has lost"));
+
+    world.put_back_objects();
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+}
