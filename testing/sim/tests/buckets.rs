@@ -316,7 +316,7 @@ fn a_restore_brings_back_no_trimmed_entry_in_silence() {
 /// The manifest is all that a restore has of records that retention took before they were uploaded.
 #[test]
 fn status_shows_a_lag_until_a_trim_that_overtook_the_uploads_is_in_the_manifest() {
-    let mut shape = with_bucket(Shape::plain(1));
+    let mut shape = with_bucket(Shape::of(&[3], 1, 1));
     (shape.storage.retain_age, shape.tuning.upload_after) =
         (Some(Duration::from_secs(2)), Duration::from_secs(8));
     let mut world = World::healthy(shape);
@@ -326,6 +326,9 @@ fn status_shows_a_lag_until_a_trim_that_overtook_the_uploads_is_in_the_manifest(
     world.run_for(Duration::from_secs(5));
     assert_eq!(holders(&world, 10), 0);
     let head = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap();
+    // Nothing else can explain its lag: it leads no other lane, and this one has nothing left to upload.
+    assert_eq!(head.report().replicas.iter().filter(|it| it.head).count(), 1);
+    assert_eq!(head.store().trim(STREAM).through.closed, head.store().tip(STREAM).closed);
     assert!(head.report().bucket.lag_ms >= 4000, "{:?}", head.report().bucket);
 }
 
@@ -340,6 +343,7 @@ fn a_folder_that_only_one_node_has_is_no_bucket() {
     append(&mut world, EAST, 200);
     assert!(world.status().warnings.iter().any(|it| it.contains("bucket has failed")));
     assert_eq!(holders(&world, 1), 3);
+    assert!(world.paths_of(EAST).is_empty(), "{:?}", world.paths_of(EAST));
 }
 
 #[test]
