@@ -48,6 +48,7 @@ Older entries use earlier words:
 | 174 | [Histories are compared by ancestry, and never by number](174-histories-are-compared-by-ancestry.md) | In use |
 | 76 | [Nodes save and pass on the addresses that they learn](76-nodes-save-and-pass-on-addresses.md) | In use |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) | In use |
+| 181 | [Version 0.3 does not read the data of 0.1 or 0.2](181-no-upgrade-from-0.2.md) | In use |
 
 ## Balance and slow nodes
 
@@ -101,6 +102,7 @@ Older entries use earlier words:
 | 95 | [A replica sends a reader only what the region has admitted](95-readers-get-only-what-is-admitted.md) | In use |
 | 96 | [Tails share a budget of writes, and replays stay off the protocol thread](96-tails-share-a-budget-of-writes.md) | In use |
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) | In use |
+| 180 | [A read from the oldest entry holds back its first entries](180-a-read-from-the-oldest-gets-a-head-start.md) | In use |
 
 ## Storage, history and repair
 
@@ -120,6 +122,7 @@ Older entries use earlier words:
 | 70 | [A lane commits its trim, and disks only follow it](70-a-lane-commits-its-trim.md) | In use |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) | In use |
 | 114 | [A shard is trimmed by a cutoff, and its entries leave tombstones](114-trimmed-entries-leave-tombstones.md) | In use |
+| 178 | [Retention and the bucket are committed in the region's log](178-settings-are-in-the-regions-log.md) | In use |
 | 115 | [A topic's retention moves cutoffs, and holds back whole records on every lane](115-a-topics-retention-moves-cutoffs.md) | In use |
 
 ## Object storage
@@ -137,6 +140,7 @@ Older entries use earlier words:
 | | Entry | Status |
 |---|---|---|
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) | In use |
+| 179 | [The client checks that a topic's shard exists, and a guard covers a key's first shard too](179-the-client-checks-that-a-shard-exists.md) | In use |
 | 106 | [The head logs an entry's time, and the client puts its key and headers in the payload](106-entry-times-are-in-the-runs.md) | In use |
 | 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) | In use |
 | 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) | In use |

@@ -639,3 +639,15 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Test: `a_trim_behind_a_snapshot_leaves_what_a_group_has_yet_to_commit`, and mutant 376.
 - **BUG-244, critical** (wrong answer, never released). **A group that two regions gave two topics in a split had a different topic in each,** and could lose its places. The lower name now wins.
   Test: `regions_that_give_one_group_two_topics_in_a_split_agree_on_one_and_keep_its_place`, and mutant 377.
+- **BUG-220, high** (full disks, no backup). **A node that was added by the runbook turned retention off, and a new region had no bucket,** while `status` said healthy. Found by outside testing.
+  Both are now [the region's settings](178-settings-are-in-the-regions-log.md). Tests: `retention_goes_on_once_every_disk_and_head_has_been_replaced`, `every_recipe_works_as_it_is_written`, and planted 343 to 348.
+- **BUG-221, medium.** **A token that only some nodes had failed with "did not answer in time", and `status` was healthy.** So it was while a revoked token still worked. Found by outside testing.
+  Tests: `status_names_each_node_and_file_that_differs`, `a_token_that_only_one_node_has_gets_an_error_that_says_so`.
+- **BUG-222, critical** (wrong answer). **An append by id to a shard that no topic has was acknowledged.** Found by outside testing. [The client now checks](179-the-client-checks-that-a-shard-exists.md).
+  Test: `an_append_by_id_to_a_shard_that_no_topic_has_is_refused` (planted 342).
+- **BUG-223, critical** (wrong answer). **Two state machines in one region overdrew after another region raised the topic's count of shards.** Found by outside testing. So did plain guards by key. Both now also guard the key's first shard.
+  Tests: `machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_other` (planted 341), `guards_by_key_meet_though_their_writers_hold_different_counts_of_shards` (planted 346).
+- **BUG-224, medium.** **A read from the oldest entry of a busy log was often overtaken by the next trim.** Found by outside testing. It now [gets a head start](180-a-read-from-the-oldest-gets-a-head-start.md).
+  Test: `a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins` (planted 340).
+- **BUG-225, high** (short of copies). **Repair could stick after an upgrade from 0.2 with retention on.** Found by outside testing. There is [no such upgrade](181-no-upgrade-from-0.2.md) any more.
+  Test: `a_folder_of_release_0_2_is_refused_and_left_as_it_is`.

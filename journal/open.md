@@ -7,6 +7,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A token that may append to `_snapshot.NAME` but not trim, as with `--append all`, can forge a snapshot. The application's next trim then drops the real one and the entries behind it. Nodes see only a topic's hash in an append.
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - If regions change a retention in a split, the side that changed it more often wins, even with the shorter age. Both needed the grant to trim.
+- A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
+- Only the SDK checks that a topic's shard exists. A program that speaks the protocol itself can append to one that does not, within its grants.
+
 ## Stalls and other bugs
 
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
@@ -27,6 +30,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
 - A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
+- The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
+- A bucket that has any history cannot be removed, even while the disks have all of it.
+- Overruling the epoch lane can undo a change of settings, as it can lose an entry. A restore gives every region the retention of the one whose bucket it read.
 - Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
@@ -36,3 +42,5 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests.
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
+
+- Random seeds give each region its settings once. Only scripts change them later.

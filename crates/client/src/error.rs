@@ -122,6 +122,8 @@ pub enum Refused {
     NeverSent(Lane),
     #[error("number {0} is used; a writer's numbers must rise from 1, and skip those that were committed")]
     StaleNumber(u64),
+    #[error("this client knows of no shard {0}; look its topic up first, or use `submit`, which does")]
+    NotLookedUp(Shard),
     #[error("the key was made in another region; a retry must go to the same region")]
     ForeignKey,
     #[error(transparent)]

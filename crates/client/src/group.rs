@@ -165,7 +165,10 @@ impl Member {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         result: impl AsEntry,
     ) -> Result<Stamp, GroupError> {
-        let sets = shards.into_iter().map(Into::into).collect();
+        let sets: Vec<ShardSet> = shards.into_iter().map(Into::into).collect();
+        let by_id =
+            sets.iter().filter_map(|set| if let ShardSet::One(shard) = set { Some(*shard) } else { None });
+        self.0.client.expect_shards(&Vec::from_iter(by_id)).await?;
         self.0.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))))?;
         self.0
             .wait(&self.0.tasks.application, machine::MemberCore::poll_commit)

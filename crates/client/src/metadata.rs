@@ -140,6 +140,8 @@ impl Metadata {
 pub struct Addressed<'a> {
     pub shards: Shards,
     pub payload: Cow<'a, [u8]>,
+    /// A shard of a topic was given by its id, which does not show that it exists.
+    pub is_by_id: bool,
 }
 
 impl<'a> Addressed<'a> {
@@ -148,7 +150,10 @@ impl<'a> Addressed<'a> {
         sets: impl IntoIterator<Item = impl Into<ShardSet>>,
         entry: &'a impl AsEntry,
     ) -> Result<Self, BadEntry> {
-        let shards = choose_shards(sets, entry);
+        let mut is_by_id = false;
+        let note =
+            |set: &ShardSet| is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
+        let shards = choose_shards(sets.into_iter().map(Into::into).inspect(note), entry);
         let has_topic = shards.iter().any(|shard| shard.topic().is_some());
         let payload = match entry.metadata().filter(|metadata| !metadata.is_empty()) {
             None if !has_topic => entry.data().into(),
@@ -156,7 +161,7 @@ impl<'a> Addressed<'a> {
             Some(_) if !has_topic => return Err(BadEntry::NeedsTopic),
             Some(metadata) => metadata.validate().map(|()| metadata.encode(entry.data()))?.into(),
         };
-        Ok(Self { shards, payload })
+        Ok(Self { shards, payload, is_by_id })
     }
 }
 

@@ -19,20 +19,26 @@ pub struct Session {
 }
 
 /// Chooses an entry's shards and encodes it, or else returns from the function with an append that has failed.
+/// `$check` judges the shards if one of a topic was given by its id.
 macro_rules! address {
-    ($shards:expr, $data:expr, $failed:expr) => {
-        match Addressed::new($shards, &$data) {
-            Ok(Addressed { shards, payload }) => (shards, payload),
+    ($sets:expr, $data:expr, $failed:expr, |$shards:ident| $check:expr) => {
+        match Addressed::new($sets, &$data) {
+            Ok(Addressed { shards: $shards, payload, is_by_id }) => {
+                if is_by_id && let Err(error) = $check {
+                    return $failed(Pending::failed(error));
+                }
+                ($shards, payload)
+            }
             Err(mistake) => return $failed(Pending::failed(mistake)),
         }
     };
-    ($shards:expr, $data:expr, $failed:expr, $conditions:expr) => {{
-        let sets = Vec::from_iter($shards.into_iter().map(Into::into));
-        let has_key = $data.metadata().is_some_and(|metadata| metadata.key.is_some());
-        if let Err(mistake) = $conditions.check_placement(&sets, has_key) {
+    ($sets:expr, $data:expr, $failed:expr, |$shards:ident| $check:expr, $conditions:expr) => {{
+        let mut sets = Vec::from_iter($sets.into_iter().map(Into::into));
+        let key = $data.metadata().and_then(|metadata| metadata.key.as_deref());
+        if let Err(mistake) = $conditions.place(&mut sets, key) {
             return $failed(Pending::failed(AppendError::Refused(Refused::BadConditions(mistake))));
         }
-        address!(sets, $data, $failed)
+        address!(sets, $data, $failed, |$shards| $check)
     }};
 }
 
@@ -57,25 +63,48 @@ impl Session {
 
     /// Begins an append, waiting only for room. Entries submitted to one shard keep their order.
     pub async fn submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Pending {
-        let (shards, data) = address!([shard], data, identity);
-        let (shard, data, shared) = (shards[0], &*data, self.client.shared());
+        let addressed = match Addressed::new([shard], &data) {
+            Ok(addressed) => addressed,
+            Err(mistake) => return Pending::failed(mistake),
+        };
         tokio::task::coop::consume_budget().await;
-        let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
-        match joined {
-            Some(pending) => pending,
-            None => shared.submit(|machine, now| machine.submit(now, &self.seen, shard, data)).await,
+        if let Some(pending) = self.join_batch(&addressed) {
+            return pending;
         }
+        let Addressed { shards, payload, is_by_id } = &addressed;
+        if *is_by_id && let Err(error) = self.client.expect_shards(shards).await {
+            return Pending::failed(error);
+        }
+        self.client.shared().submit(|machine, now| machine.submit(now, &self.seen, shards[0], payload)).await
+    }
+
+    /// The common case under load, which takes the client's lock only once.
+    #[inline]
+    fn join_batch(&self, Addressed { shards, payload, is_by_id }: &Addressed) -> Option<Pending> {
+        let machine = &mut self.client.shared().state.lock().machine;
+        if *is_by_id && machine.first_unknown(shards).is_some() {
+            return None;
+        }
+        machine.join_batch(&self.seen, shards[0], payload)
     }
 
     /// Like [`Self::submit`], but does nothing if the lane has no room. A task that feeds many shards
-    /// can then set that lane's entries aside, and go on with the others.
+    /// can then set that lane's entries aside, and go on with the others. A shard of a topic that is
+    /// given by its id is refused unless this client has looked the topic up.
     #[inline]
     pub fn try_submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Result<Pending, NoRoom> {
-        let (shards, data) = address!([shard], data, Ok);
-        let (shard, data, shared) = (shards[0], &*data, self.client.shared());
-        let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
-        joined
-            .map_or_else(|| shared.with(|state, now| state.machine.submit(now, &self.seen, shard, data)), Ok)
+        let addressed = match Addressed::new([shard], &data) {
+            Ok(addressed) => addressed,
+            Err(mistake) => return Ok(Pending::failed(mistake)),
+        };
+        if let Some(pending) = self.join_batch(&addressed) {
+            return Ok(pending);
+        }
+        let Addressed { shards, payload, is_by_id } = &addressed;
+        if *is_by_id && let Err(error) = self.client.expect_known_shards(shards) {
+            return Ok(Pending::failed(error));
+        }
+        self.client.shared().with(|state, now| state.machine.submit(now, &self.seen, shards[0], payload))
     }
 
     /// Appends one entry to up to 16 shards: to all of them or to none.
@@ -93,7 +122,10 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> Pending {
-        let ((shards, data), shared) = (address!(shards, data, identity), self.client.shared());
+        let ((shards, data), shared) = (
+            address!(shards, data, identity, |it| self.client.expect_shards(&it).await),
+            self.client.shared(),
+        );
         shared.submit(|machine, now| machine.submit_atomic(now, &self.seen, &shards, &data)).await
     }
 
@@ -103,7 +135,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> Result<Pending, NoRoom> {
-        let (shards, data) = address!(shards, data, Ok);
+        let (shards, data) = address!(shards, data, Ok, |it| self.client.expect_known_shards(&it));
         self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, &data))
     }
 
@@ -126,7 +158,10 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Pending {
-        let ((shards, data), shared) = (address!(shards, data, identity, conditions), self.client.shared());
+        let ((shards, data), shared) = (
+            address!(shards, data, identity, |it| self.client.expect_shards(&it).await, conditions),
+            self.client.shared(),
+        );
         shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, &data, conditions)).await
     }
 
@@ -137,7 +172,10 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Pending, NoRoom> {
-        let ((shards, data), shared) = (address!(shards, data, Ok, conditions), self.client.shared());
+        let ((shards, data), shared) = (
+            address!(shards, data, Ok, |it| self.client.expect_known_shards(&it), conditions),
+            self.client.shared(),
+        );
         shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, &data, conditions))
     }
 
@@ -159,7 +197,10 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> KeyedPending {
-        let ((shards, data), shared) = (address!(shards, data, KeyedPending), self.client.shared());
+        let ((shards, data), shared) = (
+            address!(shards, data, KeyedPending, |it| self.client.expect_shards(&it).await),
+            self.client.shared(),
+        );
         shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, &data)).await
     }
 
@@ -183,7 +224,10 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> KeyedPending {
-        let ((shards, data), seen) = (address!(shards, data, KeyedPending, conditions), &self.seen);
+        let ((shards, data), seen) = (
+            address!(shards, data, KeyedPending, |it| self.client.expect_shards(&it).await, conditions),
+            &self.seen,
+        );
         let shared = self.client.shared();
         shared
             .submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, &data, conditions))

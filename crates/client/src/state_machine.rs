@@ -135,10 +135,12 @@ impl<S> StateMachine<S> {
         functions: Functions<S>,
         options: StateOptions,
     ) -> Result<Self, StateError> {
+        // The caller's may be from another region, which may have first logged another count of shards.
+        let topic = session.client().topic(topic.name()).await.map_err(SnapshotError::from)?;
         let mut machine = Self {
             session: session.clone(),
             name: name.into(),
-            topic: topic.clone(),
+            topic,
             initial: (functions.encode)(&initial).map_err(StateError::Application)?,
             state: initial,
             functions,
@@ -201,7 +203,7 @@ impl<S> StateMachine<S> {
         if keys.is_empty() {
             return Err(StateError::NoKeys);
         }
-        let mut shards: Vec<_> = keys.iter().map(|key| self.topic.shard_for(key)).collect();
+        let mut shards: Vec<_> = keys.iter().flat_map(|key| self.shards_of(key)).collect();
         shards.sort_unstable();
         shards.dedup();
         loop {
@@ -223,13 +225,22 @@ impl<S> StateMachine<S> {
         }
     }
 
+    /// Where an update guards a key. Replicas may hold different counts of shards, if another region has raised the
+    /// count, so each also uses the shard that the key had at first. The two are the same otherwise.
+    fn shards_of(&self, key: &[u8]) -> impl Iterator<Item = Shard> + use<S> {
+        let (present, first) = (self.topic.shard_for(key), self.topic.first_shard_for(key));
+        std::iter::once(present).chain((first != present).then_some(first))
+    }
+
     fn prepare(&self, keys: &[Vec<u8>], decided: &impl AsEntry) -> UpdateAttempt {
         let id = format!("{:016x}", self.session.client().shared().random());
         let mut metadata = decided.metadata().cloned().unwrap_or_default();
         metadata.key.get_or_insert_with(|| keys[0].clone());
         metadata.headers.retain(|(name, _)| name != UPDATE_HEADER);
         let entry = NewEntry { data: decided.data().to_vec(), metadata }.header(UPDATE_HEADER, &id);
-        let tag = |conditions: Conditions, key| conditions.tag_on(self.topic.shard_for(key), key);
+        let tag = |conditions, key: &Vec<u8>| {
+            self.shards_of(key).fold(conditions, |it: Conditions, shard| it.tag_on(shard, key))
+        };
         // The reader's place is a watermark on every shard of the topic. The session's context is not.
         let conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
         UpdateAttempt { id, entry, conditions }

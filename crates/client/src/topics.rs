@@ -3,7 +3,7 @@
 use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{CreateTopic, FindTopics, SetRetention};
-use crate::{Client, Topic, TopicError};
+use crate::{AppendError, Client, Refused, Topic, TopicError};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
@@ -95,6 +95,35 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a shard that its topic lacks, or whose topic the region lacks, since no reader of a topic would get an
+    /// entry there. A lane's head cannot tell, because only the epoch lane has the catalogue.
+    pub(crate) async fn expect_shards(&self, shards: &[Shard]) -> Result<(), AppendError> {
+        while let Some(shard) = self.first_unknown(shards) {
+            // The box keeps the future of every append small.
+            let lookup =
+                Box::pin(self.shared().run(FindTopics::fresh(shard.topic().expect("it is a topic's"))));
+            lookup.await.map_err(|error| match error {
+                TopicError::Outage(outage) => AppendError::Refused(Refused::Outage(outage)),
+                TopicError::Refused(refusal) => refusal.into(),
+                _ => AppendError::Refused(Refused::NeverSent(self.cluster().layout().epoch_lane())),
+            })?;
+            if self.first_unknown(&[shard]).is_some() {
+                return Err(Refusal::UnknownShard(shard).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::expect_shards`], for an append that cannot wait for a lookup.
+    pub(crate) fn expect_known_shards(&self, shards: &[Shard]) -> Result<(), AppendError> {
+        self.first_unknown(shards)
+            .map_or(Ok(()), |shard| Err(AppendError::Refused(Refused::NotLookedUp(shard))))
+    }
+
+    fn first_unknown(&self, shards: &[Shard]) -> Option<Shard> {
+        self.shared().state.lock().machine.first_unknown(shards)
     }
 
     /// Such as `3` or `orders/2`. A topic that the client has never looked up goes by its id.

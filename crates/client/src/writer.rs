@@ -49,14 +49,15 @@ impl Writer {
         data: impl AsEntry,
     ) -> Pending {
         let (shared, named) = (self.client.shared(), &self.named);
-        match Addressed::new(shards, &data) {
-            Ok(Addressed { shards, payload }) => {
-                shared
-                    .submit(|machine, now| machine.submit_numbered(now, named, number, &shards, &payload))
-                    .await
-            }
-            Err(mistake) => shared.with(|state, _| state.machine.refuse_numbered(named, mistake)),
+        let refuse = |error: AppendError| shared.with(|state, _| state.machine.refuse_numbered(named, error));
+        let Addressed { shards, payload, is_by_id } = match Addressed::new(shards, &data) {
+            Ok(addressed) => addressed,
+            Err(mistake) => return refuse(mistake.into()),
+        };
+        if is_by_id && let Err(error) = self.client.expect_shards(&shards).await {
+            return refuse(error);
         }
+        shared.submit(|machine, now| machine.submit_numbered(now, named, number, &shards, &payload)).await
     }
 
     /// Reads as [`Session::read`] does. The writer's later appends come after what it gets.

@@ -191,3 +191,18 @@ fn a_region_that_has_stopped_is_not_said_to_serve() {
     assert!(status.starts_with("east: 0 of 2 lanes serving"), "{status}");
     assert!(status.contains("east has stopped, because it has lost entries that far holds"), "{status}");
 }
+
+#[test]
+fn a_region_that_was_never_given_settings_is_named_if_another_has_some() {
+    let status = with_each(|it| it.settings = RegionSettings { revision: 1, ..Default::default() });
+    assert!(status.healthy, "{status}");
+    let bucket = Some("s3://acme-{region}".to_owned());
+    let status = with_each(|it| {
+        it.settings = RegionSettings { revision: 1, bucket: bucket.clone(), ..Default::default() }
+    });
+    assert!(
+        status.problems[0].starts_with("far has never been given settings, and east has some"),
+        "{status}"
+    );
+    assert_eq!(status.regions[0].settings.as_ref().unwrap().bucket.as_deref(), Some("s3://acme-east"));
+}

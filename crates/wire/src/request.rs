@@ -212,6 +212,12 @@ pub enum Outage {
          again, and discard its bookmarks and contexts"
     )]
     RolledBack,
+    /// Nor does any node say this. It fails only what has waited in vain for such a node.
+    #[error(
+        "a node that this needs does not accept the token, though others do; copy tokens.toml to every node, and \
+         see `sennit status`"
+    )]
+    TokenUnknown,
 }
 
 /// An operator's instruction to a region's controller.

@@ -69,6 +69,8 @@ pub struct TopicListing {
     pub definition: TopicDefinition,
     /// None of the first so many origins can still create it with more shards. Zero while one may.
     pub settled_among: u8,
+    /// Its count of shards when this region first logged it, which never changes.
+    pub first_shards: u32,
 }
 
 /// A name or a count of shards that no topic can have.
@@ -234,6 +236,7 @@ pub enum ShardSet {
         id: TopicId,
         shards: u32,
         settled_among: u8,
+        first_shards: u32,
     },
 }
 

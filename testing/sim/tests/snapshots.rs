@@ -373,3 +373,41 @@ fn an_update_whose_entry_went_into_a_snapshot_unseen_is_called_unknown_and_not_r
     assert!(updated.take().unwrap().is_err_and(|error| error.is_unknown()));
     assert_eq!(run(&mut world, &processes[0], async |session| *counter(&session).await.unwrap().state()), 1);
 }
+
+#[test]
+fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_other() {
+    let (mut world, processes) = start(2, |_| {});
+    let open = async |session: Session| {
+        let (topic, options) = (session.client().topic("bank").await.unwrap(), StateOptions::default());
+        let apply = |balance: &mut i64, entry: &Entry| {
+            *balance += str::from_utf8(&entry.data).unwrap().parse::<i64>().unwrap()
+        };
+        (session.state_machine("bank", &topic, 100, apply, options).await.unwrap(), topic)
+    };
+    world.isolate(WEST);
+    for (process, shards) in processes.iter().zip([4, 12]) {
+        run(&mut world, process, async move |it| it.client().create_topic("bank", shards).await.unwrap());
+    }
+    let (early, narrow) = run(&mut world, &processes[0], open);
+    world.run_for(ms(500));
+    world.mend_all();
+    world.run_for(ms(3000));
+    let newcomer = world.new_process(EAST);
+    let (late, wide) = run(&mut world, &newcomer, open);
+    let key =
+        (0..).map(|it: u32| it.to_string()).find(|key| narrow.shard_for(key) != wide.shard_for(key)).unwrap();
+
+    // Both decide on the full balance before either append arrives.
+    world.filter(
+        |it| if matches!(it.request(), Some(Request::Append(_))) { Fate::Hold } else { Fate::Deliver },
+    );
+    let withdrawals = [(&processes[0], early), (&newcomer, late)].map(|(process, mut machine)| {
+        let (key, decide) = (key.clone(), |balance: &i64| if *balance >= 100 { Ok("-100") } else { Err(()) });
+        world.spawn(process, async move { machine.update([key], decide).await.unwrap() })
+    });
+    world.run_until("both to be sent", |world| world.held().len() >= 2);
+    world.clear_filter();
+    world.take_held().into_iter().for_each(|held| world.deliver(held));
+    world.run_for(ms(2000));
+    assert_eq!(withdrawals.iter().filter(|it| it.take().unwrap().is_ok()).count(), 1);
+}

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use sennit::{Start, Until};
+use sennit::{AppendError, Conditions, NewEntry, Refusal, Start, TopicId, Until};
 use sennit_checker as history;
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Fate, Party, Shape, World};
-use sennit_wire::{Lane, Origin, ReadAnswer, Response};
+use sennit_wire::{Lane, Origin, ReadAnswer, Request, Response};
 
 const EAST: Origin = Origin(0);
 
@@ -82,4 +82,68 @@ fn a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet() {
     assert_eq!(last, stamps[stamps.len() - 20..]);
     assert!(fetched.get() < ENTRIES as usize * ENTRY_BYTES / 8, "{} bytes were fetched", fetched.get());
     println!("{} bytes were fetched", fetched.get());
+}
+
+#[test]
+fn an_append_by_id_to_a_shard_that_no_topic_has_is_refused() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (process, other) = (world.new_process(EAST), world.new_process(EAST));
+    let session = process.client().session();
+    let creator = world.new_process(EAST);
+    let client = creator.client().clone();
+    let four = world.block_on(&creator, async move { client.create_topic("four", 4).await.unwrap() });
+    world.block_on(&process, async move {
+        let (key, tag) = (session.client().new_key(), Conditions::new().tag("a"));
+        for shard in [four.id().shard(4), TopicId::of("absent").unwrap().shard(0)] {
+            let refused = Err(AppendError::from(Refusal::UnknownShard(shard)));
+            assert_eq!(session.append(shard, "lost").await, refused);
+            assert_eq!(session.append_atomic([0.into(), shard], "lost").await, refused);
+            assert_eq!(session.append_if([shard], "lost", &tag).await, refused);
+            assert!(session.try_submit(shard, "lost").unwrap().await.unwrap_err().is_definite());
+            assert!(session.append_keyed(&key, [shard], "lost").await.is_err());
+            let writer = session.client().writer("billing").await.unwrap();
+            assert_eq!(writer.append(1, [shard], "lost").await, refused);
+            assert!(
+                session.read([shard], Start::Beginning, Until::End).await.unwrap().next().await.is_none()
+            );
+        }
+    });
+    // A client that has never heard of the topic looks it up, once.
+    let lookups = world.count_messages(|it| matches!(it.request(), Some(Request::Topics { .. })));
+    let (session, shard) = (other.client().session(), TopicId::of("four").unwrap().shard(3));
+    world.block_on(&other, async move {
+        for _ in 0..3 {
+            session.append(shard, "kept").await.unwrap();
+        }
+    });
+    assert_eq!(lookups.count(), 1);
+}
+
+#[test]
+fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
+    let mut world = World::healthy(Shape::plain(2));
+    let processes = [EAST, Origin(1)].map(|region| world.new_process(region));
+    world.isolate(Origin(1));
+    let [narrow, _] = [(0, 4), (1, 12)].map(|(region, shards)| {
+        let client = processes[region].client();
+        world.block_on(&processes[region], async move { client.create_topic("bank", shards).await.unwrap() })
+    });
+    world.run_for(Duration::from_millis(500));
+    world.mend_all();
+    world.run_for(Duration::from_secs(3));
+    let session = processes[0].client().session();
+    world.block_on(&processes[0], async move {
+        let wide = session.client().describe_topic("bank").await.unwrap();
+        let mut keys =
+            (0..).map(|it: u32| it.to_string()).filter(|key| narrow.shard_for(key) != wide.shard_for(key));
+        for [first, second] in [[&narrow, &wide], [&wide, &narrow]] {
+            let (key, read) =
+                (keys.next().unwrap(), session.read([&wide], Start::End, Until::End).await.unwrap());
+            let unchanged = Conditions::new().tag(&key).unless_changed(&read.bookmark());
+            let spend =
+                async |topic| session.append_if([topic], NewEntry::new("-100").key(&key), &unchanged).await;
+            let stamp = spend(first).await.unwrap();
+            assert_eq!(spend(second).await.unwrap_err().conflict(), Some(stamp));
+        }
+    });
 }

@@ -222,7 +222,7 @@ fn responses(samples: &mut Samples) {
     samples.frames("response", others);
 
     let definition = TopicDefinition::new("orders", 8);
-    let topics = vec![TopicListing { definition: definition.clone(), settled_among: 3 }];
+    let topics = vec![TopicListing { definition: definition.clone(), settled_among: 3, first_shards: 4 }];
     let list = Request::Topics { id: 1, from: TopicId(5), limit: 9 };
     samples.frames("topic-request", [list, Request::CreateTopic { id: 1, definition }]);
     samples.frames("topics", [Response::Topics { id: 1, clock: stamp(1), topics }]);

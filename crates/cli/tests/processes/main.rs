@@ -18,6 +18,7 @@ mod operations;
 mod regions;
 mod retention;
 mod rig;
+mod settings;
 mod topics;
 mod trim;
 mod urls;

@@ -214,6 +214,17 @@ impl Calls {
         self.calls.get(&id).is_some_and(|call| call.read_stream.is_open)
     }
 
+    /// Whether one of the mailbox's calls cannot be sent, because the nodes that could answer do not accept the token.
+    pub fn is_barred(&self, mailbox: Mailbox, view: &View) -> bool {
+        let calls = self.owners.get(&mailbox).into_iter().flat_map(|owner| &owner.calls);
+        let mut unsent =
+            calls.map(|id| &self.calls[id]).filter(|it| it.request.is_some() && it.sent_to.is_none());
+        unsent.any(|call| match call.target {
+            Target::Head(lane) | Target::Replica(lane) => view.is_barred_from(lane),
+            Target::Node(_) => false,
+        })
+    }
+
     pub fn was_repeated(&self, id: CallId) -> bool {
         self.calls.get(&id).is_some_and(|call| call.sends > 1)
     }

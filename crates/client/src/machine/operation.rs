@@ -7,7 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, StreamState, Time,
+    Anchor, Lane, Outage, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp,
+    StreamState, Time,
 };
 
 use super::ClientCore;
@@ -49,12 +50,23 @@ impl<E: Operation> PendingOp<E> {
         if self.operation.take_progress() {
             self.deadline = now + self.operation.time_allowed(ctx.view.tuning.timeout);
         } else if output.is_none() && now >= self.deadline {
-            output = Some(self.operation.timeout_error(ctx));
+            output = self.fail_if_barred(ctx).or_else(|| Some(self.operation.timeout_error(ctx)));
         }
         match output {
             Some(_) => client.close(self.mailbox),
             None => ctx.wake_at(self.deadline),
         }
+        output
+    }
+
+    /// An operation that has waited in vain for a node that refuses the token ends as in an outage, and so says why.
+    fn fail_if_barred(&mut self, ctx: &mut OpContext) -> Option<E::Output> {
+        if ctx.view.outage.is_some() || !ctx.calls.is_barred(self.mailbox, ctx.view) {
+            return None;
+        }
+        ctx.view.outage = Some(Outage::TokenUnknown);
+        let output = self.operation.poll(ctx);
+        ctx.view.outage = None;
         output
     }
 

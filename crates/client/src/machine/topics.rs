@@ -1,8 +1,8 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
 use sennit_wire::{
-    Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
-    TopicListing, TopicRetention,
+    BadTopic, Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition,
+    TopicId, TopicListing, TopicRetention,
 };
 
 use super::calls::{CallId, Target};
@@ -48,6 +48,12 @@ impl Topic {
         self.id.shard_for(key.as_ref(), self.shard_count())
     }
 
+    /// The shard that this key had when the region first heard of the topic. Unlike [`Self::shard_for`], it is the same
+    /// for all of the region's clients, whenever they looked the topic up.
+    pub(crate) fn first_shard_for(&self, key: &[u8]) -> Shard {
+        self.id.shard_for(key, self.listing.first_shards)
+    }
+
     /// Whether every region had heard of it when it was looked up. Until then another may create it with
     /// more shards, which would move keys. Readers of the topic miss nothing either way.
     pub fn is_settled(&self) -> bool {
@@ -55,14 +61,17 @@ impl Topic {
     }
 
     fn new(listing: TopicListing) -> Result<Self, TopicError> {
-        Ok(Self { id: listing.definition.validate()?, listing })
+        let id = listing.definition.validate()?;
+        let is_sound = (1..=listing.definition.shards).contains(&listing.first_shards);
+        if is_sound { Ok(Self { id, listing }) } else { Err(BadTopic::ShardCount.into()) }
     }
 }
 
 impl From<&Topic> for ShardSet {
     #[inline]
     fn from(topic: &Topic) -> Self {
-        Self::Topic { id: topic.id, shards: topic.shard_count(), settled_among: topic.listing.settled_among }
+        let TopicListing { settled_among, first_shards, .. } = topic.listing;
+        Self::Topic { id: topic.id, shards: topic.shard_count(), settled_among, first_shards }
     }
 }
 
@@ -70,6 +79,14 @@ impl ClientCore {
     /// The topic as this client last heard of it.
     pub fn known_topic(&self, id: TopicId) -> Option<&Topic> {
         self.view.topics.get(&id)
+    }
+
+    /// The first of these that is a topic's shard, and that this client has not heard of. A topic never loses one.
+    #[inline]
+    pub fn first_unknown(&self, shards: &[Shard]) -> Option<Shard> {
+        let has =
+            |id, shard: &Shard| self.known_topic(id).is_some_and(|it| shard.number() < it.shard_count());
+        shards.iter().copied().find(|shard| shard.topic().is_some_and(|id| !has(id, shard)))
     }
 }
 

@@ -144,6 +144,11 @@ impl View {
         self.has_lost_all(Reach::Barred)
     }
 
+    /// Whether the lane's head does not accept the token.
+    pub fn is_barred_from(&self, lane: Lane) -> bool {
+        self.replicas(lane).first().is_some_and(|head| self.reach(*head) == Reach::Barred)
+    }
+
     /// Whether every node that answers has begun another history under the same cluster file.
     pub fn is_made_anew(&self) -> bool {
         self.has_lost_all(Reach::Recreated)

@@ -10,4 +10,5 @@ mod links;
 mod raw;
 mod relay;
 mod security;
+mod settings;
 mod widening;

@@ -129,6 +129,7 @@ impl Catalogue {
         let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
         let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
             definition: topic.definition.clone(),
+            first_shards: topic.first_shards,
             settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
         };
         let topics =

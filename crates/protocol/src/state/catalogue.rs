@@ -18,10 +18,11 @@ impl Catalogue {
         match change {
             CatalogueChange::Logged(origin, definition) => {
                 let id = definition.validate().expect("only valid definitions are committed");
-                let topic = self
-                    .topics
-                    .entry(id)
-                    .or_insert(CatalogueEntry { definition: definition.clone(), logged_by: 0 });
+                let topic = self.topics.entry(id).or_insert(CatalogueEntry {
+                    definition: definition.clone(),
+                    logged_by: 0,
+                    first_shards: definition.shards,
+                });
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
             }
@@ -51,6 +52,8 @@ pub(crate) struct CatalogueEntry {
     pub definition: TopicDefinition,
     /// One bit for each origin that has logged it.
     pub logged_by: u16,
+    /// Its count of shards when this region first logged it. Another region may have raised that since.
+    pub first_shards: u32,
 }
 
 #[derive(Clone, Debug, Wire)]

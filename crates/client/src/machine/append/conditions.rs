@@ -96,18 +96,29 @@ impl Conditions {
 
     /// Refuses to tag or guard a shard of a topic that only the entry's data has chosen. The next entry with the
     /// same tag would go to another shard, where no guard sees it.
-    pub(crate) fn check_placement(&self, sets: &[ShardSet], has_key: bool) -> Result<(), BadConditions> {
+    ///
+    /// If another region has raised the topic's count of shards, writers may disagree on a key's shard. So the entry
+    /// also goes to the one that the key had at first, where they all meet.
+    pub(crate) fn place(&self, sets: &mut Vec<ShardSet>, key: Option<&[u8]>) -> Result<(), BadConditions> {
         let is_conditional =
             |(first, last): (Shard, Shard)| {
                 let read = self.bookmark.iter().flat_map(|bookmark| &bookmark.shards);
                 self.tags.iter().any(|(shard, _)| shard.is_none_or(|shard| (first..=last).contains(&shard)))
                     || { read }.any(|range| range.0 <= last && first <= range.1)
             };
-        let is_spread = |set: &&ShardSet| !has_key && matches!(set, ShardSet::Topic { shards: 2.., .. });
-        match sets.iter().filter(is_spread).any(|set| is_conditional(set.range())) {
-            true => Err(BadConditions::NoKey),
-            false => Ok(()),
+        for index in 0..sets.len() {
+            let set @ ShardSet::Topic { id, shards: shards @ 2.., settled_among, first_shards } = sets[index]
+            else {
+                continue;
+            };
+            if is_conditional(set.range()) {
+                let key = key.ok_or(BadConditions::NoKey)?;
+                if first_shards != shards && id.shard_for(key, first_shards) != id.shard_for(key, shards) {
+                    sets.push(ShardSet::Topic { id, shards: first_shards, settled_among, first_shards });
+                }
+            }
         }
+        Ok(())
     }
 
     /// What they come to for an append to `shards`, in the region `here`.

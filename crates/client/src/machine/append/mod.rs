@@ -20,7 +20,7 @@ mod submit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Anchor, AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Time, WriterId};
+use sennit_wire::{Anchor, AppendId, Lane, Outage, Receipt, Refusal, Sequence, ShardRanges, Time, WriterId};
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
@@ -228,6 +228,9 @@ impl Appends {
         let (now, unknown, refused) = match view.outage {
             _ if view.is_shut_out() => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
             Some(outage) => (Time::NEVER, Unknown::Outage(outage), Refused::Outage(outage)),
+            None if view.is_barred_from(lane) => {
+                (now, Unknown::Outage(Outage::TokenUnknown), Refused::Outage(Outage::TokenUnknown))
+            }
             None => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
         };
         while let Some((batch, was_sent)) =

@@ -9,7 +9,7 @@ use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
 use super::{AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, Pending, WriterCore, key};
 use crate::machine::{ClientCore, SessionState};
-use crate::{AppendError, BadEntry, Refused};
+use crate::{AppendError, Refused};
 
 /// The room that an atomic append takes beyond its data.
 const ATOMIC_OVERHEAD_BYTES: usize = 256;
@@ -135,7 +135,7 @@ impl ClientCore {
     }
 
     /// Fails an entry that could not be submitted. As after any failure, the writer takes no more.
-    pub fn refuse_numbered(&mut self, named: &NamedWriter, mistake: BadEntry) -> Pending {
+    pub fn refuse_numbered(&mut self, named: &NamedWriter, mistake: AppendError) -> Pending {
         let id = named.id();
         self.appends.writers.entry(id).or_insert_with(|| WriterCore::new(id, self.view.layout.lanes));
         self.refuse(Sender { session: named.session(), writer: id, number: 0 }, mistake)

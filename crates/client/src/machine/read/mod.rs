@@ -11,6 +11,7 @@ mod deps;
 mod end;
 mod entry;
 mod frontier;
+mod lead;
 mod lease;
 mod merge;
 mod open;
@@ -31,6 +32,7 @@ use self::admissions::admitted;
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
+use self::lead::Lead;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 pub(super) use self::page::DecodedPage;
@@ -62,8 +64,10 @@ pub struct ReaderCore {
     awaited: PerOrigin<u64>,
     /// It moves only as entries are taken.
     bookmark: Bookmark,
-    /// It wants the oldest entries that are left and has merged none, so it may still move its start.
+    /// It wants the oldest entries that are left and has none ready, so it may still move its start.
     is_seeking: bool,
+    /// While it is seeking, once it has found the log to be trimmed.
+    lead: Option<Lead>,
     /// While it is seeking, and has yet to hear how far each shard is trimmed.
     find_cutoffs: Option<FindCutoffs>,
     /// It has an end, but began before that could be found.
@@ -109,6 +113,7 @@ impl ReaderCore {
             awaited: PerOrigin::default(),
             bookmark,
             is_seeking: false,
+            lead: None,
             find_cutoffs: None,
             end_search: None,
             following_since: None,
@@ -141,6 +146,7 @@ impl ReaderCore {
     /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
     pub fn resume(&mut self, until: Until) {
         self.ready.clear();
+        self.lead = None;
         (self.until, self.stop, self.ending, self.reopening) = (until, None, None, Some(Reopening::Due));
     }
 
@@ -240,8 +246,33 @@ impl ReaderCore {
             }
         }
         if !self.ready.is_empty() {
-            (self.is_seeking, self.stalled_since) = (false, None);
+            self.stalled_since = None;
+            match &mut self.lead {
+                Some(lead) => lead.hold(&mut self.ready),
+                None => self.is_seeking = false,
+            }
         }
+    }
+
+    /// Makes the entries that were held back ready, once the reader is far enough ahead of retention or has ended.
+    fn end_lead_if_due(&mut self, ctx: &mut OpContext) {
+        let Some(lead) = &mut self.lead else { return };
+        let has_fetched_all = self.merge.cursors().all(|cursor| cursor.first_end.is_some());
+        if self.ending.is_some()
+            || has_fetched_all
+            || lead.is_full(ctx.view.tuning.reader_bytes)
+            || ctx.has_come(lead.deadline)
+        {
+            self.ready = lead.take();
+            (self.lead, self.is_seeking) = (None, self.ready.is_empty());
+        }
+    }
+
+    /// Begins again from the bookmark, which has been moved past what is trimmed. Nothing has been delivered.
+    fn move_on(&mut self, ctx: &mut OpContext) {
+        self.lead.get_or_insert_with(|| Lead::new(ctx.now)).take();
+        self.anchors = self.bookmark.anchors.0;
+        self.begin_again(ctx, self.bookmark.began);
     }
 
     /// Takes pages from the client and asks it for more. Returns whether another merge is called for.
@@ -251,7 +282,9 @@ impl ReaderCore {
         } else if self.reopening.is_some() {
             return self.reopen(client, now);
         }
-        let has_news = self.exchange_at(&mut client.ctx(self.mailbox, now));
+        let ctx = &mut client.ctx(self.mailbox, now);
+        let has_news = self.exchange_at(ctx);
+        self.end_lead_if_due(ctx);
         if self.ending.is_some() {
             client.close(self.mailbox);
         }
@@ -265,7 +298,7 @@ impl ReaderCore {
             Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
             Some(Stop::Failed(error)) => Err(error),
         };
-        if self.is_seeking {
+        if self.is_seeking && self.lead.as_ref().is_none_or(Lead::is_empty) {
             self.anchor_start(ctx.view);
         }
         if let Ok(Some(has_news)) = outcome {
@@ -289,7 +322,7 @@ impl ReaderCore {
     fn skip(&mut self, ctx: &mut OpContext, cutoffs: Vec<SharedCutoff>) {
         if !cutoffs.is_empty() {
             skip_cutoffs(&mut self.bookmark, cutoffs);
-            self.begin_again(ctx, self.merge.position);
+            self.move_on(ctx);
         }
     }
 
@@ -314,14 +347,14 @@ impl ReaderCore {
             self.lanes = self.scope.lanes(ctx.view)?;
             self.begin_again(ctx, self.merge.position);
         }
-        let mut start = self.merge.position;
+        let mut start = PerOrigin::default();
         has_news |= self.take_answers(ctx, &mut start)?;
         if self.resume_search.is_some() || self.reopening.is_some() {
             return Ok(true);
         }
-        if start != self.merge.position {
+        if !self.merge.position.covers(&start) {
             self.bookmark.began.merge(&start);
-            self.begin_again(ctx, start);
+            self.move_on(ctx);
         }
         if let Some(find) = &mut self.find_cutoffs
             && let Some(cutoffs) = find.poll(ctx, &self.lanes)?
@@ -341,7 +374,12 @@ impl ReaderCore {
             && self.merge.is_following()
             && ctx.has_come(*self.following_since.get_or_insert(ctx.now) + ctx.view.tuning.timeout)
         {
-            return Err(ReadError::EndUnknown(search.awaited(ctx)));
+            let lane = search.awaited(ctx);
+            return Err(if ctx.view.is_barred_from(lane) {
+                Outage::TokenUnknown.into()
+            } else {
+                ReadError::EndUnknown(lane)
+            });
         }
         let newest = self.merge.newest.clock;
         self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
@@ -461,6 +499,8 @@ impl ReaderCore {
         }
         if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
             return Ok(());
+        } else if ctx.calls.is_barred(ctx.mailbox, ctx.view) {
+            return Err(Outage::TokenUnknown.into());
         }
         if let Some(search) = &self.end_search {
             return Err(ReadError::EndUnknown(search.awaited(ctx)));

@@ -286,6 +286,7 @@ impl World {
                     || lines.all(|line| line.unfounded.is_some_and(|(first, last)| last - first >= ms(1000)))
             }
             Outage::Stopped | Outage::RolledBack => !self.is_checked,
+            Outage::TokenUnknown => false,
         }
     }
 }

@@ -1,0 +1,25 @@
+//! `sennit admin set`, and the settings that `sennit admin found` gives a new region.
+
+use crate::rig::{EAST, Rig};
+
+#[tokio::test]
+async fn settings_are_changed_by_a_command_and_shown_by_status() {
+    let rig = Rig::one_region(|plan| plan.settings.retain_bytes = Some(1 << 30)).await;
+    let shell = &rig.shell;
+    shell.run("admin set").await.fails(2, "name a setting");
+    shell.run("admin set --retain-age 0s").await.fails(2, "say `none`");
+    shell.run("admin found --retain-age 1h").await.fails(1, "use `sennit admin set`");
+    shell.run("admin set --retain-age 7d").await.succeeds();
+    let status = shell.run("status --wait 30").await.succeeds();
+    assert!(status.contains("settings: retain-age 7days, retain-bytes 1GiB, bucket none"), "{status}");
+
+    std::fs::create_dir(shell.path("east-bucket")).unwrap();
+    shell.run("admin set --retain-bytes none --bucket {region}-bucket").await.succeeds();
+    shell.run("append --shard 0 kept").await.succeeds();
+    rig.until(EAST, "an upload", |view| view.reports().any(|it| it.bucket.uploaded_bytes > 0)).await;
+    assert!(shell.path("east-bucket").read_dir().unwrap().next().is_some());
+    let settings = &shell.run("status --wait 30 --json").await.json()[0]["regions"][0]["settings"];
+    assert!(
+        settings["retain_bytes"].is_null() && settings["bucket"].as_str().unwrap().ends_with("/east-bucket")
+    );
+}
