@@ -152,6 +152,8 @@ async fn s3_that_dies_hangs_errs_or_lies_stops_no_append_and_loses_nothing() {
     for fault in [Some(S3Fault::Damage), Some(S3Fault::Errors), Some(S3Fault::Hang), None] {
         let is_evicted = |view: &View| view.reports().all(|it| it.disk.used_bytes < 6 * MIB);
         rig.until(EAST, "the old entries to leave the disks", is_evicted).await;
+        // A reader of the load that is still among those entries would need the bucket too.
+        rig.progress().await;
         let before = errors().await;
         match fault {
             Some(fault) => s3.inflict(fault).await,
