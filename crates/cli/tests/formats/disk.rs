@@ -42,7 +42,7 @@ async fn folders_of_every_release_are_read_back_and_written_to() {
 #[tokio::test]
 async fn folders_of_this_program_are_read_back_and_written_to() {
     let (scratch, package) = (TempDir::new().unwrap(), env!("CARGO_PKG_VERSION"));
-    let is_kept = is_recording() && package != "0.2.0" && releases().all(|release| release != package);
+    let is_kept = is_recording() && releases().all(|release| release != package);
     let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
     record(&folders).await;
     fs::write(folders.join(version::SCHEMA_FILE), version::schema(PROTOCOL_VERSION)).unwrap();
