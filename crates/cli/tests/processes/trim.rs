@@ -139,13 +139,13 @@ async fn a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed() {
     .await;
     let ledger = rig.client(EAST).create_topic_with("ledger", 1, Retain::Forever).await.unwrap();
     let mut poured = 0;
-    until("the disk to fill", async || {
+    // Checkpoints repeat uncommitted records, so a burst can fill the disk until compaction has dropped those copies.
+    until("the disk to fill with at least 16 MiB of entries", async || {
         let outcome = pour(&rig, EAST, &ledger).await;
         poured += usize::from(outcome.is_ok());
-        outcome.is_err_and(|error| error.to_string().contains("disk is full"))
+        poured >= 16 && outcome.is_err_and(|error| error.to_string().contains("disk is full"))
     })
     .await;
-    assert!(poured >= 16, "it took only {poured} MiB");
     let read = rig.shell.run("read --topic ledger --json --bookmark all").await.json().len();
     assert!(read >= poured * 64, "{read} entries are left of {poured} MiB");
 
