@@ -12,6 +12,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Stalls and other bugs
 
+- `a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed` fails about one run in six, and did before 0.3's last fixes. A 24 MiB quota first refuses at 14 to 19 MiB, and the test wants 16. Checkpoints copy its bursts faster than compaction frees them.
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
@@ -43,4 +44,4 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
 
-- Random seeds give each region its settings once. Only scripts change them later.
+- Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.

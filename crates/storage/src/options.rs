@@ -14,6 +14,8 @@ const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
 /// A smaller `local_bytes`, which only tests have, makes segments no smaller.
 const MIN_LOCAL_BYTES: u64 = 128 << 10;
 
+/// `retain_bytes`, `retain_age` and `has_bucket` are not a node's own. They follow its region's
+/// [settings](crate::Store::set_settings), and only size the store's files and start its jobs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
     /// The size of a log file. It is lowered to an eighth of `retain_bytes`, `max_bytes` or `local_bytes`, since space is freed by the segment.

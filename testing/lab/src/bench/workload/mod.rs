@@ -167,8 +167,7 @@ impl Workload {
 impl ClusterShape {
     /// Whether the nodes drop old entries.
     pub(super) fn trims(&self) -> bool {
-        let storage = self.node.get("storage").and_then(toml::Value::as_table);
-        storage.is_some_and(|storage| storage.keys().any(|key| key.starts_with("retain_")))
+        self.settings.retain_age.is_some() || self.settings.retain_bytes.is_some()
     }
 }
 
