@@ -12,7 +12,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Stalls and other bugs
 
-- `a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed` fails about one run in six, and did before 0.3's last fixes. A 24 MiB quota first refuses at 14 to 19 MiB, and the test wants 16. Checkpoints copy its bursts faster than compaction frees them.
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
