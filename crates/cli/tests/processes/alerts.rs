@@ -333,6 +333,7 @@ async fn absent_bucket() -> Prometheus {
     prometheus.assert_firing(&rig, "SennitBackupBehind", "");
 
     std::fs::create_dir(&folder).unwrap();
+    rig.probe(EAST, &[0]).await;
     rig.until(EAST, "the uploads", |view| view.reports().all(|it| it.bucket.lag_ms == 0)).await;
     std::fs::rename(&folder, scratch.shell().path("elsewhere")).unwrap();
     rig.until(EAST, "a node to notice", |view| view.reports().any(|it| it.bucket.lacks_identity)).await;
