@@ -57,4 +57,5 @@ otherwise end all appends. Even then a node evicts only what it has just read.
 
 - We expected one step of verification to find the extent of an emptied bucket. Cached directories made it go object by object, it ran out of steps, and `status` said healthy. A step that finds a loss is now followed by another at once.
 - A replacement was first to name only the objects that its search could find. But a read that is damaged on its way looks like a loss, and the replacement would then have hidden intact objects for good. It also names the root that it cuts into.
+- We first had a node evict everything only while it was refusing appends (BUG-203). On real disks of 1 GiB, two nodes of three then stopped 1 MB outside their reserve. It now goes on until a segment fits.
 - Vouchers had counted uploaded records as their own. Without that, no extent that straddled the archive's end was ever released (11 seeds of 300). The releaser now reads that part itself.

@@ -592,7 +592,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-202, critical** (data loss, never released). **What a bucket had lost was never uploaded again, and most losses went unnoticed.** Heads now scrub their objects, and commit replacements.
   Tests: the rest of `testing/sim/tests/bucket_losses.rs`, and mutants 303 to 305 and 308.
 - **BUG-203, high** (outage, never released). **Small full disks stayed full after the bucket returned.** Eviction had met its target with parts of every segment, which compaction had no room to
-  rewrite. A full node now evicts all that it can. Found by outside testing. Test: `small_full_disks_take_appends_again_once_the_bucket_is_back`, and mutant 306.
+  rewrite. A node without room for another segment now evicts all that it can. Found by outside testing. Test: `small_full_disks_take_appends_again_once_the_bucket_is_back`, and mutant 306.
 - **BUG-204, critical** (wrong answer, never released). **A restore brought trimmed entries back in silence if a file of cutoffs was lost.** Found by outside testing.
   [A manifest now has all of its lane's trims](171-a-restore-goes-on-to-the-last-point-before-a-loss.md). Test: `a_restore_brings_back_no_trimmed_entry_in_silence`, and mutant 307.
 - **BUG-205, high** (never released). **One damaged object or manifest failed a whole restore, and a restore that was killed late could not be run again.** Found by outside testing.

@@ -29,6 +29,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
 - A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
+- A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
 - The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
 - A bucket that has any history cannot be removed, even while the disks have all of it.

@@ -303,6 +303,11 @@ fn small_full_disks_take_appends_again_once_the_bucket_is_back() {
     world.run_for(10 * SECOND);
     world.clear_filter();
     await_uploads(&mut world);
+    world.run_for(5 * SECOND);
+    // A disk that had only just left its reserve would be full again at once.
+    for node in world.nodes_of(EAST) {
+        assert!(world.server(node).unwrap().store().spare_bytes() >= 2 << 20, "{}", world.status());
+    }
     assert!(is_taken(&mut world, 0));
 }
 

@@ -18,7 +18,7 @@ mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, Space, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
     BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp, Stream, Wire,
 };
@@ -162,7 +162,7 @@ fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
     if used_bytes <= ctx.store.cache_limit_bytes() {
         return;
     }
-    let (cache_bytes, unshipped_bytes) = if ctx.store.space() != Space::Plenty {
+    let (cache_bytes, unshipped_bytes) = if !ctx.store.has_spare_segment() {
         // Compaction may have no room, and then only a segment that is evicted whole frees any.
         (0, 0)
     } else if RangeMap::has_loss_in_bucket(ctx) || lost_records(ctx) > 0 {

@@ -19,6 +19,11 @@ impl Store {
         self.options.has_bucket && self.used_bytes() > self.cache_limit_bytes() / 2 * 3
     }
 
+    /// Whether the disk has room for one more segment, besides its reserve.
+    pub fn has_spare_segment(&self) -> bool {
+        self.spare_bytes() >= self.options.full_segment_bytes()
+    }
+
     /// A disk is kept half empty. That half takes the appends while space is being freed.
     pub fn cache_limit_bytes(&self) -> u64 {
         (self.room_bytes() / 2).min(self.options.local_bytes.unwrap_or(u64::MAX))
