@@ -30,7 +30,7 @@ Without that, each restart would copy back whatever its neighbours had yet to ev
 ## Whose bucket it is
 
 A marker file bears the region's UUID, and no job writes or calls anything lost without it. An emptied bucket has lost its marker too, so something must write it again. An operator's command would
-leave the disks unprotected until someone woke up. So the lowest node writes it, once most nodes miss it and none finds it. If every mount is bare, one bare folder is marked. That costs only uploads,
+leave the disks unprotected until someone woke up. So the lowest node writes it, once most nodes have missed it for 2 s and none finds it. If every mount is bare, one bare folder is marked. That costs only uploads,
 since the other nodes cannot read them, and so keep their copies.
 
 ## Replacing an object
@@ -56,6 +56,8 @@ otherwise end all appends. Even then a node evicts only what it has just read.
 ## Wrong guesses
 
 - We expected one step of verification to find the extent of an emptied bucket. Cached directories made it go object by object, it ran out of steps, and `status` said healthy. A step that finds a loss is now followed by another at once.
-- A replacement was first to name only the objects that its search could find. But a read that is damaged on its way looks like a loss, and the replacement would then have hidden intact objects for good. It also names the root that it cuts into.
+- A replacement was first to name only the objects that its search could find. But a read that is damaged on its way looks like a loss, and the replacement would then have hidden intact objects for good. It also names the object that it cuts into.
+- We took the object before a lost one to name all that the lost one had. It does not name a replacement that was committed between the two. With real nodes, a restore then lacked records that were
+  in the bucket (BUG-206). A read that meets a loss now lists for any object that has its record. A scrub does not, and uses no cached directory, so that the tree is repaired.
 - We first had a node evict everything only while it was refusing appends (BUG-203). On real disks of 1 GiB, two nodes of three then stopped 1 MB outside their reserve. It now goes on until a segment fits.
 - Vouchers had counted uploaded records as their own. Without that, no extent that straddled the archive's end was ever released (11 seeds of 300). The releaser now reads that part itself.

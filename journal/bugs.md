@@ -597,6 +597,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   [A manifest now has all of its lane's trims](171-a-restore-goes-on-to-the-last-point-before-a-loss.md). Test: `a_restore_brings_back_no_trimmed_entry_in_silence`, and mutant 307.
 - **BUG-205, high** (never released). **One damaged object or manifest failed a whole restore, and a restore that was killed late could not be run again.** Found by outside testing.
   Tests: `a_restore_names_a_lost_object_and_goes_on_to_the_last_point_before_it`, `a_restore_needs_no_one_manifest`, `a_restore_says_what_is_lost_and_can_be_run_again`.
+- **BUG-206, critical** (data loss, never released). **One lost object could hide an earlier replacement.** Found by emptying, and then damaging, the bucket of real nodes under load.
+  Test: `a_lost_object_hides_no_replacement`, and mutant 309.
 - **BUG-210, critical** (outage, then loss). **An excluded node that returned with a higher controller epoch stopped every lane,** and `status` said to wipe the nodes that had been serving.
   Found by outside testing. Controller epochs are now [compared by ancestry](174-histories-are-compared-by-ancestry.md).
   Tests: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`, `a_region_that_starts_with_two_histories_waits_for_an_operator_to_choose`.

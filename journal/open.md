@@ -19,7 +19,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
 - Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
 - Two adjacent lost objects with a failover between them can hide older, intact objects until they are replaced. A restore then stops earlier than it need.
-- While an object's directory is lost, each read of the older objects that only it named lists the stream's folder.
+- A replacement that only a lost object named is found by readers and restores, but `status` calls its records lost until a disk or another region supplies them again. If the object that it had replaced is damaged
+  only in a block, readers do not find it either.
+- While an object's directory is lost, each read of the older objects that only it named lists the stream's folder, and downloads a whole object.
 ## Missed targets
 
 ## Doubts

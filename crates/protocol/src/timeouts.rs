@@ -237,6 +237,8 @@ pub const MANIFEST_REWRITE_INTERVAL: Duration = Duration::from_secs(60);
 pub const MARKER_INTERVAL: Duration = Duration::from_secs(5);
 /// The same, while some node misses it.
 pub const MARKER_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// A bucket that had objects is marked again once most nodes have missed the marker for this long.
+pub const MARKER_WRITE_DELAY: Duration = Duration::from_secs(2);
 /// The least time between two steps of the scrub of one stream's objects.
 pub const BUCKET_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// A scrub waits this long after the bucket has failed it.
@@ -246,7 +248,7 @@ pub const BUCKET_SCRUB_BLOCK_TIME: Duration = Duration::from_millis(50);
 /// How often a head verifies a stream's oldest object, which a bucket's lifecycle rule would take first.
 pub const OLDEST_OBJECT_INTERVAL: Duration = Duration::from_secs(60);
 /// How often a node looks again for objects that seem to be lost.
-pub const LOST_OBJECT_INTERVAL: Duration = Duration::from_secs(1);
+pub const LOST_OBJECT_INTERVAL: Duration = Duration::from_secs(3);
 
 // Reads
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sennit_protocol::messages::{ArchiveMessage, Message};
+use sennit_protocol::restore::Backup;
 use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
 use sennit_wire::{Lane, Origin, Stream};
 
@@ -330,4 +331,32 @@ fn a_replacement_for_part_of_an_object_does_not_hide_the_rest() {
     world.put_back_objects();
     await_uploads(&mut world);
     assert_eq!(world.replay(EAST, &[0]), appends);
+}
+
+/// The disks replace the end of the stream at once, new objects follow, and only then does the other region supply the
+/// rest. So the objects just before the next one do not name those replacements.
+#[test]
+fn a_lost_object_hides_no_replacement() {
+    for count in [4, 8, 12, 16] {
+        let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::plain(2) }, Some(256 << 10));
+        append(&mut world, 100);
+        await_uploads(&mut world);
+        world.isolate(CENTRAL);
+        world.empty_bucket(EAST);
+        await_problem(&mut world, "has lost");
+        append(&mut world, count);
+        world.run_for(SECOND);
+        world.mend_all();
+        await_uploads(&mut world);
+        append(&mut world, 30);
+        await_uploads(&mut world);
+        let backup = Backup::find_all(world.bucket()).unwrap().remove(0);
+        for path in objects(&world) {
+            let bucket = world.bucket().clone();
+            ObjectHarm::Delete.apply(&bucket, &path);
+            let losses = backup.find_losses(&bucket, STREAM).unwrap();
+            let last: u64 = path.rsplit(['/', '-']).nth(1).unwrap().parse().unwrap();
+            assert!(losses.iter().all(|it| *it.records.end() == last), "without {path}: {losses:?}");
+        }
+    }
 }

@@ -7,7 +7,7 @@
 //! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
 //! | The objects after a lost one         | Whoever found that | At once                            |
 //! | Every object, round and round        | Its lane's head    | At a steady pace                   |
-//! | What seems to be lost                | Whoever found that, and the head | Each second          |
+//! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
 //!
 //! A bucket gets the marker only when most of the region's nodes miss it, and none finds it. So a bucket that is new or
 //! was emptied is taken into use, and a folder that one node has in its place is not. If that ever goes wrong, only
@@ -23,7 +23,7 @@ use sennit_wire::{Index, Stream, Time};
 use crate::context::{NodeContext, RangeMap};
 use crate::timeouts::{
     BUCKET_SCRUB_BLOCK_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
-    MARKER_INTERVAL, MARKER_RETRY_INTERVAL, OLDEST_OBJECT_INTERVAL,
+    MARKER_INTERVAL, MARKER_RETRY_INTERVAL, MARKER_WRITE_DELAY, OLDEST_OBJECT_INTERVAL,
 };
 
 /// For all of a node's streams together. Its disk is scrubbed as fast.
@@ -33,6 +33,8 @@ const SCRUB_BYTES_PER_MS: u64 = 4096;
 pub(super) struct Scrubber {
     marker_check: Option<Ticket>,
     marker_checked_at: Option<Time>,
+    /// Since when it has been this node's turn to write the marker.
+    missed_since: Option<Time>,
     streams: BTreeMap<Stream, StreamScrub>,
 }
 
@@ -96,10 +98,15 @@ impl Scrubber {
         {
             return;
         }
-        let is_to_be_written = ctx.store.marker() == Marker::Absent
+        let is_missed = ctx.store.marker() == Marker::Absent
             && with(Marker::Present).next().is_none()
             && 2 * with(Marker::Absent).count() > ctx.map.present_nodes().count()
             && with(Marker::Absent).all(|(node, _)| node >= ctx.me.node);
+        self.missed_since = is_missed.then(|| self.missed_since.unwrap_or(ctx.now));
+        // What the others found may be out of date. A new region has no right bucket to be mistaken about.
+        let is_to_be_written = self
+            .missed_since
+            .is_some_and(|since| ctx.now - since >= MARKER_WRITE_DELAY || self.streams.is_empty());
         self.marker_check = Some(ctx.store.check_marker(ctx.region_uuid(), is_to_be_written));
     }
 

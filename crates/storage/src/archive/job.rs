@@ -99,7 +99,7 @@ impl Task {
                 reader.check(bucket, &object).map(|()| Product::Nothing)
             }
             Self::Verify(reader, records) => {
-                let verified = reader.verify(bucket, records)?;
+                let verified = ArchiveReader { takes_any_holder: false, ..reader }.verify(bucket, records)?;
                 expect_marker().map(|()| Product::Verified(verified))
             }
             Self::Publish(publication) => {

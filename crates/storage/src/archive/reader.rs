@@ -8,7 +8,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
+use sennit_wire::{Index, Position, Record, Seek, Stamp, Stream, StreamState};
 
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, sortable};
@@ -34,6 +34,9 @@ pub struct ArchiveReader {
     pub(crate) stream: Stream,
     pub(crate) archive: Arc<Archive>,
     pub(crate) cache: Arc<ObjectCache>,
+    /// Whether an object that no directory names may stand in for a lost one. A node's own verification takes none, so
+    /// that the lane commits a replacement.
+    pub(crate) takes_any_holder: bool,
 }
 
 /// Records that an archive should have, and that the bucket has lost. It is the cause inside an [`io::Error`].
@@ -105,6 +108,7 @@ impl ArchiveReader {
             folder,
             stream,
             archive: Arc::new(archive),
+            takes_any_holder: true,
             cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)),
         }
     }
@@ -195,11 +199,11 @@ impl ArchiveReader {
             place.passed.extend(passed.iter().filter(|object| object.last() > known));
             place.from = place.from.max(place.passed.last().map_or(0, Object::last) + 1);
             let is_new = |object: &Object| place.holder().is_none() && !place.path.contains(object);
-            let Some(next) = reaching.first().copied().filter(is_new) else { return Ok(place) };
+            let Some(next) = reaching.first().copied().filter(is_new) else { break };
             visit(reaching);
             place.path.push(next);
             if next.first <= place.from {
-                return Ok(place);
+                break;
             }
             objects = match unless_lost(self.directory(bucket, &next))? {
                 Some(directory) if stops_at(&next, &directory) => return Ok(place),
@@ -210,28 +214,71 @@ impl ArchiveReader {
                 }
             };
         }
+        if self.takes_any_holder
+            && let Some(holder) = place.holder()
+        {
+            place.has_listed |= unless_lost(self.directory(bucket, holder))?.is_none();
+        }
+        // A lost directory may have been the only one to name some replacement.
+        while place.has_listed
+            && self.takes_any_holder
+            && let Some(holder) = self.list_holder(bucket, &place)?
+        {
+            if seek.is_reached_by(&holder.end) {
+                place.path.insert(0, holder);
+                break;
+            }
+            place.passed.push(holder);
+            place.from = holder.last() + 1;
+        }
+        Ok(place)
     }
 
     /// Stands in for the list in a lost directory: the newest intact object before the lost one, and all that it names.
-    ///
-    /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
-    /// head writes a generation's records (R2), so an object that ends in the generation of the record before `lost`
-    /// is of the same log.
     fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<Vec<Object>> {
         reached!("the objects before a lost one were found by listing");
-        let folder = self.folder.of_stream(self.stream);
-        for name in bucket.list(&folder, &sortable(lost.first))?.iter().rev().take(MAX_OBJECTS_AT_ONCE) {
-            if let Some(bytes) = unless_lost(bucket.get(&format!("{folder}/{name}"), None))?
-                && let Some(object) = read_trailer(&bytes)
-                && object.end.position.generation == lost.previous
+        let names = bucket.list(&self.folder.of_stream(self.stream), &sortable(lost.first))?;
+        let Some((object, directory)) = self.first_intact(bucket, names.iter().rev(), &[*lost])? else {
+            return Ok(Vec::new());
+        };
+        Ok(directory.earlier.into_iter().filter(|it| it.last() < object.first).chain([object]).collect())
+    }
+
+    /// An intact object that has the record at which a search ended.
+    fn list_holder(&self, bucket: &dyn Bucket, place: &Place) -> io::Result<Option<Object>> {
+        let end = place.path.first().map_or(0, |root| root.last() + 1);
+        let (names, start) =
+            (bucket.list(&self.folder.of_stream(self.stream), &sortable(end))?, sortable(place.from));
+        let found = self.first_intact(bucket, names.iter().filter(|name| **name >= start), &place.path)?;
+        Ok(found.map(|(object, _)| object).filter(|object| object.first <= place.from))
+    }
+
+    /// The first of these objects that is intact, and is of the same log as one that is `known`.
+    ///
+    /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
+    /// head writes a generation's records (R2). So a record is of the same log as any later one of its generation.
+    fn first_intact<'a>(
+        &self,
+        bucket: &dyn Bucket,
+        names: impl Iterator<Item = &'a String>,
+        known: &[Object],
+    ) -> io::Result<Option<(Object, ObjectDirectory)>> {
+        let before = |it: &Object| Position { generation: it.previous, index: it.first - 1 };
+        let is_known = |end: Position| {
+            let mut records = known.iter().flat_map(|it| [before(it), it.end.position]);
+            records.any(|it| it.generation == end.generation && it.index >= end.index)
+        };
+        for name in names.take(MAX_OBJECTS_AT_ONCE) {
+            let path = format!("{}/{name}", self.folder.of_stream(self.stream));
+            if let Some(bytes) = unless_lost(bucket.get(&path, None))?
+                && let Some(object) = read_trailer(&bytes).filter(|it| is_known(it.end.position))
                 && let Some(directory) = object.directory.value::<ObjectDirectory>(0, &bytes)
                 && directory.blocks.iter().all(|(_, block)| block.open(0, &bytes).is_some())
             {
-                let earlier = directory.earlier.into_iter().filter(|it| it.last() < object.first);
-                return Ok(earlier.chain([object]).collect());
+                return Ok(Some((object, directory)));
             }
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
     /// The object at which a search ended.
@@ -263,7 +310,7 @@ impl ArchiveReader {
     ) -> io::Result<(Vec<Object>, Option<Object>)> {
         let place = self.find(bucket, first)?;
         let is_adjacent = place.passed.last().map_or(0, Object::last) + 1 == first;
-        let cut_into = place.path.first().copied().filter(|_| !is_adjacent);
+        let cut_into = place.holder().or(place.path.last()).copied().filter(|_| !is_adjacent);
         Ok((place.passed, cut_into))
     }
 
@@ -298,17 +345,18 @@ impl ArchiveReader {
         self.load::<ObjectDirectory>(bucket, object, &object.directory).map(drop)
     }
 
-    /// Reads the records' objects from the bucket, and never from the cache. It stops early after about an object's
+    /// Reads the records' objects from the bucket, and uses nothing that an earlier call has cached. It stops early after about an object's
     /// worth of bytes.
     pub fn verify(&self, bucket: &dyn Bucket, records: RangeInclusive<Index>) -> io::Result<Verified> {
+        let reader = Self { cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)), ..self.clone() };
         let mut found = Verified { next: *records.start(), ..Verified::default() };
         for _ in 0..MAX_OBJECTS_AT_ONCE {
             if found.next > self.archive.index().min(*records.end()) || found.read_bytes >= MAX_OBJECT_BYTES {
                 break;
             }
-            let place = self.find(bucket, found.next)?;
+            let place = reader.find(bucket, found.next)?;
             found.has_listed |= place.has_listed;
-            if let Err(error) = self.verify_object(bucket, &place, *records.end(), &mut found) {
+            if let Err(error) = reader.verify_object(bucket, &place, *records.end(), &mut found) {
                 let Some(lost) = Lost::in_error(&error) else { return Err(error) };
                 let lost = Lost { records: found.next..=*lost.records.end(), ..lost.clone() };
                 found.next = lost.records.end() + 1;
@@ -328,7 +376,7 @@ impl ArchiveReader {
     ) -> io::Result<()> {
         let object = place.holder().ok_or_else(|| self.gap_at(place))?;
         let (path, explain) = (self.folder.path_of(self.stream, object), |error| self.explain(error, place));
-        let directory: ObjectDirectory = self.load(bucket, object, &object.directory).map_err(explain)?;
+        let directory = self.directory(bucket, object).map_err(explain)?;
         for (end, block) in directory.blocks.iter().filter(|(end, _)| end.position.index >= place.from) {
             let stored = bucket.get(&path, Some(block.range())).map_err(explain)?;
             found.read_bytes += stored.len() as u64;

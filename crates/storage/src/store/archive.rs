@@ -167,6 +167,7 @@ impl Store {
             stream,
             archive: self.archives.streams.get(&stream).map(|it| it.archive.clone()).unwrap_or_default(),
             cache,
+            takes_any_holder: true,
         }
     }
 
@@ -381,6 +382,9 @@ impl Store {
             result = Err(std::io::Error::other("the region has moved to another bucket"));
         } else if marker != Marker::Unknown {
             self.handle_marker(marker);
+        } else if result.is_err() && self.marker() == Marker::Absent {
+            // It may have come back, and a bucket must not be marked on old news.
+            self.handle_marker(Marker::Unknown);
         }
         let outcome = match (purpose, result.map(|product| *product)) {
             // Its records were trimmed while it was out, and their object may be gone.

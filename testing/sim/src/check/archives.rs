@@ -102,29 +102,35 @@ impl Archives {
             let (archived, latest) =
                 (archives.archived(region, stream), archive.latest().expect("it has one"));
             // A replacement must have its records, and hide no others.
-            if latest.first <= archived || has_leapt {
-                archives.judge_from(world, folder, stream, archive, first);
+            if latest.first <= archived {
+                archives.judge_records(world, folder, stream, archive, first..=archived);
             }
-            archives.judge_from(world, folder, stream, archive, first.max(latest.first.min(archived + 1)));
+            // One that was committed unseen could be for any record.
+            for index in (first..=archived).filter(|_| has_leapt) {
+                archives.judge_records(world, folder, stream, archive, index..=index);
+            }
+            let new = first.max(latest.first.min(archived + 1))..=archive.index();
+            archives.judge_records(world, folder, stream, archive, new);
             archives.archived.insert(key, archive.index());
         }
         world.checks.archives = archives;
     }
 
-    fn judge_from(
+    fn judge_records(
         &mut self,
         world: &World,
         folder: RegionFolder,
         stream: Stream,
         archive: &Archive,
-        mut next: Index,
+        indexes: RangeInclusive<Index>,
     ) {
+        let mut next = *indexes.start();
         let (key, truth) = ((folder.region, stream), world.checks.commits.records(stream));
         let reader = ArchiveReader::new(folder, stream, archive.clone());
         let bucket = Watched { bucket: world.bucket(), harmed: &self.harmed, last_read: Mutex::default() };
         let admitted = world.checks.admissions.admitted_by(folder.region)[stream.origin];
         let archived = self.archived(folder.region, stream);
-        while next <= archive.index() {
+        while next <= *indexes.end() {
             let records = reader.records_from(&bucket, next).unwrap_or_default();
             assert!(
                 !records.is_empty(),

@@ -144,6 +144,14 @@ impl Losses {
         } else if others.is_empty() && self.random.bool() {
             world.empty_bucket(region);
             self.count("buckets emptied and filled again");
+        } else if others.is_empty() {
+            let paths: Vec<_> = repairable.iter().map(|(path, ..)| String::clone(path)).collect();
+            for path in paths {
+                if self.random.one_in(3) && world.bucket().objects().contains_key(&path) {
+                    world.harm_object(&path, self.random.pick(&ObjectHarm::ALL));
+                    self.count("objects harmed and replaced");
+                }
+            }
         } else {
             let path = repairable[self.random.usize(..repairable.len())].0.clone();
             world.harm_object(&path, self.random.pick(&ObjectHarm::ALL));
