@@ -324,3 +324,23 @@ fn no_new_generation_names_an_excluded_node() {
     assert_eq!(world.replay(EAST, &SHARDS), history);
     world.finish();
 }
+
+#[test]
+fn nor_does_the_first_map_of_a_leader_that_has_never_heard_from_it() {
+    let mut world = World::healthy(Shape::of(&[5], 4, 4));
+    let session = world.new_session(EAST);
+    let history = append_everywhere(&mut world, session);
+    let missing = world.replicas(EAST, Lane(0))[2];
+    cut_power(&mut world, &[missing]);
+    world.outwait(|world| {
+        world.order(EAST, AdminCommand::Exclude(missing));
+        world.leader(EAST).is_none().then(|| "there is no controller".into())
+    });
+    // The leader would give any other silent member a failure timeout to be heard from.
+    let is_soon = world.run_at_most(world.shape().tuning.failure_timeout / 2, |world| {
+        (0..4).map(Lane).all(|lane| is_serving(world, lane) && !world.replicas(EAST, lane).contains(&missing))
+    });
+    assert!(is_soon, "{}", world.status());
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}
