@@ -417,7 +417,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   for one failure timeout, and no other disk could account for those (seeds 20107195, 20107283 and 20120131).
   Test: `no_new_generation_names_an_excluded_node`.
 - **BUG-122, high** (outage, was C1). **Disks stayed full if every member of a lane was a learner with a full disk.** Only a former member had the oldest
-  records, and the head asked only members to work out a trim. It now asks every node. Test: seed 18813 in `regressions.txt`.
+  records, and the head asked only members to work out a trim. It now asks every node. Test: `retention_trims_a_lane_whose_history_is_all_on_former_members`, and mutant 84.
 - **BUG-123, high** (outage, was S4). **A lane could fail to open for ever.** Its uncommitted records took longer than the failure timeout to reach a follower,
   which was blamed, and the next generation sent them again (seeds 21005574 and 21403366). Each such generation now doubles the next one's time.
   Test: `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
@@ -466,14 +466,14 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   about 17 more). It now fetches the lane's state first.
   Test: the simulator, with its seed in `regressions.txt`.
 - **BUG-144, high** (hang, was S16). **A resumed search began in a gap,** so its reader never heard of the records before that, and two nodes sent it to each other (seed 25351726).
-  Test: the simulator, with its seed in `regressions.txt`.
+  Test: `a_search_that_found_nothing_before_a_gap_can_be_made_again`, and mutant 384.
 - **BUG-145, high** (outage, was S17). **A feed answered a trimmed seek with a redirect,** and a new replica went round two remote nodes while its own region had the records
   (seeds 25251146 and 26352267).
-  Test: the simulator, with its seed in `regressions.txt`.
+  Test: `a_new_gateway_comes_back_to_its_own_region_for_what_the_origin_has_trimmed`, and mutant 385.
 - **BUG-146, medium** (misleading, was S18). **`status` was healthy while a range was short of a copy.** An inventory promised records that its member then leapt over (seed 26700761).
   Test: the simulator, with its seed in `regressions.txt`.
 - **BUG-147, high** (hang, was S19). **A drain waited for a merge that no node could take** (seed 26451395).
-  Test: the simulator, with its seed in `regressions.txt`.
+  Test: `a_drain_does_not_wait_for_a_merge`, and mutant 386.
 - **BUG-148, medium** (late, was S20). **In a split, lanes moved dozens of times a second** among nodes that hovered at their share of the disk (seed 26351223). A node that was full
   is now given no lanes for three seconds.
   Test: the simulator, with its seed in `regressions.txt`.
@@ -653,3 +653,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Test: `a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins` (planted 340).
 - **BUG-225, high** (short of copies). **Repair could stick after an upgrade from 0.2 with retention on.** Found by outside testing. There is [no such upgrade](181-no-upgrade-from-0.2.md) any more.
   Test: `a_folder_of_release_0_2_is_refused_and_left_as_it_is`.
+- **BUG-250, high** (stall). **One entry of 1 MiB on links of 3 MB/s cost a healthy node its lanes,** and with a short `failure_timeout` stopped the lane. A follower that was still
+  receiving the record counted as silent. A link now reports each part that arrives ([186](186-a-node-that-is-receiving-is-not-silent.md)).
+  Tests: `testing/sim/tests/large_entries.rs`, `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside`, and mutants 103 and 380 to 383.

@@ -40,6 +40,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - Replays pick a replica at random, so twelve of them can take twice as long as an even spread would.
+- A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
 
 - Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests.

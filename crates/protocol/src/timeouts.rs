@@ -93,9 +93,8 @@ pub const OWN_PAUSE_THRESHOLD: Duration = Duration::from_millis(150);
 pub const REPLAN_INTERVAL: Duration = Duration::from_millis(40);
 /// How long a generation may take to commit its first record before another head is tried.
 pub const GENERATION_OPEN_TIMEOUT: Duration = Duration::from_secs(2);
-/// A generation cannot open until its members have the last one's uncommitted records, and a new one sends those
-/// again. So each that is replaced for holding up its own opening doubles the time that the next gets, up to this.
-pub const MAX_OPENING_GRACE: Duration = Duration::from_secs(8);
+/// The longest that a record or a new generation is waited for because a large message is still arriving.
+pub const MAX_TRANSFER_WAIT: Duration = Duration::from_secs(8);
 /// A node that is set aside must pass probes for this long, and for twice as long each time.
 pub const FIRST_PROBATION: Duration = Duration::from_secs(2);
 /// The doubling starts afresh for a node that has not been set aside for this long.

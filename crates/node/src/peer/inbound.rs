@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit::transport::StripedStream;
-use sennit_protocol::{Channel, Input};
+use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
 use tokio::task::{AbortHandle, spawn_local, yield_now};
@@ -91,6 +91,7 @@ async fn receive(
 ) -> Result<Infallible, ConnectionError> {
     let (mut receiver, byte_limit) = (FrameReceiver::new(MAX_FRAME_BYTES), ByteLimit::new(WAITING_BYTES));
     let (mut received_bytes, mut pulsed_bytes, mut is_quiet) = (0, 0, false);
+    let mut reported_parts = 0;
     let mut ack = pin!(sleep(Duration::ZERO));
     loop {
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
@@ -127,9 +128,17 @@ async fn receive(
         } else if std::mem::take(&mut is_quiet) {
             ack.set(sleep(until_wall_multiple(LINK_ACK_INTERVAL)));
         }
+        // A message that is slow to arrive must not pass for silence.
+        let parts = if channel == Channel::Data { receiver.arrived_bytes() / PART_BYTES } else { 0 };
+        if std::mem::replace(&mut reported_parts, parts) < parts {
+            inputs.push(Input::PeerPart(from));
+        }
         if !inputs.is_empty() {
             worker.shared.inbox.push_from_peer(inputs, byte_limit.take(held_bytes).await);
-            worker.notify_engine();
+            // A part alone can wait for the engine's next tick.
+            if held_bytes > 0 {
+                worker.notify_engine();
+            }
         }
         received_bytes += read_bytes as u64;
         if ack_is_due {

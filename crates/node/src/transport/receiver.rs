@@ -43,6 +43,11 @@ impl FrameReceiver {
         self.unfinished.as_ref().map_or(0, |(prefix, _)| prefix.length)
     }
 
+    /// How much of that message has arrived.
+    pub fn arrived_bytes(&self) -> usize {
+        self.unfinished.as_ref().map_or(0, |(_, message)| message.len())
+    }
+
     /// Reads all that has arrived, up to `limit_bytes`, and returns how much that was.
     pub fn poll_receive(
         &mut self,

@@ -107,3 +107,33 @@ async fn a_node_added_later_is_trusted_and_takes_over_from_one_that_leaves() {
     eventually(async || holds_a_lane(&client, newcomer.id).await).await;
     client.session().append(0, b"after").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside() {
+    const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+    let (fixture, mut relays) = (Fixture::plain(&[("east", 2)]), Vec::new());
+    for (from, to) in [("east-1", "east-2"), ("east-2", "east-1")] {
+        let relay = Relay::to(fixture.node(to).address.clone()).await;
+        relay.is_slow.store(true, SeqCst);
+        fixture.configure(from, |config| {
+            config.dial = [(to.into(), relay.address.clone())].into();
+            config.tuning.failure_timeout = FAILURE_TIMEOUT;
+        });
+        relays.push(relay);
+    }
+    let fixture = fixture.started();
+    let client = fixture.client("east", "").await;
+    client.session().append(0, b"before").await.unwrap();
+
+    // At most 200 kB/s on each connection.
+    relays.iter().for_each(|relay| relay.extra_pause_ms.store(15, SeqCst));
+    let (session, began) = (client.session(), std::time::Instant::now());
+    let mut append = std::pin::pin!(session.append(0, vec![7; 1 << 20]));
+    while tokio::time::timeout(FAILURE_TIMEOUT / 8, &mut append).await.map(Result::unwrap).is_err() {
+        for report in client.reports().await.into_iter().flat_map(|(_, report)| report) {
+            assert_eq!(report.controller.set_aside, []);
+        }
+    }
+    assert!(began.elapsed() > 2 * FAILURE_TIMEOUT, "the entry crossed too soon to show anything");
+}

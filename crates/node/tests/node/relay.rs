@@ -33,6 +33,8 @@ pub struct Relay {
     /// Cuts one busy connection, other than the first that was busy, and then clears itself.
     pub cut_added: AtomicBool,
     pub is_slow: AtomicBool,
+    /// How much longer a slow connection pauses.
+    pub extra_pause_ms: AtomicU64,
 }
 
 impl Relay {
@@ -83,7 +85,8 @@ impl Relay {
             }
             lost |= cut.load(SeqCst);
             if is_slow {
-                tokio::time::sleep(SLOW_PAUSE).await;
+                tokio::time::sleep(SLOW_PAUSE + Duration::from_millis(self.extra_pause_ms.load(SeqCst)))
+                    .await;
             }
             if !lost {
                 self.forwarded_bytes.fetch_add(length as u64, SeqCst);

@@ -8,6 +8,7 @@ mod range_map;
 mod read_slots;
 mod regions;
 mod remote_copies;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::read_slots::ReadSlots;
 pub(crate) use self::read_slots::{QueuePlace, ReadClass};
 pub(crate) use self::regions::RemoteRegions;
 pub(crate) use self::remote_copies::RemoteCopies;
+pub(crate) use self::transfers::Transfers;
 use crate::config::Tuning;
 use crate::messages::{
     Channel, ConnectionId, FeedKey, HeadMessage, Message, Output, PeerMessage, ReplicaMessage, Replicate,
@@ -60,6 +62,7 @@ pub(crate) struct NodeContext {
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
     pub commit_delays: CommitDelays,
+    pub transfers: Transfers,
     /// For each lane, how much live traffic this node has sent. The controller balances by it.
     pub sent_bytes: Vec<u64>,
     pub disk_quota: DiskQuota,

@@ -197,6 +197,7 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
+            ControlMessage::Receiving => ctx.transfers.record_progress(ctx.now, from),
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
     }

@@ -18,7 +18,7 @@ use crate::messages::Heartbeat;
 use crate::state::{ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement};
 use crate::timeouts::{
     CONTROLLER_MEMBER_TIMEOUT, FIRST_PROBATION, FULL_DISK_HOLD_DOWN, GENERATION_OPEN_TIMEOUT,
-    MAX_OPENING_GRACE, PROBATION_RESET_DELAY, REPEATED_COMPLAINT_WINDOW, STANDSTILL_TIMEOUT,
+    MAX_TRANSFER_WAIT, PROBATION_RESET_DELAY, REPEATED_COMPLAINT_WINDOW, STANDSTILL_TIMEOUT,
 };
 
 /// The controller has the larger number of seats once the region has that many nodes.
@@ -33,8 +33,6 @@ pub(super) struct Planner {
     commands: Vec<AdminCommand>,
     /// When each lane was last given a generation.
     changed: BTreeMap<Lane, Time>,
-    /// How long each lane's generation may take to open before any member is blamed. At first it gets no time.
-    opening_grace: BTreeMap<Lane, Duration>,
     /// Each lane's last complaint: by whom, and when.
     complaints: BTreeMap<Lane, (NodeId, Time)>,
     /// The record at which each lane that is complained of was last seen, and since when.
@@ -53,14 +51,13 @@ fn max_set_aside(map: &ClusterMap) -> usize {
 
 impl Planner {
     pub fn new(now: Time) -> Self {
-        let (commands, changed, opening_grace, complaints, standstills, probations) = Default::default();
+        let (commands, changed, complaints, standstills, probations) = Default::default();
         let balance = Balance::new(now);
         Self {
             began: now,
             full_at: BTreeMap::new(),
             commands,
             changed,
-            opening_grace,
             complaints,
             standstills,
             probations,
@@ -321,12 +318,7 @@ impl Planner {
         if !placement.overruled && !replica_sets.all(|replica_set| view.can_account_for(map, replica_set)) {
             return None;
         }
-        let age = ctx.now - self.changed.get(&lane).copied().unwrap_or(self.began);
-        if placement.is_active() {
-            self.opening_grace.remove(&lane);
-        }
-        let grace = self.opening_grace.get(&lane).copied().unwrap_or_default();
-        let blamed = if age >= grace { self.blame(view, map, lane, placement) } else { Vec::new() };
+        let blamed = self.blame(view, map, lane, placement);
         for node in &blamed {
             reached!("a member was blamed for holding up its lane");
             self.set_aside(view, map, *node, "it held up a lane");
@@ -364,17 +356,23 @@ impl Planner {
         if members.len() < min_members {
             return None;
         }
-        if !blamed.is_empty() && !placement.is_active() && members != *present {
-            self.opening_grace.insert(lane, MAX_OPENING_GRACE.min(2 * grace.max(ctx.tuning.failure_timeout)));
-        }
         if members != *present {
             self.balance.seat(view, map, lane, placement, &mut members);
-        } else if !placement.is_active() && age >= GENERATION_OPEN_TIMEOUT.max(grace) {
+        } else if !placement.is_active() && self.is_opening_overdue(view, lane, placement) {
             reached!("a head that could not open its generation was passed over");
             members.rotate_left(1);
             return Some(members);
         }
         (members != *present || forced).then_some(members)
+    }
+
+    /// A generation cannot open until its members have the last one's uncommitted records, and the next would send
+    /// those again. So it gets longer while they are arriving.
+    fn is_opening_overdue(&self, view: &ClusterView, lane: Lane, placement: &Placement) -> bool {
+        let age = view.ctx.now - self.changed.get(&lane).copied().unwrap_or(self.began);
+        let is_transferring =
+            view.heartbeat(placement.head().node).is_some_and(|it| it.health.is_transferring);
+        age >= if is_transferring { MAX_TRANSFER_WAIT } else { GENERATION_OPEN_TIMEOUT }
     }
 
     /// The members to drop for holding the lane up, going by the head's complaint.

@@ -12,7 +12,7 @@ use sennit_wire::{
     EpochVector, Generation, Index, Lane, Layout, NodeId, Position, RateWindow, Record, StreamState, Time,
 };
 
-use crate::context::{NodeContext, RangeMap};
+use crate::context::{NodeContext, RangeMap, Transfers};
 use crate::log::{Log, OnCommit, RecordBuilder};
 use crate::messages::{Ack, AckProbe, LogStatus, ReplicaMessage, Replicate, ReplicationMessage};
 use crate::state::Placement;
@@ -48,6 +48,8 @@ pub(super) struct Pipeline {
     in_flight: VecDeque<InFlight>,
     bytes: usize,
     window: RateWindow,
+    /// The largest record that has committed in the window's period, since the last that took longer.
+    quick_bytes: usize,
     /// When followers were last sent anything, and when a record.
     last_sent: Time,
     last_record: Time,
@@ -67,8 +69,9 @@ struct InFlight {
     lsn: Lsn,
     began: Time,
     bytes: usize,
-    /// When some member was first seen to have synced it.
+    /// When some member was first seen to have synced it, and when some follower was.
     first_synced: Option<Time>,
+    first_acked: Option<Time>,
     actions: Vec<OnCommit>,
 }
 
@@ -115,6 +118,7 @@ impl Pipeline {
             in_flight: VecDeque::new(),
             bytes: 0,
             window: RateWindow::new(ctx.tuning.failure_timeout / WINDOW_FRACTION),
+            quick_bytes: 0,
             last_sent: ctx.now,
             last_record: ctx.now,
             announced: StreamState::default(),
@@ -207,6 +211,7 @@ impl Pipeline {
                 began: ctx.now,
                 bytes,
                 first_synced: None,
+                first_acked: None,
                 actions,
             });
             self.bytes += bytes;
@@ -288,7 +293,9 @@ impl Pipeline {
         // The opening record waits for members to join, which says nothing of their disks or links.
         let is_sample = self.is_active(ctx);
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
-        let began = record.map(|record| record.began);
+        // Nor does a wait behind a large message, which might be as long on any node's link.
+        let began =
+            record.map(|it| it.began).filter(|began| ctx.transfers.silent_since(from, *began) == *began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
             *heard = ctx.now;
             if let Some(began) = began.filter(|_| ack.index > known.index) {
@@ -315,7 +322,7 @@ impl Pipeline {
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Vec<OnCommit>> {
         self.in_flight.front().filter(|oldest| self.awaited(ctx, oldest).next().is_none())?;
-        let InFlight { index, lsn, bytes, actions, .. } = self.in_flight.pop_front()?;
+        let InFlight { index, lsn, began, bytes, actions, .. } = self.in_flight.pop_front()?;
         let (lane, position) = (self.lane, Position { generation: self.generation, index });
         assert!(lsn <= ctx.store.durable(), "R5: lane {lane}: the head has yet to fsync {index}");
         assert!(
@@ -325,6 +332,8 @@ impl Pipeline {
         assert!(ctx.tip(lane).position.index < index, "R5: lane {lane}: {index} was committed early");
         self.window.record(ctx.now, bytes as u64);
         self.bytes -= bytes;
+        let is_quick = ctx.now - began < ctx.tuning.failure_timeout / WINDOW_FRACTION;
+        self.quick_bytes = if is_quick { self.quick_bytes.max(bytes) } else { 0 };
 
         log.commit(ctx, index);
         assert_eq!(ctx.tip(lane).position, position, "R5: lane {lane} committed another record");
@@ -369,9 +378,13 @@ impl Pipeline {
         if !self.is_disk_full(ctx) {
             self.had_room_at = ctx.now;
         }
-        for place in 0..self.in_flight.len() {
-            if self.awaited(ctx, &self.in_flight[place]).count() <= self.followers.len() {
-                self.in_flight[place].first_synced.get_or_insert(ctx.now);
+        let acked = self.followers.iter().map(|peer| peer.ack.index).max().unwrap_or(0);
+        for record in &mut self.in_flight {
+            if record.index <= acked {
+                record.first_acked.get_or_insert(ctx.now);
+            }
+            if record.index <= acked || record.lsn <= ctx.store.durable() {
+                record.first_synced.get_or_insert(ctx.now);
             }
         }
         let newest = self.in_flight.back().map_or(0, |record| record.index);
@@ -424,16 +437,26 @@ impl Pipeline {
         obtainable
     }
 
+    /// Whether a large record has had a failure timeout more than it needs to cross a link: another follower has had it
+    /// for so long, or one as large has lately been quick. To be still receiving it is then no excuse.
+    fn should_have_crossed(&self, ctx: &NodeContext, record: &InFlight) -> bool {
+        let is_long_acked = record.first_acked.is_some_and(|at| ctx.now - at >= ctx.tuning.failure_timeout);
+        Transfers::is_large(record.bytes) && (is_long_acked || record.bytes <= self.quick_bytes)
+    }
+
+    /// The members that have held the lane up for a failure timeout.
     pub fn laggards(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
+        let is_silent = |node, since| ctx.now - ctx.transfers.silent_since(node, since) >= timeout;
         // A member lags only compared with another. If all are slow, none would be better replaced.
-        let is_overdue =
-            |oldest: &&InFlight| oldest.first_synced.is_some_and(|first| ctx.now - first >= timeout);
-        if let Some(oldest) = self.in_flight.front().filter(is_overdue) {
-            return self.awaited(ctx, oldest).collect();
+        if let Some(oldest) = self.in_flight.front()
+            && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)
+        {
+            let is_late = |node: &NodeId| self.should_have_crossed(ctx, oldest) || is_silent(*node, synced);
+            return self.awaited(ctx, oldest).filter(is_late).collect();
         }
         let is_lagging = |peer: &&FollowerProgress| {
-            (peer.ack.barrier < self.barrier && ctx.now - self.barrier_sent >= timeout)
+            (peer.ack.barrier < self.barrier && is_silent(peer.node, self.barrier_sent))
                 || (ctx.now - peer.copied_at.max(peer.supplied_at) >= COPY_TIMEOUT_FACTOR * timeout
                     && !peer.ack.disk_full)
         };

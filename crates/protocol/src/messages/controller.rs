@@ -22,6 +22,8 @@ pub enum ControlMessage {
         probe: Probe,
         sync_us: u64,
     },
+    /// To the sender of a large message that is slow to arrive: another part of it has.
+    Receiving,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -55,6 +57,8 @@ pub(crate) struct NodeHealth {
     /// How long its present write to disk has taken.
     pub disk_busy_ms: u64,
     pub disk_full: bool,
+    /// A large message to it or from it is slow to arrive, and is making progress.
+    pub is_transferring: bool,
     /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
     pub delays_us: Vec<MemberDelay>,
     /// From the prober: for how long each node that is set aside has passed its probes.

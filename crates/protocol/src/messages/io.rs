@@ -16,11 +16,17 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// How much of an unfinished message makes an [`Input::PeerPart`].
+pub const PART_BYTES: usize = 32 << 10;
+
 pub enum Input {
     Peer {
         from: NodeId,
         message: PeerMessage,
     },
+    /// At least [`PART_BYTES`] more of an unfinished message have arrived from the node, on its
+    /// [data channel](super::Channel::Data).
+    PeerPart(NodeId),
     /// A connection to the node has just been made.
     PeerUp(NodeId),
     /// The node closed or refused a connection, so its process is gone. Silence is not reported.

@@ -29,7 +29,8 @@ pub(super) struct Recovery {
     joined: BTreeSet<NodeId>,
     began: Time,
     asked: Time,
-    fetch_again: Time,
+    /// When it last asked for a better log.
+    fetched: Option<Time>,
 }
 
 impl Recovery {
@@ -37,7 +38,7 @@ impl Recovery {
         assert_eq!(placement.head(), ctx.me, "R2: lane {}: the process that recovers it", log.lane);
         let now = ctx.now;
         let (answers, joined) = Default::default();
-        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetch_again: now };
+        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetched: None };
         recovery.send_seals(ctx, log);
         recovery
     }
@@ -73,7 +74,9 @@ impl Recovery {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
-        self.answers.retain(|_, (_, heard)| ctx.now - *heard < LOG_STATUS_TIMEOUT);
+        self.answers.retain(|node, (_, heard)| {
+            ctx.now - ctx.transfers.silent_since(*node, *heard) < LOG_STATUS_TIMEOUT
+        });
         if ctx.now - self.asked >= SEAL_RESEND_INTERVAL {
             self.send_seals(ctx, log);
         }
@@ -102,9 +105,10 @@ impl Recovery {
             }
             return Some(head);
         }
-        if (overruled || self.is_complete(&ctx.map, best)) && ctx.now >= self.fetch_again {
+        let is_due = |at| ctx.now - ctx.transfers.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
+        if (overruled || self.is_complete(&ctx.map, best)) && self.fetched.is_none_or(is_due) {
             reached!("a new head fetched a better log than its own");
-            self.fetch_again = ctx.now + LOG_FETCH_INTERVAL;
+            self.fetched = Some(ctx.now);
             log.send(ctx, holder, self.placement.generation(), ReplicationMessage::Fetch(mine));
         }
         None

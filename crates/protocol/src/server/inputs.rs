@@ -9,7 +9,7 @@ use super::{Lifecycle, Server, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
-use crate::messages::{ConnectionId, Input, Message, Now, Output, ShippingMessage};
+use crate::messages::{Channel, ConnectionId, ControlMessage, Input, Message, Now, Output, ShippingMessage};
 use crate::replica::Replica;
 use crate::retention::cutoffs_of;
 use crate::state::ControllerEpoch;
@@ -27,10 +27,18 @@ impl Server {
                 if self.ctx.map.nodes.contains_key(&from) {
                     self.ctx.scheduler.handle_timing(now.time, from, message.timing);
                 }
+                if message.channel() == Channel::Data {
+                    self.ctx.transfers.handle_whole(from);
+                }
                 if let Some(message) = message.open(self.ctx.region_uuid())
                     && self.controller.accepts(&mut self.ctx, from, &message)
                 {
                     self.handle_message(from, message);
+                }
+            }
+            Input::PeerPart(from) => {
+                if self.ctx.transfers.handle_part(now.time, from, self.ctx.tuning.failure_timeout) {
+                    self.ctx.send(from, Message::Control(ControlMessage::Receiving));
                 }
             }
             Input::PeerUp(node) => {

@@ -105,6 +105,7 @@ impl Server {
             origin,
             layout: cluster.layout().of(origin),
             commit_delays: Default::default(),
+            transfers: Default::default(),
             sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
             cluster,

@@ -28,6 +28,7 @@ impl Server {
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
             disk_busy_ms: self.disk_busy_ms(),
             disk_full: ctx.is_disk_full(),
+            is_transferring: ctx.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
             delays_us: ctx.commit_delays.report(ctx.now),
             passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit_protocol::Channel;
+use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
 use sennit_wire::{NodeId, Time, Wire};
 
@@ -80,6 +80,7 @@ impl SendQueue {
 
 struct Queued {
     message: Message,
+    bytes: u64,
     /// Those in turns that are under way included.
     unsent_bytes: u64,
 }
@@ -87,6 +88,8 @@ struct Queued {
 /// A node's network card.
 #[derive(Default)]
 struct Card {
+    /// If it is not the shape's.
+    bytes_per_s: Option<u64>,
     egress_free_at: Time,
     ingress_free_at: Time,
     sent_bytes: u64,
@@ -115,7 +118,10 @@ impl World {
         let channel = if let Message::Peer(message) = &message { Some(message.channel()) } else { None };
         let flow = Flow { from, to, channel };
         let queue = self.bandwidth.queues.entry(flow).or_default();
-        queue.messages.insert(queue.place_for(&message), Queued { message, unsent_bytes: bytes as u64 });
+        queue.messages.insert(
+            queue.place_for(&message),
+            Queued { message, bytes: bytes as u64, unsent_bytes: bytes as u64 },
+        );
         queue.waiting_bytes += bytes as u64;
         self.begin_turns(flow);
     }
@@ -148,32 +154,55 @@ impl World {
             }
             queue.wide.end = now + WIDE_FOR;
         }
-        while let Some(Queued { message, unsent_bytes }) =
+        while let Some(Queued { message, unsent_bytes, .. }) =
             queue.messages.pop_front_if(|first| first.unsent_bytes <= bytes)
         {
             bytes -= unsent_bytes;
             self.send(flow.from, flow.to, message);
         }
-        queue.messages.iter_mut().take(1).for_each(|first| first.unsent_bytes -= bytes);
+        if let Some(first) = queue.messages.front_mut() {
+            let parts = |it: &Queued| (it.bytes - it.unsent_bytes) / PART_BYTES as u64;
+            let before = parts(first);
+            first.unsent_bytes -= bytes;
+            if parts(first) > before {
+                self.report_part(flow);
+            }
+        }
         self.bandwidth.queues.insert(flow, queue);
         self.begin_turns(flow);
+    }
+
+    /// Tells the receiver, as a real node's link does. Only a cut hides a part: other faults meet whole messages.
+    fn report_part(&mut self, flow: Flow) {
+        if let Flow { from: Party::Node(from), to: Party::Node(to), channel: Some(Channel::Data) } = flow
+            && !self.is_cut(flow.from, flow.to)
+        {
+            self.give(to, Input::PeerPart(from));
+        }
+    }
+
+    /// Gives one node's card another speed than the shape's, which must limit the network.
+    pub fn limit_card(&mut self, node: NodeId, bytes_per_s: u64) {
+        assert!(self.shape.limits.limits_network(), "messages take no time in this world");
+        self.bandwidth.cards.entry(node).or_default().bytes_per_s = Some(bytes_per_s);
     }
 
     /// Returns when the slowest of the flow's limits has carried the bytes.
     fn reserve(&mut self, flow: Flow, bytes: u64) -> Time {
         let (now, limits) = (self.now, self.shape.limits);
         let mut ends = now + transfer_time(bytes, limits.connection_bytes_per_s);
-        let mut occupy = |free_at: &mut Time| {
-            *free_at = now.max(*free_at) + transfer_time(bytes, limits.node_bytes_per_s);
+        let mut occupy = |free_at: &mut Time, bytes_per_s: Option<u64>| {
+            *free_at = now.max(*free_at) + transfer_time(bytes, bytes_per_s.or(limits.node_bytes_per_s));
             ends = ends.max(*free_at);
         };
         if let Party::Node(node) = flow.from {
             let card = self.bandwidth.cards.entry(node).or_default();
             card.sent_bytes += bytes;
-            occupy(&mut card.egress_free_at);
+            occupy(&mut card.egress_free_at, card.bytes_per_s);
         }
         if let Party::Node(node) = flow.to {
-            occupy(&mut self.bandwidth.cards.entry(node).or_default().ingress_free_at);
+            let card = self.bandwidth.cards.entry(node).or_default();
+            occupy(&mut card.ingress_free_at, card.bytes_per_s);
         }
         ends
     }

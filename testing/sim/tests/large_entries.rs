@@ -1,0 +1,111 @@
+//! Entries that take longer than `failure_timeout` to cross a link. That is no failure if all links are as slow,
+//! and it is one if only one node's is.
+
+use std::time::Duration;
+
+use sennit_sim::{Limits, Party, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const LANE: Lane = Lane(0);
+const MB: u64 = 1_000_000;
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn shape(nodes: u16, lanes: u16, node_bytes_per_s: u64) -> Shape {
+    let limits = Limits { node_bytes_per_s: Some(node_bytes_per_s), ..Limits::default() };
+    Shape { limits, ..Shape::of(&[nodes], lanes, lanes.into()) }
+}
+
+fn placements(world: &World) -> Vec<Vec<NodeId>> {
+    world.shape().cluster.layout().all_lanes().map(|lane| world.replicas(EAST, lane)).collect()
+}
+
+#[test]
+fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
+    for (lanes, mb) in [(1, 20), (1, 5), (1, 3), (1, 2), (1, 1), (4, 5), (4, 3), (4, 2)] {
+        let mut world = World::healthy(shape(4, lanes, mb * MB));
+        let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
+        let large = world.append_sized(sessions[0], &[0], MIB);
+        // Other lanes' records and acks queue behind it as it is replicated.
+        let (head, sent) = (before[0][0], world.sent_bytes(before[0][0]));
+        world.run_until("the head to have it", |it| it.sent_bytes(head) > sent + 100_000);
+        for shard in (0..lanes.into()).cycle() {
+            if world.result(large).is_some() {
+                break;
+            }
+            world.append(sessions[1], &[shard]);
+            world.run_for(SECOND / 50);
+        }
+        world.await_append(large).unwrap();
+        world.run_for(SECOND);
+        assert_eq!(placements(&world), before, "{lanes} lanes at {mb} MB/s");
+        world.finish();
+    }
+}
+
+#[test]
+fn a_lane_opens_though_one_record_takes_several_failure_timeouts_to_send() {
+    let mut shape = shape(3, 1, 5 * MB);
+    (shape.tuning.min_replicas, shape.tuning.failure_timeout) = (3, SECOND / 10);
+    let mut world = World::healthy(shape);
+    let (session, replicas) = (world.new_session(EAST), world.replicas(EAST, LANE));
+    // One follower misses two large records, which every later generation must send it.
+    let (follower, began) = (Party::Node(replicas[2]), world.now());
+    world.drop_messages(move |it| it.to == follower && it.replication().is_some());
+    let appends = [(); 2].map(|()| world.append_sized(session, &[0], MIB));
+    world.run_for(SECOND);
+    world.clear_filter();
+    appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    assert!(world.now() - began < 10 * SECOND, "it took {:?}", world.now() - began);
+    world.finish();
+}
+
+#[test]
+fn a_generation_is_not_replaced_while_its_new_member_is_being_sent_the_tail() {
+    let mut shape = shape(4, 1, 100 * MB);
+    shape.tuning.min_replicas = 3;
+    let mut world = World::healthy(shape);
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, LANE));
+    let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
+    world.limit_card(spare, MB / 3);
+    world.pause(members[2], 60 * SECOND);
+    let (began, append) = (world.now(), world.append_sized(session, &[0], MIB));
+    world.await_append(append).unwrap();
+    let took = world.now() - began;
+    assert!((3 * SECOND..5 * SECOND).contains(&took), "one transfer takes 3.1 s, and this took {took:?}");
+    world.finish();
+}
+
+#[test]
+fn a_follower_whose_link_alone_is_slow_is_replaced_within_a_second_though_it_is_receiving() {
+    for (place, bytes_per_s) in [1, 2].into_iter().flat_map(|place| [MB / 20, MB / 2].map(|it| (place, it))) {
+        let mut world = World::healthy(shape(5, 1, 200 * MB));
+        let (session, follower) = (world.new_session(EAST), world.replicas(EAST, LANE)[place]);
+        world.limit_card(follower, bytes_per_s);
+        let (began, append) = (world.now(), world.append_sized(session, &[0], MIB));
+        world.await_append(append).unwrap();
+        let took = world.now() - began;
+        assert!(took <= SECOND, "{took:?} for member {place} at {bytes_per_s} bytes a second");
+        world.finish();
+    }
+}
+
+#[test]
+fn so_is_a_head_whose_link_has_become_slow() {
+    for bytes_per_s in [MB / 20, MB / 2] {
+        let mut world = World::healthy(shape(5, 1, 200 * MB));
+        let (session, head) = (world.new_session(EAST), world.replicas(EAST, LANE)[0]);
+        for _ in 0..10 {
+            let append = world.append_sized(session, &[0], MIB);
+            world.await_append(append).unwrap();
+        }
+        let (sent, append) = (world.sent_bytes(head), world.append_sized(session, &[0], MIB - 100));
+        world.run_until("the head to have it", |it| it.sent_bytes(head) > sent + 100_000);
+        world.limit_card(head, bytes_per_s);
+        let is_replaced = world.run_at_most(SECOND, |it| !it.replicas(EAST, LANE).contains(&head));
+        assert!(is_replaced, "at {bytes_per_s} bytes a second");
+        world.await_append(append).unwrap();
+        world.finish();
+    }
+}
