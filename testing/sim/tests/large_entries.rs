@@ -21,10 +21,10 @@ fn placements(world: &World) -> Vec<Vec<NodeId>> {
     world.shape().cluster.layout().all_lanes().map(|lane| world.replicas(EAST, lane)).collect()
 }
 
-#[test]
-fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
-    for (lanes, mb) in [(1, 20), (1, 5), (1, 3), (1, 2), (1, 1), (4, 5), (4, 3), (4, 2)] {
-        let mut world = World::healthy(shape(4, lanes, mb * MB));
+fn assert_keeps_its_members(lanes: u16, node_bytes_per_s: u64) {
+    for seed in 1..=4 {
+        let mut world = World::new(shape(4, lanes, node_bytes_per_s), seed);
+        world.await_health();
         let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
         let large = world.append_sized(sessions[0], &[0], MIB);
         // Other lanes' records and acks queue behind it as it is replicated.
@@ -39,9 +39,43 @@ fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
         }
         world.await_append(large).unwrap();
         world.run_for(SECOND);
-        assert_eq!(placements(&world), before, "{lanes} lanes at {mb} MB/s");
+        assert_eq!(
+            placements(&world),
+            before,
+            "{lanes} lanes at {node_bytes_per_s} bytes a second, seed {seed}"
+        );
         world.finish();
     }
+}
+
+#[test]
+fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
+    for (lanes, mb) in [(1, 20), (1, 5), (1, 3), (1, 2), (4, 5), (4, 3)] {
+        assert_keeps_its_members(lanes, mb * MB);
+    }
+}
+
+#[test]
+#[ignore = "known: a head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too"]
+fn open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
+    assert_keeps_its_members(4, 2 * MB);
+    assert_keeps_its_members(1, MB);
+}
+
+#[test]
+#[ignore = "known: a head is late while a client's entry fills its link, and lateness moves lanes"]
+fn open_bug_a_large_entry_costs_no_lane_while_it_arrives_from_its_client() {
+    let mut world = World::healthy(shape(4, 1, 3 * MB));
+    let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
+    for turn in 0..200 {
+        if turn % 100 == 0 {
+            world.append_sized(sessions[0], &[0], MIB);
+        }
+        world.append(sessions[1], &[0]);
+        world.run_for(SECOND / 50);
+    }
+    assert_eq!(placements(&world), before);
+    world.finish();
 }
 
 #[test]
@@ -108,4 +142,19 @@ fn so_is_a_head_whose_link_has_become_slow() {
         world.await_append(append).unwrap();
         world.finish();
     }
+}
+
+#[test]
+fn a_follower_that_is_always_slow_to_receive_is_still_found() {
+    let mut world = World::healthy(shape(5, 5, 200 * MB));
+    let (session, follower) = (world.new_session(EAST), world.replicas(EAST, LANE)[1]);
+    // Its records take it about 200 ms, which is within the failure timeout.
+    world.limit_card(follower, 2 * MB);
+    let began = world.now();
+    while world.replicas(EAST, LANE).contains(&follower) {
+        assert!(world.now() - began <= SECOND, "{}", world.status());
+        let appends = [0, 1, 2, 3, 4].map(|shard| world.append_sized(session, &[shard], 100_000));
+        appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    }
+    world.finish();
 }

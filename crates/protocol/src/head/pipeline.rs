@@ -293,9 +293,11 @@ impl Pipeline {
         // The opening record waits for members to join, which says nothing of their disks or links.
         let is_sample = self.is_active(ctx);
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
-        // Nor does a wait behind a large message, which might be as long on any node's link.
-        let began =
-            record.map(|it| it.began).filter(|began| ctx.transfers.silent_since(from, *began) == *began);
+        // Nor does a small record's wait behind a large message, which might be as long on any link.
+        let is_own_delay = |it: &&InFlight| {
+            Transfers::is_large(it.bytes) || ctx.transfers.silent_since(from, it.began) == it.began
+        };
+        let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
             *heard = ctx.now;
             if let Some(began) = began.filter(|_| ack.index > known.index) {

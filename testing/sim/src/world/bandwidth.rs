@@ -64,6 +64,22 @@ struct SendQueue {
 }
 
 impl SendQueue {
+    /// A turn ends before a message that needs several. The small ones ahead of that would arrive in the first packets,
+    /// and must not wait for the rest of the turn.
+    fn next_turn_bytes(&self) -> u64 {
+        let (taken, mut start) = (self.turns.iter().sum::<u64>(), 0);
+        let whole_turn = self.waiting_bytes.min(TURN_BYTES);
+        for queued in &self.messages {
+            if start >= taken + whole_turn {
+                break;
+            } else if start > taken && queued.bytes > TURN_BYTES {
+                return start - taken;
+            }
+            start += queued.unsent_bytes;
+        }
+        whole_turn
+    }
+
     fn place_for(&self, message: &Message) -> usize {
         let is_page = |it: &Message| matches!(it, Message::Response(_, response) if response.is_bulk());
         if !matches!(message, Message::Response(..)) || is_page(message) {
@@ -131,7 +147,7 @@ impl World {
         let mut queue = std::mem::take(self.bandwidth.queues.entry(flow).or_default());
         let connections = if queue.wide.contains(&self.now) { MAX_CONNECTIONS } else { 1 };
         while queue.waiting_bytes > 0 && queue.turns.len() < connections {
-            let bytes = queue.waiting_bytes.min(TURN_BYTES);
+            let bytes = queue.next_turn_bytes();
             queue.waiting_bytes -= bytes;
             queue.turns.push_back(bytes);
             if bytes > PACKET_BYTES {
