@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit_protocol::Channel;
+use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{Fate, Message, Party, Shape, World};
 use sennit_wire::{Lane, Layout, Origin, Record, Stream, Wire};
 
@@ -67,11 +68,11 @@ fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
     world.finish();
 }
 
-#[test]
-fn a_thin_link_is_not_filled_with_repeats() {
+fn assert_a_thin_link_has_few_repeats(seed: u64) {
     const BYTES_PER_S: f64 = 1e6;
     const ENTRY_BYTES: usize = 10_000;
-    let mut world = World::healthy(Shape::of(&[3, 3], 16, 16));
+    let mut world = World::new(Shape::of(&[3, 3], 16, 16), seed);
+    world.await_health();
     let session = world.new_session(EAST);
     world.isolate(CENTRAL);
     let mut appends = Vec::new();
@@ -83,6 +84,13 @@ fn a_thin_link_is_not_filled_with_repeats() {
     let (now, free_at) = (Rc::new(Cell::new(world.now())), Rc::new(Cell::new(world.now())));
     let (clock, wire) = (now.clone(), free_at.clone());
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    let sources = east.clone();
+    // BUG-251. A restart wastes what its feeds had on their way, so none may ask for more than a second's worth.
+    let greedy_pulls = world.count_messages(move |it| {
+        let Some(ShippingMessage::Pull(pull)) = it.shipping() else { return false };
+        let crosses = sources.contains(&it.to) && !sources.contains(&it.from);
+        crosses && pull.allowed.saturating_sub(pull.received) as f64 > BYTES_PER_S
+    });
     world.filter(move |envelope| match (envelope.to, &envelope.message) {
         (to, Message::Peer(it))
             if it.channel() == Channel::Bulk && east.contains(&envelope.from) && !east.contains(&to) =>
@@ -109,9 +117,21 @@ fn a_thin_link_is_not_filled_with_repeats() {
     }
     run_for(&mut world, Duration::from_secs(30));
     let (took_s, min_s) = ((free_at.get() - healed).as_secs_f64(), (1600 * ENTRY_BYTES) as f64 / BYTES_PER_S);
-    assert!(took_s < 1.5 * min_s, "the link was busy for {took_s} s");
+    assert_eq!(greedy_pulls.count(), 0, "seed {seed}");
+    assert!(took_s < 1.5 * min_s, "seed {seed}: the link was busy for {took_s} s");
     assert_eq!(world.replay(CENTRAL, &Vec::from_iter(0..16)).len(), appends.len());
     world.finish();
+}
+
+#[test]
+fn a_thin_link_is_not_filled_with_repeats() {
+    assert_a_thin_link_has_few_repeats(1);
+}
+
+#[test]
+#[ignore = "known: restarts can leave one node as every lane's gateway, and its own restart then wastes all the credit"]
+fn open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move() {
+    (2..=24).for_each(assert_a_thin_link_has_few_repeats);
 }
 
 #[test]

@@ -14,7 +14,8 @@ use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessag
 use crate::state::{GenerationHistory, TrimPoint};
 use crate::timeouts::{
     BUSY_PULL_INTERVAL, CREDIT_PERIOD, CUT_SILENCE_THRESHOLD, FIRST_LOSS_TIMEOUT, IDLE_PULL_INTERVAL,
-    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT, SOURCE_SILENCE_TIMEOUT, TICK,
+    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LIVE_COPY_AGE, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT,
+    SOURCE_SILENCE_TIMEOUT, TICK,
 };
 
 const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
@@ -138,8 +139,10 @@ impl MirrorReceiver {
     /// Also takes the records that are still on their way to the receiver that this one replaces.
     /// Sources change most just after a heal, when to ask again would cost another round trip.
     pub fn succeeding(mut self, ctx: &NodeContext, earlier: Option<&Self>) -> Self {
+        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(ctx.store.tip(self.feed.stream).wall_ms));
+        let was_keeping_up = ctx.regions.is_stable(ctx.now, self.source.0) && age < MAX_LIVE_COPY_AGE;
         match earlier.filter(|it| it.source.0 != ctx.origin) {
-            None if ctx.regions.is_stable(ctx.now, self.source.0) => self.window.take_over(),
+            None if was_keeping_up => self.window.take_over(),
             _ => earlier.iter().for_each(|earlier| self.window.carry_from(&earlier.window)),
         }
         let Some(earlier) = earlier else { return self };
@@ -359,7 +362,8 @@ impl CreditWindow {
         self.taken.record(now, bytes);
     }
 
-    /// For a stream that was flowing to another node until its lane moved, and so needs no probing of the link.
+    /// For a stream that was keeping up until its lane moved, and so needs no probing of the link. A backlog would
+    /// use all of this credit at once, however thin the link.
     pub fn take_over(&mut self) {
         self.taken.set(CARRIED_CREDIT_BYTES / 4);
     }
