@@ -30,6 +30,7 @@ come after the last of them.
 ## Open
 
 No admitted entry was lost or misread in any of these. Later changes have moved their schedules, so each needs the code of its row.
+[187](187-the-four-old-seeds.md) has their true causes and their scripts.
 
 | Seeds | What happens | Cause |
 |---|---|---|
@@ -37,7 +38,7 @@ No admitted entry was lost or misread in any of these. Later changes have moved 
 | 50701420 | An idle cluster moves lanes for ever. | With `max_ranges` at 0, each move merges a whole history onto a nearly full disk, which then loses its lanes. |
 | 50102030 | A reader or a writer waits for over 0.5 s in a split. | Its client is reading another region's flood of 1 MiB entries at 4 to 10 MB/s. A flood excuses only its own region, and we have not widened that. |
 
-A script found one more. With nodes of 5 MB/s and a `failure_timeout` of 100 ms, one entry of 1 MiB takes several timeouts to replicate. Members are then blamed in
+A script found one more, which [186](186-a-node-that-is-receiving-is-not-silent.md) fixes. With nodes of 5 MB/s and a `failure_timeout` of 100 ms, one entry of 1 MiB takes several timeouts to replicate. Members are then blamed in
 turn, and the append times out. To see it, give those figures to `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
 
 ## Damage that nobody needs
@@ -60,6 +61,8 @@ We ran all 173 once, at d758038. `testing/mutants/run` repeats that. Most that t
 | 108 | Its script's timing had drifted. It now tries three delays. |
 | **102, 103, 201, 203** | **They survive** the scripts, and 700 to 1,200 seeds. |
 | **126** | It survived 800 seeds, and a longer run was not finished. |
+
+Scripts have since been written that catch those five.
 
 ## Two histories on one node
 

@@ -1,0 +1,31 @@
+# Three of the four old seeds failed because lanes moved
+
+2027-01-02. Status: open. Code: `controller/balance.rs`, `shipping/mirror.rs`, and the node's `transport/outbox.rs`.
+Repeat with `cargo test -p sennit-sim --test old_seeds -- --include-ignored`.
+
+**The problem.** The [four open seeds](101-fresh-seeds-for-0.3.md#open) passed only because later changes had moved their schedules. All four still fail at e9d52bf. We took one
+suspect out of that commit at a time, and then wrote a script of what was left.
+
+| Seed | It passes at e9d52bf | Cause | On the present code |
+|---|---|---|---|
+| 43003378 | Without the balancer | It moved three lanes of the receiving region in the second after a heal. Each new gateway began its pull again. | Four moves delay the first entry to 1.2 s. With none it takes 0.4 s. |
+| 50200210 | Only without moves off full disks after the heal | The same, but the lanes left nodes that had just filled | The same script |
+| 50701420 | Without the balancer | It gives a lane to a node that has room. Merging that lane's history fills the node, which loses its lanes, and has room again. | An idle region moves lanes five times in every 30 s. |
+| 50102030 | Its appends do, once answers overtake pages as in a real node (e91fce7) | A reader's small page still waits behind 1 MiB pages for the same client's other readers. | Appends wait under 0.5 s, and that reader 0.6 s. |
+
+The first three need the balancer's successor, and moves that start the new member's feeds before they end the old one's. So their scripts assert the right behaviour, fail, and are
+listed in [open.md](open.md). Fresh seeds still find the first: 1 of 2,400 seeds with limited links did.
+
+**The fourth is not the balancer's, and is not fixed.** Sending large pages in parts, so that answers overtake them, passed the old seed in only two of four trials, and would add a copy to every replay.
+Letting small pages overtake large ones needs a third queue in the outbox, or a client's many tails would hold up its receipts again.
+
+**A wrong guess** was that a backlog on several former members made heals slow by itself. Only its first epoch is needed for entries to flow, and that costs one more round trip.
+
+## The thin link
+
+`a_thin_link_is_not_filled_with_repeats` passed only by its seed: up to 7 of 16 others kept the link busy for over 24 s, with 16 s of entries. It was not the pacer.
+A node that became a gateway took 4 MiB of credit for each lane, on the grounds that the stream had been flowing. With a backlog it used all of that at once, and the next restart wasted what was queued (BUG-251).
+Now only a copy that is keeping up takes over a wide window. Deleting that rule altogether failed `moving_lanes_delays_remote_entries_by_one_round_trip`.
+
+About one seed in twenty still takes 25 s. There the restarts have made one node the gateway of every lane, so its own restart wastes the region's whole first credit. Shrinking that credit once a backlog
+shows changed nothing, since each new pull begins with it.

@@ -1,0 +1,129 @@
+//! What four seeds once found, as scripts that a change of schedule cannot make pass. See journal/187.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{Limits, Shape, Transcript, World};
+use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const LANE: Lane = Lane(0);
+const SECOND: Duration = Duration::from_secs(1);
+const MB: u64 = 1_000_000;
+
+/// Moves the lane off these nodes. They are enlisted again before a drain would copy anything.
+fn replace(world: &mut World, region: Origin, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| world.order(region, AdminCommand::Drain(*node)));
+    world.run_until("new members", |world| !world.replicas(region, LANE).iter().any(|it| nodes.contains(it)));
+    nodes.iter().for_each(|node| world.order(region, AdminCommand::Enlist(*node)));
+}
+
+/// How long after a heal central first gets any of a backlog that lies on east's former members. Central's gateway
+/// is replaced at each of these times after the heal.
+fn time_to_flow(moves_ms: &[u64]) -> Duration {
+    let mut world = World::new(Shape::of(&[9, 6], 1, 1), 1);
+    // The regions have yet to compare their histories when they first meet.
+    world.isolate(EAST);
+    world.run_for(2 * SECOND);
+    let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
+    let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
+    for _ in 0..2 {
+        for _ in 0..50 {
+            world.append(writer, &[0]);
+            world.run_for(SECOND / 50);
+        }
+        let members = world.replicas(EAST, LANE);
+        replace(&mut world, EAST, &members);
+    }
+    world.run_for(SECOND);
+    world.mend_all();
+    let (healed, has_flowed) = (world.now(), |it: &World| !it.reading(reader).delivered.is_empty());
+    for at in moves_ms.iter().map(|ms| healed + Duration::from_millis(*ms)) {
+        if !world.run_at_most(at - world.now(), has_flowed) {
+            let gateway = world.replicas(CENTRAL, LANE)[Layout::gateway(CENTRAL, EAST, 3)];
+            replace(&mut world, CENTRAL, &[gateway]);
+        }
+    }
+    world.run_until("an entry", has_flowed);
+    let took = world.now() - healed;
+    world.finish();
+    took
+}
+
+#[test]
+fn a_backlog_on_former_members_flows_within_a_second_of_a_heal() {
+    let took = time_to_flow(&[]);
+    assert!(took <= SECOND, "{took:?}");
+}
+
+/// Seeds 43003378 and 50200210.
+#[test]
+#[ignore = "known: a lane's new gateway begins its pull again, so each move in a heal costs a round trip or two"]
+fn open_bug_a_backlog_flows_within_a_second_of_a_heal_while_lanes_move() {
+    for first_ms in [100, 200, 300] {
+        let took = time_to_flow(&[0, 1, 2, 3].map(|count| first_ms + 160 * count));
+        assert!(took <= SECOND, "{took:?}, with moves from {first_ms} ms after the heal");
+    }
+}
+
+/// Seed 50701420.
+#[test]
+#[ignore = "known: the balancer gives a lane back to a node that the merge of its history will fill"]
+fn open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes() {
+    Transcript::begin(false);
+    let mut shape = Shape::of(&[4], 4, 4);
+    (shape.tuning.max_ranges, shape.storage.segment_bytes) = (0, 64 << 10);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    // One node has room for the history of any one lane, and not for its share of them.
+    world.fill_disk(NodeId(3), Some(750 << 10));
+    for turn in 0..200 {
+        world.append_sized(session, &[turn % 4], 4 << 10);
+        world.run_for(SECOND / 100);
+    }
+    world.run_for(30 * SECOND);
+    let moves = || Transcript::times_reached("a lane was moved for balance");
+    let before = moves();
+    world.run_for(30 * SECOND);
+    assert_eq!(moves(), before);
+}
+
+/// The longest that a client's append, and its delivery to the same client, wait while that client reads another
+/// region's flood of large entries.
+fn waits_beside_a_flood(flood_readers: usize) -> [Duration; 2] {
+    let limits =
+        Limits { node_bytes_per_s: Some(10 * MB), connection_bytes_per_s: Some(4 * MB), ..Limits::default() };
+    let mut world = World::healthy(Shape { limits, ..Shape::of(&[3, 3], 3, 6) });
+    let (flooder, session) = (world.new_session(EAST), world.new_session(CENTRAL));
+    let floods =
+        Vec::from_iter((0..flood_readers).map(|_| world.read(session, &[0], Start::Oldest, Until::Forever)));
+    let tail = world.read(session, &[3, 4, 5], Start::Oldest, Until::Forever);
+    (0..8).for_each(|_| _ = world.append_sized(flooder, &[0], 1 << 20));
+    let (mut longest, mut count) = ([Duration::ZERO; 2], 0);
+    while floods.iter().any(|reader| world.reading(*reader).delivered.len() < 8) {
+        let (began, append) = (world.now(), world.append(session, &[3 + count as u32 % 3]));
+        count += 1;
+        world.await_append(append).unwrap();
+        longest[0] = longest[0].max(world.now() - began);
+        world.run_until("its delivery", |it| it.reading(tail).delivered.len() == count);
+        longest[1] = longest[1].max(world.now() - began);
+        world.run_for(SECOND / 50);
+    }
+    world.finish();
+    longest
+}
+
+/// Seed 50102030.
+#[test]
+fn a_clients_appends_do_not_wait_for_the_flood_that_it_is_reading() {
+    let [append, _] = waits_beside_a_flood(3);
+    assert!(append < SECOND / 2, "{append:?}");
+}
+
+#[test]
+#[ignore = "known: a client's pages from one node are sent in order, so a small one waits behind large ones"]
+fn open_bug_a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading() {
+    let [_, delivery] = waits_beside_a_flood(3);
+    assert!(delivery < SECOND / 2, "{delivery:?}");
+}
