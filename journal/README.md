@@ -188,6 +188,8 @@ Older entries use earlier words:
 | 79 | [Scripts select messages by type, and fail if their fault never fired](79-scripts-prove-their-faults.md) | In use |
 | 80 | [The operator's recipes run as faults, and a history says what must be kept](80-recipes-are-faults.md) | In use |
 | 101 | [What each run of fresh simulator seeds found in 0.3](101-fresh-seeds-for-0.3.md) | A measurement |
+| 187 | [Three of the four old seeds failed because lanes moved](187-the-four-old-seeds.md) | Open |
+| 188 | [Of ten changes to fault tests, four had made a test weaker](188-changed-fault-tests-reviewed.md) | A review |
 | 140 | [The targets for history, measured: rebuilds and replays are still short](140-the-targets-for-history-measured.md) |
 | 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) | In use |
 | 81 | [Proxies and a disk layer reproduce full links and disks on one machine](81-limits-on-one-machine.md) | In use |

@@ -656,3 +656,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-250, high** (stall). **One entry of 1 MiB on links of 3 MB/s cost a healthy node its lanes,** and with a short `failure_timeout` stopped the lane. A follower that was still
   receiving the record counted as silent. A link now reports each part that arrives ([186](186-a-node-that-is-receiving-is-not-silent.md)).
   Tests: `testing/sim/tests/large_entries.rs`, `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside`, and mutants 103 and 380 to 383.
+- **BUG-251, medium** (slow, never released). **A new gateway asked for 4 MiB of each lane's backlog at once,** however thin the link, and a restart wasted all that was queued. Only a copy that is
+  keeping up now takes over a wide window ([187](187-the-four-old-seeds.md#the-thin-link)). Test: `a_thin_link_is_not_filled_with_repeats`, and mutant 389.

@@ -12,6 +12,13 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Stalls and other bugs
 
+- Each move of a lane in a heal makes its new gateway begin again, so remote entries can take over 1 s to flow. Fresh seeds find this ([187](187-the-four-old-seeds.md); `open_bug_a_backlog_flows_within_a_second_of_a_heal_while_lanes_move`).
+- The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
+- A reader waits behind large pages for its client's other readers, for 0.6 s at 4 MB/s (`open_bug_a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`).
+- A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).
+- Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
+- A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
+- A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
@@ -48,3 +55,5 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 ## Not checked
 
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
+- Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
+- Random seeds give each region its settings once. Only scripts change them later.

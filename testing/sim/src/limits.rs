@@ -8,6 +8,8 @@ use fastrand::Rng;
 
 use crate::rng::RngExt;
 
+const HOPS_OF_A_BURST: u32 = 10;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Limits {
     /// What a node may send, and also what it may receive. Clients have no such limit.
@@ -57,11 +59,11 @@ impl Limits {
         }
     }
 
-    /// Whether a burst crosses one hop in a tenth of the second that a heal may take. An entry crosses several
-    /// in turn, and the timed promises hold only given the links for them.
-    pub(crate) fn can_carry_at_once(&self, bytes: u64) -> bool {
+    /// How long a burst may take to reach all of its readers. It crosses several hops in turn, some of which send it
+    /// more than once, and the timed promises hold only given the links for that.
+    pub(crate) fn time_to_spread(&self, bytes: u64) -> Duration {
         let rates = [self.node_bytes_per_s, self.connection_bytes_per_s, self.disk_bytes_per_s];
-        rates.into_iter().all(|rate| transfer_time(bytes, rate) <= Duration::from_millis(100))
+        HOPS_OF_A_BURST * rates.into_iter().map(|rate| transfer_time(bytes, rate)).max().unwrap_or_default()
     }
 
     pub(crate) fn limits_network(&self) -> bool {

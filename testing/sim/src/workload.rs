@@ -244,8 +244,10 @@ impl Workload {
                     world.append_sized(session, &shards, FLOOD_ENTRY_BYTES)
                 };
                 let appends = (0..count).map(append).collect();
-                if !world.shape.limits.can_carry_at_once(count * FLOOD_ENTRY_BYTES as u64) {
-                    world.declare_flood(region, &shards, appends);
+                // One that fits in the second that a heal may take gets no excuse.
+                let allowance = world.shape.limits.time_to_spread(count * FLOOD_ENTRY_BYTES as u64);
+                if allowance > ms(1000) {
+                    world.declare_flood(region, &shards, appends, allowance);
                 }
             }
             Work::Abandon => {

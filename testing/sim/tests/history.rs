@@ -452,17 +452,23 @@ fn a_backlog_on_former_members_is_shipped_after_a_split() {
     let members = world.replicas(EAST, LANE);
     assert!(!holders(&world, 25).iter().any(|node| members.contains(node)));
 
-    // A member may fetch the empty records that opened the generations just before its own.
+    // A member may fetch the empty records that opened the generations just before its own, once.
     let has_entries = |record: &Record| record.chunks().next().is_some();
     let copies = world.count_messages(move |it| {
         it.is_backfill() && it.shipment().is_some_and(|shipment| shipment.records.iter().any(has_entries))
     });
+    let (fetches, fetched_bytes) =
+        (world.count_messages(Envelope::is_backfill), count_repaired_bytes(&mut world));
     let reader = world.new_session(CENTRAL);
     let reader = world.read(reader, &[0], Start::Beginning, Until::Forever);
     world.mend_all();
     world.run_at_most(2 * SECOND, |world| world.reading(reader).delivered.len() == backlog.len());
     assert_eq!(world.reading(reader).delivered, backlog);
     assert_eq!(copies.count(), 0);
+    assert!(
+        fetches.count() <= 3 && fetched_bytes.get() < 1000,
+        "more than one pull, its status and its records"
+    );
     world.finish();
 }
 

@@ -1,7 +1,4 @@
 //! Full links, disks and CPUs. Time is simulated, so each figure here is the same on every machine.
-//!
-//! The tests named `known_limit_*` pin what the present data path cannot do. A change that lifts a
-//! limit should turn its assertion round.
 
 use std::time::Duration;
 
@@ -155,7 +152,9 @@ fn replays_take_what_appends_leave_of_a_link() {
     // Each replay picks its replica at random, so the busiest replica's link sets the time.
     let served =
         world.nodes_of(EAST).into_iter().map(|it| world.server(it).unwrap().report().totals.read_bytes);
-    let (busiest, one_replay) = (served.max().unwrap(), (ENTRIES * ENTRY_BYTES) as u64);
+    let (served, one_replay) = (Vec::from_iter(served), (ENTRIES * ENTRY_BYTES) as u64);
+    let (busiest, all) = (*served.iter().max().unwrap(), served.iter().sum::<u64>());
+    assert!(all < 13 * one_replay, "pages were sent again, which would raise the limit too: {served:?}");
     assert!(busiest < 11 * one_replay, "the replays did not spread");
     let at_full_rate = Duration::from_secs_f64(busiest as f64 / (20 * MB) as f64);
     assert!(p90 < Duration::from_millis(20) && took < at_full_rate.mul_f64(1.15), "{at_full_rate:?}");
@@ -218,13 +217,20 @@ fn local_delivery_around_a_split(limits: Limits) -> [Duration; 2] {
 
 #[test]
 #[ignore = "long; .ci/run runs it"]
-fn known_limit_a_catch_up_on_full_links_stalls_local_delivery() {
+fn a_catch_up_delays_no_local_delivery_unless_the_links_are_full() {
     let [_, unlimited] = local_delivery_around_a_split(Limits::default());
     let [before, after] =
         local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
     println!("local delivery: {before:?} before, {after:?} after, and {unlimited:?} after without limits");
     assert!(before.max(unlimited) < Duration::from_millis(100));
-    assert!(after > Duration::from_millis(300));
+}
+
+#[test]
+#[ignore = "known: the pacer lets a catch-up fill a slow link"]
+fn open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery() {
+    let [_, after] =
+        local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
+    assert!(after < Duration::from_millis(300), "{after:?}");
 }
 
 #[test]

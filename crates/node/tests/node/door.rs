@@ -149,13 +149,17 @@ async fn entries_of_the_largest_size_pass_through_tls_and_replication() {
 async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
     const PAGES: u64 = 14;
     let fixture = Fixture::plain(&[("east", 1)]).started();
-    let session = fixture.client("east", "").await.session();
+    let client = fixture.client("east", "").await;
+    let session = client.session();
     session.append(0, vec![7; 1 << 20]).await.unwrap();
 
     let mut slow = Raw::client(&fixture, None).await.unwrap();
     for cursor in 0..PAGES {
         slow.send(&read_all(cursor)).await;
     }
+    // Replays are paced, and a page that has yet to be made is ahead of nothing.
+    let read_bytes = async || client.reports().await[0].1.as_ref().map_or(0, |it| it.totals.read_bytes);
+    eventually(async || read_bytes().await >= PAGES << 20).await;
     // Each append gives the node time to answer all that came before it.
     session.append(0, b"the pages are queued").await.unwrap();
     slow.send(&Request::Report { id: 1 }).await;

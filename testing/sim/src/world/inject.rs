@@ -14,13 +14,17 @@ const ROOMY_BYTES: u64 = 1 << 40;
 /// No client has this connection, so the answers go nowhere.
 pub(super) const OPERATOR: ConnectionId = ConnectionId(0);
 
-/// Appends that are too large for the links to carry in time. They excuse their region only while they cross one.
+/// Appends that are too large for the links to carry in time. They excuse their region only while they cross one,
+/// and only for as long as that should take.
 pub(super) struct Flood {
     region: Origin,
     appends: Vec<AppendId>,
     /// The region's readers that were to get them.
     readers: Vec<ReaderId>,
     is_crossing: bool,
+    allowance: Duration,
+    /// Since when no fault has held it up, and the regions that it could reach meanwhile.
+    unhindered: (Time, Vec<Origin>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -266,30 +270,49 @@ impl World {
         self.record(Mark::NodeFault { region: region.0, node: "any".into(), what: "faults".into() });
     }
 
-    pub(crate) fn declare_flood(&mut self, region: Origin, shards: &[u32], appends: Vec<AppendId>) {
+    pub(crate) fn declare_flood(
+        &mut self,
+        region: Origin,
+        shards: &[u32],
+        appends: Vec<AppendId>,
+        allowance: Duration,
+    ) {
         let mut readers = self.live_readers();
         readers.retain(|reader| {
             let reading = self.reading(*reader);
             self.home_of(reading.session) == region && shards.iter().any(|it| reading.shards.contains(it))
         });
-        self.flood = Some(Flood { region, appends, readers, is_crossing: false });
+        self.flood = Some(Flood {
+            region,
+            appends,
+            readers,
+            is_crossing: false,
+            allowance,
+            unhindered: (self.now, Vec::new()),
+        });
         self.follow_flood(|_| Vec::new());
     }
 
     /// Begins or ends the flood's excuse. `joined_to` gives the regions that whole links lead to from one.
     pub(crate) fn follow_flood(&mut self, joined_to: impl Fn(Origin) -> Vec<Origin>) {
-        let Some(flood) = self.flood.take() else { return };
+        let Some(mut flood) = self.flood.take() else { return };
         let (region, living, reading) = (flood.region, self.regions(), self.live_readers());
-        let is_crossing = flood.appends.iter().any(|append| {
-            let Some(stamp) = self.checks.entries.stamp_of(*append) else {
-                return self.result(*append).is_none();
-            };
-            let lacks = |other: &Origin| self.checks.admissions.admitted_by(*other)[region] < stamp.epoch();
-            let awaits =
-                |it: &ReaderId| reading.contains(it) && !self.reading(*it).delivered.contains(append);
-            joined_to(region).iter().filter(|it| **it != region && living.contains(it)).any(lacks)
-                || flood.readers.iter().any(awaits)
-        });
+        if !self.troubled.is_empty() || flood.unhindered.1 != joined_to(region) {
+            flood.unhindered = (self.now, joined_to(region));
+        }
+        let is_in_time = self.now - flood.unhindered.0 < flood.allowance;
+        let is_crossing = is_in_time
+            && flood.appends.iter().any(|append| {
+                let Some(stamp) = self.checks.entries.stamp_of(*append) else {
+                    return self.result(*append).is_none();
+                };
+                let lacks =
+                    |other: &Origin| self.checks.admissions.admitted_by(*other)[region] < stamp.epoch();
+                let awaits =
+                    |it: &ReaderId| reading.contains(it) && !self.reading(*it).delivered.contains(append);
+                joined_to(region).iter().filter(|it| **it != region && living.contains(it)).any(lacks)
+                    || flood.readers.iter().any(awaits)
+            });
         match (flood.is_crossing, is_crossing) {
             (false, true) => {
                 self.record(Mark::NodeFault { region: region.0, node: "links".into(), what: "flood".into() })
