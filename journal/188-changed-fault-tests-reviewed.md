@@ -11,7 +11,7 @@ A test that is wrong may be replaced only by one that is as strict. For each cha
 | 0774a21 | A shipped backlog may be repaired, if the records are empty. | **No.** The old test forbade a fetch of two records that is right, but the new one allowed any number. | It allows one pull, of under 1,000 bytes. |
 | a1b597f | Warnings do not count as pages ahead of an answer. | **No.** Mutant 83 survived it: replays are paced, so few pages had been queued. | It waits until all 14 are. Mutant 83 is caught. |
 | 6b7298d | Appends are timed to 0.1 ms, not 2 ms. | Yes. Rounding could hide a doubling, or invent one. The p99 goes from 2.2 to 2.5 ms. | Nothing |
-| e9fc3df | A full disk must return 64 entries for each MiB that it took. | Yes. The floor of 16 MiB is the same, and the old test counted entries that were refused. | Nothing. Its floor fails by chance, as the old one's did: see [open.md](open.md). |
+| e9fc3df | A full disk must return 64 entries for each MiB that it took. | Yes. The floor of 16 MiB is the same, and the old test counted entries that were refused. | Nothing. Its floor failed by chance, as the old one's did. 7e3d32e has since let the disk refuse appends for a while before it has 16 MiB, which is weaker: see [open.md](open.md). |
 | f84459a, 4f4cbd4 | A flood that the links cannot carry in time excuses its region. | **No.** The old check asked the impossible, but the excuse had no bound, so any slowness passed. | It ends after ten times what one hop takes. |
 | 26a99d5 | Replays are timed by the bytes of the busiest replica. | **No.** Pages that were sent twice raised the limit. | It also bounds the bytes that are sent. |
 | 604cec6 | A script repeats its set-up until compaction has joined two extents. | Yes. Mutant 283 is caught. | Nothing |
