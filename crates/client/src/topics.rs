@@ -1,5 +1,7 @@
 //! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
 
+use std::ops::Range;
+
 use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{CreateTopic, FindTopics, SetRetention};
@@ -69,22 +71,25 @@ impl Client {
         } else if ranges.has_repeats() {
             return Err(TopicError::BadList(sennit_wire::Malformed("the list repeats shards")));
         }
-        let mut sets = Vec::new();
+        // Ranges are spelled out only after the last lookup, so that a list takes little memory while it waits.
+        let mut parts = Vec::new();
         for (part, (first, last)) in list.split(',').map(str::trim).zip(ranges.0) {
             let name = part.split('/').next().unwrap_or(part);
             let topic = if first.topic().is_some() { Some(self.topic(name).await?) } else { None };
             match topic {
-                Some(topic) if part == name => sets.push((&topic).into()),
+                Some(topic) if part == name => parts.push((Some(ShardSet::from(&topic)), 0..0)),
                 Some(topic) if last.number() >= topic.shard_count() => {
                     return Err(TopicError::NoSuchShard { name: name.into(), shards: topic.shard_count() });
                 }
                 None if last.number() >= count => {
                     return Err(TopicError::Refused(Refusal::UnknownShard(last)));
                 }
-                _ => sets.extend((first.0..=last.0).map(|id| ShardSet::One(Shard(id)))),
+                _ => parts.push((None, first.0..last.0 + 1)),
             }
         }
-        Ok(sets)
+        let spell =
+            |(topic, ids): (Option<_>, Range<u64>)| topic.into_iter().chain(ids.map(|id| Shard(id).into()));
+        Ok(parts.into_iter().flat_map(spell).collect())
     }
 
     /// Looks up the topics of these shards, unless the client knows them, for [`Self::shard_name`].

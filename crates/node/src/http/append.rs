@@ -6,8 +6,7 @@ use std::fmt;
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Query;
-use axum::extract::rejection::QueryRejection;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, Uri};
 use http_body_util::LengthLimitError;
 use sennit::{AppendKey, Conditions, Metadata, Refusal, WithMetadata};
 use serde::{Deserialize, Deserializer, de};
@@ -66,14 +65,15 @@ fn parse_conditions<'de, D: Deserializer<'de>>(parameters: D) -> Result<Conditio
 
 pub async fn append(
     caller: Result<HttpCaller, Problem>,
-    parameters: Result<Query<AppendQuery>, QueryRejection>,
+    uri: Uri,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(AppendQuery { shards, topic, key: entry_key, context, conditions }) = parameters?;
+        let Query(AppendQuery { shards, topic, key: entry_key, context, conditions }) =
+            Query::try_from_uri(&uri)?;
         let (key, metadata) = (key.map(parse_key).transpose()?, parse_metadata(entry_key, &headers)?);
         let shards = caller.shards(shards, topic, &caller.authorization.grants.append).await?;
         let (data, _permit) = read_body(&caller, body).await?;
@@ -105,8 +105,7 @@ async fn reserve(caller: &HttpCaller, declared_bytes: Option<u64>) -> Result<Opt
     if bytes <= SMALL_BODY_BYTES {
         return Ok(None);
     }
-    let permit = caller.state.bodies.acquire(&caller.holder, bytes as usize);
-    timeout(HTTP_CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
+    caller.reserve(bytes as usize).await.map(Some)
 }
 
 async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {

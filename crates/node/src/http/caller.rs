@@ -4,27 +4,37 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
-use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
-use sennit_wire::{Origin, ShardRanges};
+use sennit_wire::{MAX_TOPIC_SHARDS, Origin, ShardRanges};
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use super::HttpState;
 use super::problem::Problem;
 use crate::security::authorization::{Authorization, Fingerprint};
 use crate::shared::Shared;
 use crate::shared::pool::{Holder, Permit};
-use crate::timeouts::HTTP_REQUEST_TIMEOUT;
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
 
 /// How far each reader fetches ahead.
 const READER_BYTES: usize = 2 << 20;
 
 /// Each topic in a list takes a lookup, and may stand for 1,024 shards.
 const MAX_TOPICS_NAMED: usize = 256;
+
+/// A URL no longer than this is parsed without a permit. The limit on connections bounds those.
+const SHORT_URL_BYTES: usize = 1 << 10;
+
+/// The memory that each byte of a longer one may take. A bookmark's part takes about 900 bytes, for 9 of its text.
+const URL_EXPANSION: usize = 128;
+
+/// The memory that a request may take for each shard that it names, beyond those of one topic.
+const SHARD_BYTES: usize = 512;
 
 /// One client for each token in use, so that all of its requests share connections and batches.
 #[derive(Default)]
@@ -45,6 +55,8 @@ pub struct HttpCaller {
     pub authorization: Authorization,
     pub holder: Holder,
     token: Option<String>,
+    /// For the memory that the request's parameters expand to. They are held for as long as it is served.
+    permits: Arc<Mutex<Vec<Permit>>>,
 }
 
 impl HttpCaller {
@@ -59,7 +71,8 @@ impl HttpCaller {
         let token = bearer.map(|(_, token)| token.trim()).filter(|_| state.shared.tokens.are_required());
         let authorization = state.shared.tokens.authenticate(token).ok_or_else(Problem::unauthenticated)?;
         let holder = Holder { principal: authorization.principal(), abort: abort.clone() };
-        Ok(Self { state: state.clone(), authorization, holder, token: token.map(Into::into) })
+        let token = token.map(Into::into);
+        Ok(Self { state: state.clone(), authorization, holder, token, permits: Arc::default() })
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
@@ -110,7 +123,28 @@ impl HttpCaller {
             ShardSet::One(shard) => granted.contains(shard),
             ShardSet::Topic { id, .. } => granted.contains_topic(id),
         };
-        if sets.iter().all(is_granted) { Ok(sets) } else { Err(Refusal::Forbidden.into()) }
+        if !sets.iter().all(is_granted) {
+            return Err(Refusal::Forbidden.into());
+        }
+        self.reserve_shards(&sets).map(|()| sets)
+    }
+
+    /// Takes room for a reader or a trim of these shards. It does not wait, since the list is in memory already.
+    pub fn reserve_shards(&self, sets: &[ShardSet]) -> Result<(), Problem> {
+        let origins = self.state.shared.cluster.regions.len() as u8;
+        let count: usize = sets.iter().map(|set| set.possible_shards(origins).count()).sum();
+        if count > MAX_TOPIC_SHARDS as usize {
+            let bytes = (count - MAX_TOPIC_SHARDS as usize) * SHARD_BYTES;
+            let permit = self.state.bodies.try_acquire(&self.holder, bytes).ok_or_else(Problem::crowded)?;
+            self.permits.lock().push(permit);
+        }
+        Ok(())
+    }
+
+    /// Waits for room for so many bytes of a body, of an answer, or of parsed parameters.
+    pub async fn reserve(&self, bytes: usize) -> Result<Permit, Problem> {
+        let permit = self.state.bodies.acquire(&self.holder, bytes);
+        timeout(HTTP_CALLER_TIMEOUT, permit).await.map_err(|_| Problem::crowded())
     }
 
     /// Has a client reach other nodes as this node does, by its `[dial]` table.
@@ -135,10 +169,19 @@ impl HttpCaller {
     }
 }
 
+/// Every handler takes this first, so no parameter is parsed until there is room for it.
 impl<State: Sync> FromRequestParts<State> for HttpCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Problem> {
-        parts.extensions.remove().unwrap_or_else(|| Err(Problem::unauthenticated()))
+        let caller: Self = parts.extensions.remove().unwrap_or_else(|| Err(Problem::unauthenticated()))?;
+        // A follower's bookmark can come in this header instead.
+        let resumed = parts.headers.get("last-event-id").map_or(0, HeaderValue::len);
+        let url_bytes = parts.uri.query().map_or(0, str::len) + resumed;
+        if url_bytes > SHORT_URL_BYTES {
+            let permit = caller.reserve(url_bytes * URL_EXPANSION).await?;
+            caller.permits.lock().push(permit);
+        }
+        Ok(caller)
     }
 }

@@ -56,7 +56,7 @@ const MAX_CONNECTIONS: u64 = 2048;
 /// Each read, and each follower, has a reader's buffers.
 const MAX_READERS: usize = 256;
 
-/// For the bodies of large appends, and for pages that have yet to be sent.
+/// For the bodies of large appends, for what long parameters expand to, and for pages that have yet to be sent.
 const MAX_BODY_BYTES: usize = 256 << 20;
 
 struct HttpState {

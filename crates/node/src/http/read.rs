@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::shared::pool::Permit;
-use crate::timeouts::{HTTP_CALLER_TIMEOUT, TOKENS_RELOAD_INTERVAL};
+use crate::timeouts::TOKENS_RELOAD_INTERVAL;
 
 const USUAL_PAGE_ENTRIES: usize = 1000;
 const MAX_PAGE_ENTRIES: usize = 10_000;
@@ -145,8 +145,7 @@ pub async fn reserve_json(caller: &HttpCaller, bytes: usize) -> Result<Option<Pe
     if bytes <= SMALL_ENTRY_BYTES {
         return Ok(None);
     }
-    let permit = caller.state.bodies.acquire(&caller.holder, bytes * MAX_JSON_EXPANSION);
-    timeout(HTTP_CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
+    caller.reserve(bytes * MAX_JSON_EXPANSION).await.map(Some)
 }
 
 impl Reading {

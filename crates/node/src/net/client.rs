@@ -15,7 +15,9 @@ use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
 use sennit::transport::StripedStream;
 use sennit_protocol::{ConnectionId, Input, Shares};
-use sennit_wire::{MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Wire};
+use sennit_wire::{
+    MAX_BATCH_BYTES, Malformed, Principal, Request, Response, TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
+};
 use smallvec::SmallVec;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
@@ -48,6 +50,9 @@ const REQUEST_BYTES: usize = size_of::<Input>();
 /// What a request for a report is charged instead. It is a few bytes long, and as much work for the
 /// engine as this many bytes of appends.
 const REPORT_BYTES: usize = 64 << 10;
+
+/// What each topic of a list takes in the answer, at most.
+const TOPIC_LISTING_BYTES: usize = 512;
 
 /// The most that all clients together may have in large requests that have only partly arrived.
 pub const MAX_PARTIAL_REQUEST_BYTES: usize = 256 << 20;
@@ -275,11 +280,7 @@ impl Clients {
     async fn handle_request(&self, client: &ClientConnection, message: Bytes) -> Result<(), Malformed> {
         let (shared, message_bytes) = (&self.worker.shared, message.len());
         let request = Request::from_bytes_at(message, client.version)?;
-        let charge = match request {
-            Request::Report { .. } => REPORT_BYTES,
-            _ => message_bytes + REQUEST_BYTES,
-        };
-        client.owed_bytes.set(client.owed_bytes.get() + charge);
+        client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message_bytes));
         self.acquire_owed(client, CREDIT_BYTES).await;
         if let Some(refusal) =
             client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin))
@@ -316,6 +317,18 @@ impl Clients {
     }
 }
 
+/// What a request counts for in the inbox. A short one with a long answer counts as its answer, so that the inbox
+/// also bounds the memory and the time that a round's answers take. Pages have limits of their own.
+fn charge(request: &Request, message_bytes: usize) -> usize {
+    let answer_bytes = match *request {
+        Request::Report { .. } => return REPORT_BYTES,
+        Request::Topics { limit, .. } => limit.min(TOPICS_PER_PAGE) as usize * TOPIC_LISTING_BYTES,
+        Request::Fence { .. } => WRITER_WINDOW as usize * size_of::<u64>(),
+        _ => 0,
+    };
+    message_bytes + REQUEST_BYTES + answer_bytes
+}
+
 impl ClientConnection {
     async fn send(&self) -> Result<Infallible, ConnectionError> {
         loop {
@@ -328,5 +341,39 @@ impl ClientConnection {
 
     fn record_unsent(&self) {
         self.unsent_bytes.set(self.outbox.bytes() as i64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{
+        Lane, MAX_TOPIC_NAME_BYTES, Origin, Retain, Stamp, TopicDefinition, TopicId, TopicListing, WriterId,
+        WriterState,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_short_request_is_charged_for_its_longest_answer() {
+        let definition =
+            TopicDefinition::new(&"n".repeat(MAX_TOPIC_NAME_BYTES), 1, Origin(15), Retain::Forever);
+        let listing = TopicListing { definition, settled_among: 16, first_shards: 1 };
+        let topics = vec![listing; TOPICS_PER_PAGE as usize];
+        let atomics = (0..WRITER_WINDOW).map(|number| number << 40).collect();
+        for (request, answer) in [
+            (
+                Request::Topics { id: 0, from: TopicId(0), limit: u32::MAX },
+                Response::Topics { id: 0, clock: Stamp::MAX, topics },
+            ),
+            (
+                Request::Fence { id: 0, lane: Lane(0), writer: WriterId { key: 0, incarnation: 0 } },
+                Response::Fenced {
+                    id: 0,
+                    writer_state: Box::new(WriterState { atomics, ..Default::default() }),
+                },
+            ),
+        ] {
+            assert!(charge(&request, request.to_bytes().len()) >= answer.to_bytes().len(), "{request:?}");
+        }
     }
 }

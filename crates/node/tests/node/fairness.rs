@@ -84,6 +84,27 @@ async fn followers_may_have_every_read_slot_until_another_token_wants_one() {
     assert_others_are_served(&fixture).await;
 }
 
+/// A bookmark in a URL takes over a hundred times its length in memory, and a topic's name stands for 1,024 shards.
+#[tokio::test]
+async fn requests_that_expand_in_memory_are_bounded_and_give_way() {
+    let (fixture, hog) = node_and_hog("none", "all").await;
+    let (admin, names) = (Port::of(&fixture, "east-1", &fixture.admin), (0..17).map(|it| format!("t{it}")));
+    let names: Vec<_> = names.collect();
+    let create = |name| success(admin.request(Method::PUT, &format!("/v1/topics/{name}?shards=1024")));
+    join_all(names.iter().map(create)).await;
+    let held = hold_until_refused(&fixture, &hog, &format!("GET /v1/follow?topic={}", names.join(","))).await;
+    assert_eq!(held.len(), 32);
+    assert_others_are_served(&fixture).await;
+    drop(held);
+
+    let (long, mut held) = (format!("GET /v1/follow?shards=0{}", "+".repeat(60_000)), Vec::new());
+    for _ in 0..34 {
+        held.push(Raw::http(&fixture, &hog, &long, 0).await);
+        assert_eq!(held.last_mut().unwrap().status().await, 200);
+    }
+    assert!(metric(&fixture, "sennit_pool_used", "http_body_bytes").await > 248 * MIB);
+}
+
 #[tokio::test]
 async fn a_member_that_gives_way_to_another_token_leaves_its_group() {
     let (fixture, hog) = node_and_hog("all", "all").await;

@@ -27,7 +27,7 @@ use crate::diagnostics::QueueSize;
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
 
-/// It is [shared](crate::Shares) among principals.
+/// It is [shared](crate::Shares) among principals. A read of many shards [counts as several](Subscription::weight).
 const MAX_WAITING_PER_STREAM: usize = 1 << 14;
 
 #[derive(Default)]
@@ -149,7 +149,7 @@ impl ReadService {
     }
 
     pub fn queues(&self) -> [QueueSize; 2] {
-        let subscriptions = self.queues.values().map(|it| it.shares.total()).sum();
+        let subscriptions = self.queues.values().map(SubscriptionIndex::len).sum();
         [
             QueueSize::items("subscriptions", subscriptions),
             QueueSize::items("reader_turns", self.turns.waiting()),

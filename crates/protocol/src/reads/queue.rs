@@ -26,7 +26,7 @@ pub(super) type CursorKey = (ConnectionId, u64);
 pub(super) struct SubscriptionIndex {
     stream: Stream,
     reads: BTreeMap<CursorKey, Subscription>,
-    /// How many of `reads` each principal has.
+    /// The weight of each principal's `reads`.
     pub shares: Shares,
     /// The stream's tip and admitted epoch when its reads were last woken.
     woken_at: (Index, Option<Epoch>),
@@ -60,6 +60,10 @@ impl SubscriptionIndex {
         self.reads.get(&cursor)
     }
 
+    pub fn len(&self) -> usize {
+        self.reads.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty()
     }
@@ -71,14 +75,14 @@ impl SubscriptionIndex {
     pub fn insert(&mut self, ctx: &NodeContext, cursor: CursorKey, mut read: Subscription) {
         read.resume_search(ctx, &self.searches);
         read.skip_archive(&ctx.store);
-        self.shares.add(read.principal, 1);
+        self.shares.add(read.principal, read.weight());
         assert!(self.reads.insert(cursor, read).is_none(), "Q3: a cursor has one read of a stream");
     }
 
     pub fn remove(&mut self, cursor: CursorKey) {
         self.stop_waiting(cursor);
         let Some(read) = self.reads.remove(&cursor) else { return };
-        self.shares.remove(read.principal, 1);
+        self.shares.remove(read.principal, read.weight());
         match read.few_shards() {
             _ if !read.was_renewed => {}
             None => self.lane_readers -= 1,

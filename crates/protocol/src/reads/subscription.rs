@@ -35,6 +35,9 @@ const MAX_TAIL_BYTES: u64 = 256 << 10;
 
 const MAX_FEW_SHARDS: usize = 64;
 
+/// This many shards of a selection take about as much memory as the rest of a read.
+const SHARDS_PER_WEIGHT: usize = 128;
+
 /// What a read is waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Wait {
@@ -135,6 +138,14 @@ impl Subscription {
         match &self.read.selection {
             Selection::Only(shards) if shards.len() <= MAX_FEW_SHARDS => Some(shards),
             _ => None,
+        }
+    }
+
+    /// How many reads it counts as, against the limit on those that wait. Its selection never changes.
+    pub fn weight(&self) -> usize {
+        match &self.read.selection {
+            Selection::Only(shards) => 1 + shards.len() / SHARDS_PER_WEIGHT,
+            Selection::All => 1,
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, ChunksBuilder, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer, ReadId,
-    Record, Request, Response, Selection, Stamp, Stream, StreamState,
+    Record, Request, Response, Selection, Shard, Stamp, Stream, StreamState, TopicId,
 };
 
 use super::process::Event;
@@ -43,6 +43,23 @@ fn waiting_reads() {
     region.stamp(&batch(0, 0));
     assert!(paged(&region).contains(&MARKED));
     assert_eq!(paged(&region).len(), (1 << 14) + 1);
+}
+
+/// A short renewal keeps a read waiting, however many shards it was opened with.
+#[test]
+fn waiting_reads_of_many_shards() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let topics = (0..16).flat_map(|topic| (0..1024).map(move |number| TopicId(topic).shard(number)));
+    let selection = Selection::Only([Shard(0)].into_iter().chain(topics).collect());
+    for cursor in 0..200 {
+        let Request::Read(read) = read_as(cursor, Stamp::MAX) else { unreachable!() };
+        let read = Read { selection: selection.clone(), ..*read };
+        region.nodes[0].request_as(HOG, HOG, Request::Read(Box::new(read)));
+    }
+    region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
+    region.stamp(&batch(0, 0));
+    assert!(paged(&region).contains(&MARKED));
+    assert_eq!(paged(&region).len(), 128 + 1);
 }
 
 #[test]

@@ -488,6 +488,8 @@ impl MemberCore {
         let members: Vec<_> = state.owners.keys().copied().collect();
         let shards = state.owners.get(&self.id).cloned().unwrap_or_default();
         self.has_joined |= members.contains(&self.id);
+        // The group has its places, so this is of no more use. As a bookmark, it can take megabytes.
+        self.options.start = Start::Beginning;
         // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
         self.heard_at.retain(|id, _| *id == self.id || members.binary_search(id).is_ok());
         members.into_iter().for_each(|id| _ = self.heard_at.entry(id).or_insert(now));

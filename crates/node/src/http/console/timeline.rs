@@ -78,7 +78,10 @@ pub async fn timeline(
     let _permit = readers.ok_or_else(Problem::crowded)?;
     let shards = match shards {
         Some(list) => caller.shards(Some(list), None, &caller.authorization.grants.read).await?,
-        None => readable_shards(&caller, &clients).await,
+        None => {
+            let shards = readable_shards(&caller, &clients).await;
+            caller.reserve_shards(&shards).map(|()| shards)?
+        }
     };
     if shards.is_empty() {
         return Err(ReadError::Forbidden.into());
