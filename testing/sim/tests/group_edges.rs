@@ -108,6 +108,49 @@ fn an_atomic_entry_does_not_come_again_from_a_shard_that_is_behind_its_home() {
     });
 }
 
+/// Every member applies every commit. If that took time for each of the group's places, a large group would stall. The
+/// memory that is allocated stands in for the time, since it is the same in every run.
+#[test]
+fn a_commit_costs_its_group_no_more_when_every_shard_has_a_place_of_its_own() {
+    let allocated_bytes = |has_many_places: bool| {
+        let (mut world, process) = start(256);
+        let mut members = run(&mut world, &process, async move |client| {
+            let (mut pieces, mut members) = (Vec::new(), Vec::new());
+            for shard in orders(&client).await.shards() {
+                client.session().append(shard, "order").await.unwrap();
+                pieces.push(read_all(&client, shard).await.1);
+            }
+            let start =
+                if has_many_places { Start::Bookmark(Bookmark::join(&pieces).unwrap()) } else { Start::End };
+            for _ in 0..16 {
+                members.push(join(&client, start.clone()).await);
+            }
+            members
+        });
+        world.run_for(ms(1000));
+        let member = members.pop().unwrap();
+        assert_eq!(member.shards().len(), 16);
+        let (mut member, mut costs) = (Some(member), Vec::new());
+        for _ in 0..31 {
+            let mut working = member.take().unwrap();
+            let work = async move |client: Client| {
+                client.session().append(working.shards()[0], "order").await.unwrap();
+                working.next().await.unwrap().unwrap();
+                working.commit().await.unwrap();
+                working
+            };
+            costs.push(
+                allocation_counter::measure(|| member = Some(run(&mut world, &process, work))).bytes_total,
+            );
+        }
+        // The median leaves out the plan that is repeated every 5 s, which does have every place.
+        costs.sort_unstable();
+        costs[costs.len() / 2]
+    };
+    let (few, many) = (allocated_bytes(false), allocated_bytes(true));
+    assert!(many < few * 3 / 2, "a commit allocated {many} bytes, and {few} with one place");
+}
+
 #[test]
 fn a_member_with_a_place_for_each_shard_makes_short_commits_beside_the_largest_headers() {
     let (mut world, process) = start(500);
