@@ -162,6 +162,7 @@ Older entries use earlier words:
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) | In use |
 | 182 | [A client's input fails only its own request](182-a-clients-input-fails-only-its-request.md) | In use |
 | 183 | [Whoever chooses what is deleted needs the grant to trim](183-whoever-chooses-a-deletion-needs-the-grant.md) | In use |
+| 185 | [A snapshot's topic is marked in its id, and a retention has a version vector](185-snapshots-are-marked-and-retentions-have-a-version-vector.md) | In use |
 
 ## Tools, builds and documents
 

@@ -634,13 +634,23 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-240, high** (stall, never released). **A member with 200 different places failed every commit,** since its bookmark exceeded the limit on headers. A commit now leaves out the places that
   are stored, and its header is outside the limit. Test: `a_member_with_a_place_for_each_shard_makes_short_commits_beside_the_largest_headers`, and mutant 373.
 - **BUG-241, medium** (never released). **256 members in one process nearly stopped committing.** Each rebuilt a bookmark of all places for every record, in quadratic time. Places are now a table.
-  Test: none of its own, since it would be timed. [Entry 184](184-an-atomic-entry-has-a-home-shard.md#many-members) has a measurement.
+  Test: `a_commit_costs_its_group_no_more_when_every_shard_has_a_place_of_its_own`, and mutant 405. [Entry 184](184-an-atomic-entry-has-a-home-shard.md#many-members) has a measurement.
 - **BUG-242, critical** (wrong answer, never released). **A group gave several results for one atomic entry:** 212 confirmations for 197 sales. It now [comes only on its home shard](184-an-atomic-entry-has-a-home-shard.md).
   Test: `an_atomic_entry_has_one_result_and_the_groups_place_passes_it_on_every_shard`, and mutants 374 and 375.
 - **BUG-243, high** (never released). **A trim behind a snapshot overtook the topic's groups,** which then stopped. It now stops at their places.
   Test: `a_trim_behind_a_snapshot_leaves_what_a_group_has_yet_to_commit`, and mutant 376.
 - **BUG-244, critical** (wrong answer, never released). **A group that two regions gave two topics in a split had a different topic in each,** and could lose its places. The lower name now wins.
   Test: `regions_that_give_one_group_two_topics_in_a_split_agree_on_one_and_keep_its_place`, and mutant 377.
+- **BUG-245, critical** (loss, never released). **A token that could append to `_snapshot.NAME` but not trim could forge a snapshot,** and the next trim deleted behind it. Such an append now
+  [needs the grant to trim](185-snapshots-are-marked-and-retentions-have-a-version-vector.md). Test: `only_a_token_that_may_trim_a_snapshots_topic_may_append_to_it`, and mutants 378 and 400.
+- **BUG-246, critical** (loss, never released). **Of two regions that changed a retention in a split, the one that changed it more often won,** even with the shorter age. The longer now wins.
+  Tests: `the_longer_retention_wins_however_often_the_other_side_changed_its_own`, `a_change_of_retention_replaces_only_those_that_its_region_had_heard_of`, and mutant 379.
+- **BUG-247, high** (outage, never released). **HTTP requests could take all of a node's memory.** A token with no grants took 5 GB with long bookmarks, and one that could read took 11 GB with long lists of shards.
+  Both now count against the pool of bodies. Test: `requests_that_expand_in_memory_are_bounded_and_give_way`, and mutants 401 and 402.
+- **BUG-248, high** (outage, never released). **A token with no grants took a node to 4.9 GB, and held up appends for 9 s,** by asking for lists of topics. A short request now counts as its longest answer.
+  Test: `a_short_request_is_charged_for_its_longest_answer`, and mutant 403.
+- **BUG-249, high** (outage, never released; found by reading). **Each of a stream's 16,384 waiting reads could hold 256 KiB of shards,** and be kept by a short renewal. Such a read now counts as several.
+  Test: `waiting_reads_of_many_shards`, and mutant 404.
 - **BUG-220, high** (full disks, no backup). **A node that was added by the runbook turned retention off, and a new region had no bucket,** while `status` said healthy. Found by outside testing.
   Both are now [the region's settings](178-settings-are-in-the-regions-log.md). Tests: `retention_goes_on_once_every_disk_and_head_has_been_replaced`, `every_recipe_works_as_it_is_written`, and planted 343 to 348.
 - **BUG-221, medium.** **A token that only some nodes had failed with "did not answer in time", and `status` was healthy.** So it was while a revoked token still worked. Found by outside testing.

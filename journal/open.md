@@ -4,9 +4,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Losses and wrong answers
 
-- A token that may append to `_snapshot.NAME` but not trim, as with `--append all`, can forge a snapshot. The application's next trim then drops the real one and the entries behind it. Nodes see only a topic's hash in an append.
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
-- If regions change a retention in a split, the side that changed it more often wins, even with the shorter age. Both needed the grant to trim.
+- A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
+- `status` can call a node drained while it has one of a range's three copies. Seed 7300569 showed it once in 1,000, after lanes had moved in a partition. The cause is not known.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 - Only the SDK checks that a topic's shard exists. A program that speaks the protocol itself can append to one that does not, within its grants.
 
@@ -22,6 +22,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
+- A node spends over 100 bytes of memory on each shard that has entries. With `--append all`, a program that speaks the protocol can name shards that no topic has: 10.8 million took a node to 1.5 GB. `--trim all` can grow a lane's cutoffs likewise, by reading.
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
@@ -51,7 +52,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
 
 - Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
-- HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests.
+- Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.
+- HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
 

@@ -74,7 +74,7 @@ impl Client {
         let mut machine = machine::ClientCore::new(cluster.clone(), origin, tuning, u64::from_le_bytes(seed));
         if let Some(Ok(Token { grants, .. })) = token.as_deref().map(str::parse) {
             machine.limit_trims_to(grants.trimmable());
-            machine.limit_appends_to(grants.append);
+            machine.limit_appends_to(grants);
         }
         let shared = Arc::new(Shared::new(machine));
         let dialer = Arc::new(Dialer { cluster: cluster.clone(), token, dial, tls });

@@ -206,7 +206,9 @@ fn the_three_outcomes_are_never_confused() {
 #[test]
 fn mistakes_are_refused_without_asking() {
     let mut script = Script::new(eager());
-    script.client.limit_appends_to("0-2".parse().unwrap());
+    script
+        .client
+        .limit_appends_to(sennit_wire::Grants { append: "0-2".parse().unwrap(), ..Default::default() });
     assert_eq!(error(&script.submit(4)), Refusal::UnknownShard(Shard(4)).into());
     assert_eq!(error(&script.submit(3)), Refusal::Forbidden.into());
     let mut atomic = |shards: &[u32], data: &[u8]| {

@@ -61,7 +61,8 @@ pub struct Append {
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Body {
-    /// Single-shard entries of one lane, written by [`put_batch_entry`].
+    /// Single-shard entries of one lane, written by [`put_batch_entry`]. Only the first may be of a topic of snapshots,
+    /// so a node need not parse the rest for a token that may append to every other shard.
     Batch(Bytes),
     /// One entry, on one shard or several, sent to its [coordinator](crate::Layout::coordinator).
     Atomic {

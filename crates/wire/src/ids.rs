@@ -36,7 +36,7 @@ id! {
     Shard(u64), spelled by hand
 }
 id! {
-    /// 52 bits of a hash of a topic's name. Regions need no agreement to give a name the same shards.
+    /// One bit that marks a topic of snapshots, and 51 of a hash of the name. Regions need no agreement to give a name the same shards.
     TopicId(u64), spelled by hand
 }
 id! {
@@ -135,6 +135,12 @@ impl Shard {
         (id >> TopicId::BITS == 0).then_some(TopicId(id))
     }
 
+    /// Whether it is of a topic of snapshots. A node sees no name in an append, and checks grants by this.
+    #[inline]
+    pub fn holds_snapshots(self) -> bool {
+        self >= TopicId(TopicId::SNAPSHOT_BIT).shard(0)
+    }
+
     /// Its number within its topic, or among the numbered shards.
     #[inline]
     pub fn number(self) -> u32 {
@@ -144,7 +150,9 @@ impl Shard {
 
 impl TopicId {
     pub const BITS: u32 = 52;
+    pub(crate) const SNAPSHOT_BIT: u64 = 1 << (Self::BITS - 1);
 
+    #[inline]
     pub fn shard(self, number: u32) -> Shard {
         assert!(number < MAX_TOPIC_SHARDS, "a topic has no shard {number}");
         Shard(TOPIC_BIT | self.0 << SHARD_NUMBER_BITS | u64::from(number))

@@ -1,9 +1,10 @@
 //! The conversation between a client and a node. Any request may be lost, and all can be repeated.
 
 use crate::{
-    Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, RegionSettings, RegionUuid, Report, Selection, SettingsRefusal, SharedCutoff, Stamp,
-    Stream, StreamState, TopicDefinition, TopicId, TopicListing, TopicRetention, Wire, WriterId, WriterState,
+    Anchor, Append, AppendId, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
+    ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
+    SettingsRefusal, SharedCutoff, Stamp, Stream, StreamState, TopicId, TopicListing, Wire, WriterId,
+    WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -61,14 +62,15 @@ pub enum Request {
     /// To the epoch lane's head: creates the topic unless its id is taken. Either way the answer lists that id.
     CreateTopic {
         id: u64,
-        definition: TopicDefinition,
+        topic: NewTopic,
     },
     /// To the epoch lane's head: changes a topic's retention, if this is its next revision. Either way the answer
     /// lists that id. So a request that was long delayed cannot undo a later one.
     SetRetention {
         id: u64,
         topic: TopicId,
-        retention: TopicRetention,
+        revision: u64,
+        retain: Retain,
     },
     /// To a lane's head: raises the cutoffs of some of its shards.
     Trim {

@@ -48,6 +48,12 @@ impl Grants {
         }
     }
 
+    /// Whoever writes a snapshot chooses what the next trim behind it deletes, so that needs the grant to trim too.
+    #[inline]
+    pub fn may_append(&self, shard: Shard) -> bool {
+        self.append.contains(shard) && (!shard.holds_snapshots() || self.admin || self.trim.contains(shard))
+    }
+
     /// The shards that it may trim.
     pub fn trimmable(&self) -> ShardRanges {
         if self.admin { ShardRanges::all() } else { self.trim.clone() }

@@ -1,6 +1,5 @@
 //! Topics: names for sets of shards. docs/TOPICS.md specifies both hashes, with these test vectors.
 
-use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -8,7 +7,8 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum,
+    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId, Wire,
+    checksum,
 };
 
 /// A region refuses to create a topic once it knows of this many.
@@ -34,6 +34,14 @@ pub const SNAPSHOT_SHARDS: u32 = 1 + MAX_ORIGINS as u32;
 /// The most topics in one answer.
 pub const TOPICS_PER_PAGE: u32 = 256;
 
+/// A topic that a client asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct NewTopic {
+    pub name: String,
+    pub shards: u32,
+    pub retain: Retain,
+}
+
 /// One record of the catalogue. It is encoded with its length, so a later version can add a topic's settings
 /// as [`Trailing`](crate::Trailing) fields, and this one will pass over them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,12 +63,21 @@ pub enum Retain {
     Forever,
 }
 
-/// A topic's setting.
+/// A topic's setting: a multi-value register (Shapiro et al., 2011) with a slot for each origin.
+///
+/// A change replaces every choice that its region has heard of, and no other. So the choices that are left were made
+/// concurrently, and the longest of them applies. Merging is the join of a semilattice, so regions agree whatever
+/// order they hear of changes in. See journal/185.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct TopicRetention(Vec<RetentionChoice>);
+
+/// One origin's last choice of a topic's retention.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
-pub struct TopicRetention {
-    /// How many changes led to it.
-    pub revision: u64,
-    pub retain: Retain,
+struct RetentionChoice {
+    /// How many choices the origin has made. Creating the topic is one.
+    count: u64,
+    /// None once a later change has replaced it.
+    retain: Option<Retain>,
 }
 
 /// A topic as one region knows it.
@@ -98,14 +115,44 @@ pub enum BadTopic {
 }
 
 impl TopicRetention {
-    /// The later revision, or the longer of two that regions chose at once. This is the join of a semilattice, so
-    /// regions agree whatever order they hear of changes in.
+    /// The setting after `origin`, which knows of this one, has chosen `retain`.
+    pub fn changed(&self, origin: Origin, retain: Retain) -> Self {
+        let slot = usize::from(origin.0);
+        let mut choices: Vec<_> = self.0.iter().map(|it| RetentionChoice { retain: None, ..*it }).collect();
+        choices.resize(choices.len().max(slot + 1), RetentionChoice::default());
+        choices[slot] = RetentionChoice { count: choices[slot].count + 1, retain: Some(retain) };
+        Self(choices)
+    }
+
+    /// How many choices led to it. In any one region it rises with each change that is made or heard of.
+    pub fn revision(&self) -> u64 {
+        self.0.iter().fold(0, |sum, choice| sum.saturating_add(choice.count))
+    }
+
+    /// Whether regions chose different retentions concurrently, and no change has replaced those.
+    pub fn has_conflict(&self) -> bool {
+        self.choices().min() != self.choices().max()
+    }
+
+    /// Those that no later change has replaced.
+    pub fn choices(&self) -> impl Iterator<Item = Retain> {
+        self.0.iter().filter_map(|choice| choice.retain)
+    }
+
+    fn merged(&self, other: &Self) -> Self {
+        let slot = |of: &Self, slot: usize| of.0.get(slot).copied().unwrap_or_default();
+        let slots = 0..self.0.len().max(other.0.len());
+        Self(slots.map(|it| slot(self, it).merged(slot(other, it))).collect())
+    }
+}
+
+impl RetentionChoice {
     fn merged(self, other: Self) -> Self {
-        match self.revision.cmp(&other.revision) {
-            Ordering::Less => other,
-            Ordering::Equal => Self { retain: self.retain.longer(other.retain), ..self },
-            Ordering::Greater => self,
+        if self.count != other.count {
+            return if self.count > other.count { self } else { other };
         }
+        // It is one choice, which is replaced if either side knows that it is.
+        Self { retain: self.retain.zip(other.retain).map(|(one, other)| one.longer(other)), ..self }
     }
 }
 
@@ -200,7 +247,7 @@ impl fmt::Display for Retain {
 }
 
 impl TopicId {
-    /// The first 52 bits of the name's SHA-256.
+    /// The first 52 bits of the name's SHA-256, except that the first says whether it is a topic of snapshots.
     pub fn of(name: &str) -> Result<Self, BadTopic> {
         let is_valid = name.len() <= MAX_TOPIC_NAME_BYTES
             && name
@@ -212,7 +259,9 @@ impl TopicId {
             && !matches!(name, "all" | "none");
         let hash = digest(&SHA256, name.as_bytes());
         let word = u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer"));
-        if is_valid { Ok(Self(word >> (u64::BITS - Self::BITS))) } else { Err(BadTopic::Name) }
+        let kind = if name.starts_with(SNAPSHOT_PREFIX) { Self::SNAPSHOT_BIT } else { 0 };
+        let id = (word >> (u64::BITS - Self::BITS)) & !Self::SNAPSHOT_BIT | kind;
+        if is_valid { Ok(Self(id)) } else { Err(BadTopic::Name) }
     }
 
     /// The first and last shards that the topic could ever have.
@@ -273,23 +322,27 @@ impl<T: Into<Shard>> From<T> for ShardSet {
 }
 
 impl TopicDefinition {
-    pub fn new(name: &str, shards: u32) -> Self {
-        Self { name: name.into(), shards, retention: TopicRetention::default() }
+    /// As `origin` creates it.
+    pub fn new(name: &str, shards: u32, origin: Origin, retain: Retain) -> Self {
+        Self { name: name.into(), shards, retention: TopicRetention::default().changed(origin, retain) }
+    }
+
+    /// How long the topic keeps its entries.
+    pub fn retain(&self) -> Retain {
+        // After a collision, the name that wins may be one that cannot have the other's retention.
+        let longest = self.retention.choices().reduce(Retain::longer);
+        longest.and_then(|retain| retain.validate_for(&self.name).ok()).unwrap_or(Retain::Forever)
     }
 
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
     pub fn merged(&self, other: &Self) -> Self {
-        let larger = if (self.shards, &self.name) >= (other.shards, &other.name) { self } else { other };
-        let mut retention = self.retention.merged(other.retention);
-        // After a collision, the name that wins may be one that cannot have the other's retention.
-        retention.retain = retention.retain.validate_for(&larger.name).unwrap_or(Retain::Forever);
-        Self { retention, ..larger.clone() }
+        let (shards, name) = (self.shards, &self.name).max((other.shards, &other.name));
+        Self { name: name.clone(), shards, retention: self.retention.merged(&other.retention) }
     }
 
-    /// Checks the definition, and returns its topic's id.
+    /// Checks the name and the count of shards, and returns the topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
-        self.retention.retain.validate_for(&self.name)?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
             return Err(BadTopic::GroupShardCount);
         } else if self.name.starts_with(SNAPSHOT_PREFIX) && self.shards != SNAPSHOT_SHARDS {
@@ -299,13 +352,22 @@ impl TopicDefinition {
     }
 }
 
+impl NewTopic {
+    /// The topic's id, and its definition as `origin` would create it.
+    pub fn define(&self, origin: Origin) -> Result<(TopicId, TopicDefinition), BadTopic> {
+        let retain = self.retain.validate_for(&self.name)?;
+        let definition = TopicDefinition::new(&self.name, self.shards, origin, retain);
+        Ok((definition.validate()?, definition))
+    }
+}
+
 impl Wire for TopicDefinition {
     fn describe(schema: &mut Schema) {
         schema.group("sized", "TopicDefinition", <((String, u32), TopicRetention)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        ((self.name.clone(), self.shards), self.retention).to_bytes().encode(out);
+        ((self.name.clone(), self.shards), self.retention.clone()).to_bytes().encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -323,6 +385,8 @@ mod tests {
     fn the_documented_hashes_never_change() {
         let orders = TopicId::of("orders").unwrap();
         assert_eq!(orders, TopicId(0x1c168adb00d20));
+        assert_eq!(TopicId::of("payments"), Ok(TopicId(0x5f384ae97c77a)));
+        assert_eq!(TopicId::of("_snapshot.ledger"), Ok(TopicId(0x8949b785e346b)));
         let keys = [&b""[..], b"alice", b"account-17", b"123456789"];
         assert_eq!(keys.map(checksum), [0x00000000, 0xfb02028e, 0x25531d5f, 0xe3069283]);
         assert_eq!(keys.map(|key| orders.shard_for(key, 12).number()), [0, 10, 7, 3]);
@@ -352,9 +416,43 @@ mod tests {
 
     #[test]
     fn fields_of_a_later_version_are_passed_over() {
-        let known = (("orders".to_string(), 8u32), TopicRetention::default());
+        let definition = TopicDefinition::new("orders", 8, Origin(1), Retain::Forever);
+        let known = (("orders".to_string(), 8u32), definition.retention.clone());
         let later = (known, "settings".to_string()).to_bytes().to_bytes();
-        assert_eq!(TopicDefinition::from_bytes(later), Ok(TopicDefinition::new("orders", 8)));
+        assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
+    }
+
+    /// Tries every sequence of six steps, in each of which one of three regions chooses an age or hears from another.
+    /// The model keeps each choice together with those that its region had heard of.
+    #[test]
+    fn a_retention_is_the_longest_of_the_choices_that_no_later_one_has_replaced() {
+        #[derive(Clone, Default)]
+        struct Region {
+            retention: TopicRetention,
+            /// A bit for each step.
+            heard: u8,
+            replaced: u8,
+        }
+        fn explore(regions: &[Region; 3], step: usize) {
+            let ages = [4, 6, 2, 5, 1, 3].map(|seconds| Retain::For(Duration::from_secs(seconds)));
+            for region in regions {
+                let left = (0..step).filter(|step| (region.heard & !region.replaced) >> step & 1 == 1);
+                assert_eq!(region.retention.choices().max(), left.map(|step| ages[step]).max());
+            }
+            for (to, from) in (0..9).map(|pair| (pair / 3, pair % 3)).filter(|_| step < ages.len()) {
+                let (mut next, Region { retention, heard, replaced }) = (regions.clone(), &regions[from]);
+                let region = &mut next[to];
+                if to == from {
+                    region.retention = retention.changed(Origin(to as u8), ages[step]);
+                    (region.heard, region.replaced) = (heard | 1 << step, *heard);
+                } else {
+                    region.retention = region.retention.merged(retention);
+                    (region.heard, region.replaced) = (region.heard | heard, region.replaced | replaced);
+                }
+                explore(&next, step + 1);
+            }
+        }
+        explore(&Default::default(), 0);
     }
 
     #[test]

@@ -9,8 +9,8 @@ use sennit_protocol::PeerMessage;
 use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    AdminCommand, Append, Body, Bookmark, BookmarkPart, Caller, Grants, Greeting, Hello, NodeId, Rejection,
-    Request, Response, Token, TopicDefinition, TopicId, VersionRange, Wire,
+    AdminCommand, Append, Body, Bookmark, BookmarkPart, Caller, Grants, Greeting, Hello, NewTopic, NodeId,
+    Rejection, Request, Response, Retain, Token, TopicId, VersionRange, Wire,
 };
 
 use crate::cluster::{self, Rig, Tap};
@@ -71,11 +71,11 @@ impl Samples {
         self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
         self.value("request", &Request::Admin { id: 1, command: AdminCommand::Drain(NodeId(1)) });
-        let definition = TopicDefinition::new("orders", 8);
-        self.value("request", &Request::CreateTopic { id: 1, definition });
+        let topic = NewTopic { name: "orders".into(), shards: 8, retain: Retain::Default };
+        self.value("request", &Request::CreateTopic { id: 1, topic });
         self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
-        let retention = sennit_wire::TopicRetention { revision: 1, retain: sennit_wire::Retain::Forever };
-        self.value("request", &Request::SetRetention { id: 1, topic: TopicId(5), retention });
+        let topic = TopicId::of("orders").unwrap();
+        self.value("request", &Request::SetRetention { id: 1, topic, revision: 2, retain: Retain::Forever });
         let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
         let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
         self.value("request", &Request::Trim { id: 1, lane, cutoffs });

@@ -242,6 +242,55 @@ fn regions_that_change_a_retention_in_a_split_end_with_the_longer() {
     world.finish();
 }
 
+fn set_age(world: &mut World, session: SessionId, seconds: u64) {
+    world.set_retention(world.client_of(session), "orders", Retain::For(Duration::from_secs(seconds)));
+    world.outwait(|world| world.unfinished_operation());
+}
+
+#[test]
+fn the_longer_retention_wins_however_often_the_other_side_changed_its_own() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let [east, west] = [EAST, WEST].map(|region| world.new_session(region));
+    let orders = create(&mut world, east, Retain::Default);
+    let order = world.append_to(east, &[orders], Metadata::default());
+    world.await_append(order).unwrap();
+    world.await_health();
+    world.isolate(WEST);
+    set_age(&mut world, east, 60);
+    // West gives up its own 90 s, so that must not win either.
+    [90, 30, 2].into_iter().for_each(|seconds| set_age(&mut world, west, seconds));
+    world.mend_all();
+    world.await_health();
+    world.run_for(2 * AMPLE);
+    assert_eq!(read(&mut world, EAST, orders, Start::Beginning).0, Ok(vec![order]));
+    assert_eq!([EAST, WEST].map(|region| retention_in(&mut world, region)), [Retain::For(ms(60_000)); 2]);
+
+    set_age(&mut world, west, 20);
+    world.run_for(AMPLE);
+    assert_eq!([EAST, WEST].map(|region| retention_in(&mut world, region)), [Retain::For(ms(20_000)); 2]);
+    world.finish();
+}
+
+#[test]
+fn a_change_of_retention_replaces_only_those_that_its_region_had_heard_of() {
+    let mut world = World::healthy(shape(&[3, 3, 3]));
+    let regions = [EAST, WEST, Origin(2)];
+    let [east, west, far] = regions.map(|region| world.new_session(region));
+    create(&mut world, east, Retain::Forever);
+    world.await_health();
+    world.isolate(regions[2]);
+    set_age(&mut world, far, 60);
+    set_age(&mut world, east, 90);
+    world.run_for(AMPLE);
+    assert_eq!(retention_in(&mut world, WEST), Retain::For(ms(90_000)));
+    set_age(&mut world, west, 30);
+    world.mend_all();
+    world.await_health();
+    world.run_for(AMPLE);
+    assert_eq!(regions.map(|region| retention_in(&mut world, region)), [Retain::For(ms(60_000)); 3]);
+    world.finish();
+}
+
 #[test]
 fn a_topic_that_is_created_with_an_age_in_a_split_takes_nothing_from_one_with_the_default() {
     let mut world = World::healthy(shape(&[3, 3]));
@@ -266,7 +315,7 @@ fn a_delayed_change_of_retention_cannot_undo_a_later_one() {
     let session = world.new_session(EAST);
     create(&mut world, session, Retain::Default);
     world.filter(|it| match it.request() {
-        Some(Request::SetRetention { retention, .. }) if retention.revision > 0 => Fate::Hold,
+        Some(Request::SetRetention { revision: 1.., .. }) => Fate::Hold,
         _ => Fate::Deliver,
     });
     let slow = world.new_client(EAST);

@@ -221,17 +221,20 @@ fn responses(samples: &mut Samples) {
     ];
     samples.frames("response", others);
 
-    let definition = TopicDefinition::new("orders", 8);
-    let topics = vec![TopicListing { definition: definition.clone(), settled_among: 3, first_shards: 4 }];
+    let topic = NewTopic { name: "orders".into(), shards: 8, retain: Retain::Forever };
+    let topics = vec![TopicListing {
+        definition: topic.define(Origin(1)).unwrap().1,
+        settled_among: 3,
+        first_shards: 4,
+    }];
     let list = Request::Topics { id: 1, from: TopicId(5), limit: 9 };
-    samples.frames("topic-request", [list, Request::CreateTopic { id: 1, definition }]);
+    samples.frames("topic-request", [list, Request::CreateTopic { id: 1, topic }]);
     samples.frames("topics", [Response::Topics { id: 1, clock: stamp(1), topics }]);
 
-    let retention = sennit_wire::TopicRetention { revision: 2, retain: sennit_wire::Retain::Forever };
     let mut cutoffs = vec![sennit_wire::SharedCutoff { shards: vec![Shard(3)], ..Default::default() }];
     cutoffs[0].place[STREAM.origin] = stamp(1);
     let requests = [
-        Request::SetRetention { id: 1, topic: TopicId(5), retention },
+        Request::SetRetention { id: 1, topic: TopicId(5), revision: 2, retain: Retain::Forever },
         Request::Trim { id: 1, lane: LANE, cutoffs: cutoffs.clone() },
         Request::Cutoffs { id: 1, stream: STREAM, selection: Selection::All },
     ];

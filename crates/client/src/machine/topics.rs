@@ -1,8 +1,8 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
 use sennit_wire::{
-    BadTopic, Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition,
-    TopicId, TopicListing, TopicRetention,
+    BadTopic, NewTopic, Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE,
+    TopicId, TopicListing,
 };
 
 use super::calls::{CallId, Target};
@@ -31,7 +31,7 @@ impl Topic {
 
     /// How long it keeps its entries, as of when it was looked up.
     pub fn retain(&self) -> Retain {
-        self.listing.definition.retention.retain
+        self.listing.definition.retain()
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
@@ -196,37 +196,37 @@ impl Operation for FindTopics {
 
 /// Creates a topic, or finds that it exists with this many shards. Repeating it is safe.
 pub struct CreateTopic {
-    definition: TopicDefinition,
+    wanted: NewTopic,
     call: Option<CallId>,
 }
 
 impl CreateTopic {
     pub fn new(name: &str, shards: u32) -> Self {
-        Self { definition: TopicDefinition::new(name, shards), call: None }
+        Self { wanted: NewTopic { name: name.into(), shards, retain: Retain::Default }, call: None }
     }
 
     /// A topic that exists must then have this retention too, unless this is the default.
     pub fn retaining(mut self, retain: Retain) -> Self {
-        self.definition.retention.retain = retain.validate().unwrap_or(retain);
+        self.wanted.retain = retain.validate().unwrap_or(retain);
         self
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
-        let (definition, lane) = (&self.definition, ctx.view.layout.epoch_lane());
-        definition.validate()?;
+        let (wanted, lane) = (&self.wanted, ctx.view.layout.epoch_lane());
+        wanted.define(ctx.view.origin)?;
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
-        let request = |id| Request::CreateTopic { id, definition: definition.clone() };
+        let request = |id| Request::CreateTopic { id, topic: wanted.clone() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
         let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
-        if name != definition.name {
+        if name != wanted.name {
             Err(TopicError::Collision(name))
-        } else if shards != definition.shards {
+        } else if shards != wanted.shards {
             Err(TopicError::Exists { name, shards })
-        } else if ![Retain::Default, retain].contains(&definition.retention.retain) {
+        } else if ![Retain::Default, retain].contains(&wanted.retain) {
             Err(TopicError::OtherRetention { name, retain })
         } else {
             Ok(Some(topic))
@@ -249,32 +249,34 @@ impl Operation for CreateTopic {
 /// Changes a topic's retention, here at once and in the other regions as they hear of it. Repeating it is safe.
 pub struct SetRetention {
     name: String,
-    /// Its revision is zero at first, which only asks what the present one is.
-    retention: TopicRetention,
+    retain: Retain,
+    /// Zero at first, which only asks what the present one is.
+    revision: u64,
     call: Option<CallId>,
 }
 
 impl SetRetention {
     pub fn new(name: &str, retain: Retain) -> Self {
-        Self { name: name.into(), retention: TopicRetention { revision: 0, retain }, call: None }
+        Self { name: name.into(), retain, revision: 0, call: None }
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
         let (topic, lane) = (TopicId::of(&self.name)?, ctx.view.layout.epoch_lane());
-        self.retention.retain = self.retention.retain.validate_for(&self.name)?;
+        self.retain = self.retain.validate_for(&self.name)?;
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
         loop {
-            let request = |id| Request::SetRetention { id, topic, retention: self.retention };
+            let request =
+                |id| Request::SetRetention { id, topic, revision: self.revision, retain: self.retain };
             let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
             let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
             let found = topics.pop().filter(|found| found.name() == self.name);
             let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
-            if found.retain() == self.retention.retain {
+            if found.retain() == self.retain {
                 return Ok(Some(found));
             }
-            (self.retention.revision, self.call) = (found.listing.definition.retention.revision + 1, None);
+            (self.revision, self.call) = (found.listing.definition.retention.revision() + 1, None);
         }
     }
 }

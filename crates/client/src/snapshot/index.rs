@@ -3,7 +3,7 @@
 //! Each record holds the whole index as its writer knew it, and the place that the writer had read to. So a lookup
 //! reads the last record and what that writer had not seen, however many came before.
 //!
-//! A token can append anything here. The index keeps at most one manifest and one floor for each region that exists,
+//! A token that may save can append anything here. The index keeps at most one manifest and one floor for each region that exists,
 //! and [`Framed`] bounds each of those.
 
 use std::collections::BTreeMap;

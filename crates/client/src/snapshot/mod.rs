@@ -1,4 +1,4 @@
-//! Snapshots. Servers know nothing of them: they are entries of the topic `_snapshot.NAME`, which is kept for ever.
+//! Snapshots. Servers do not interpret them: they are entries of the topic `_snapshot.NAME`, which is kept for ever.
 //!
 //! ```text
 //! shard 0            the index: each region's last manifest, and its floor

@@ -4,8 +4,8 @@
 //! attempt and by every node, and the refusal is definite without a committed record.
 
 use sennit_wire::{
-    Body, GROUP_PREFIX, Grants, Lane, Layout, Principal, ReadAnswer, Receipt, Refusal, Request, Response,
-    Retain, Selection, Shard, TopicDefinition, batch_entries,
+    Body, GROUP_PREFIX, Grants, Lane, Layout, NewTopic, Principal, ReadAnswer, Receipt, Refusal, Request,
+    Response, Retain, Selection, Shard, TopicId, batch_entries,
 };
 
 /// The SHA-256 of a token's text.
@@ -61,7 +61,7 @@ impl Authorization {
             | Request::AdvanceClock { .. }
             | Request::Report { .. }
             | Request::Verify { .. } => None,
-            Request::CreateTopic { id, definition } => (!self.may_create(definition)).then(|| refused(id)),
+            Request::CreateTopic { id, topic } => (!self.may_create(topic)).then(|| refused(id)),
             Request::SetRetention { id, topic, .. } => {
                 (!self.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
             }
@@ -77,23 +77,26 @@ impl Authorization {
 
     /// An age deletes entries, so it needs the grant to trim. A group's own topic is the exception: whoever may append
     /// to it can already move the group's places, or delete the group.
-    fn may_create(&self, definition: &TopicDefinition) -> bool {
-        let deletes = matches!(definition.retention.retain, Retain::For(_))
-            && !definition.name.starts_with(GROUP_PREFIX);
+    fn may_create(&self, topic: &NewTopic) -> bool {
+        let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
         let Grants { append, trim, admin, .. } = &self.grants;
         let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
-        *admin || definition.validate().is_ok_and(is_granted)
+        *admin || TopicId::of(&topic.name).is_ok_and(is_granted)
     }
 
     fn may_append(&self, body: &Body) -> bool {
-        let granted = &self.grants.append;
+        let grants = &self.grants;
         match body {
-            _ if granted.is_all() => true,
-            _ if granted.is_empty() => false,
+            _ if grants.append.is_empty() => false,
             Body::Batch(batch) => {
-                batch_entries(batch).map_while(Result::ok).all(|(shard, _)| granted.contains(shard))
+                // `all` leaves out only the topics of snapshots, and the head refuses those in any later entry.
+                let checked = if grants.append.is_all() { 1 } else { usize::MAX };
+                batch_entries(batch)
+                    .map_while(Result::ok)
+                    .take(checked)
+                    .all(|(shard, _)| grants.may_append(shard))
             }
-            Body::Atomic { shards, .. } => shards.iter().all(|shard| granted.contains(*shard)),
+            Body::Atomic { shards, .. } => shards.iter().all(|shard| grants.may_append(*shard)),
         }
     }
 

@@ -7,10 +7,11 @@ use futures::future::try_join_all;
 use sennit_wire::{
     AdminCommand, Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Origin, PROTOCOL_VERSION,
     Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Retain, SNAPSHOT_SHARDS, Seek,
-    Selection, Sequence, Shard, Stamp, Stream, Token, TopicRetention, Wire, WriterId, put_batch_entry,
+    Selection, Sequence, Shard, Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
+use crate::http::Port;
 use crate::raw::{Raw, hello};
 
 const UNAUTHENTICATED: Option<Greeting> = Some(Greeting::Rejected(Rejection::Unauthenticated));
@@ -221,15 +222,75 @@ async fn one_token_cannot_take_every_topics_name() {
     assert_eq!(refusals(&fixture.admin, "admin").await, []);
 }
 
+/// Whoever writes a snapshot chooses what the next trim deletes.
+#[tokio::test]
+async fn only_a_token_that_may_trim_a_snapshots_topic_may_append_to_it() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let token = |name, append: &str, trim: &str| {
+        let (append, trim) = (append.parse().unwrap(), trim.parse().unwrap());
+        fixture.add_token_with(name, Grants { append, trim, ..Grants::default() })
+    };
+    let forgers = [
+        token("named", "0,_snapshot.state", "none"),
+        token("broad", "all", "none"),
+        token("neighbour", "all", "0,_snapshot.other"),
+    ];
+    let savers = [token("owner", "0,_snapshot.state", "_snapshot.state"), token("operator", "all", "all")];
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let topic = admin.create_topic_with("_snapshot.state", SNAPSHOT_SHARDS, Retain::Forever).await.unwrap();
+    let layout = admin.cluster().layout();
+    // It can share a batch with shard 0.
+    let shard = topic.shards().find(|it| layout.lane_of(*it) == Lane(0)).unwrap();
+    admin.session().append(0, "the lane is up").await.unwrap();
+    let in_batch = |shards: &[Shard]| {
+        let mut batch = Vec::new();
+        shards.iter().for_each(|shard| put_batch_entry(&mut batch, *shard, b"\0entry"));
+        append(Sequence::Batches, Body::Batch(batch.into()))
+    };
+    let in_atomic = |shards: &[Shard]| {
+        let body = Body::Atomic { shards: shards.into(), key: None, tagging: None, data: Bytes::new() };
+        append(Sequence::Atomics, body)
+    };
+
+    for token in &forgers {
+        let mut raw = Raw::client(&fixture, Some(token)).await.unwrap();
+        for request in [in_batch(&[shard]), in_atomic(&[shard]), in_atomic(&[Shard(0), shard])] {
+            assert!(is_forbidden(&mut raw, &request).await, "{request:?}");
+        }
+        raw.send(&in_batch(&[Shard(0), shard])).await;
+        let answer = raw.answer().await;
+        assert!(matches!(answer, Some(Response::Receipt { receipt: Receipt::Refused(_), .. })), "{answer:?}");
+        let port = Port::of(&fixture, "east-1", token);
+        for query in ["topic=_snapshot.state", "shards=_snapshot.state/0", "shards=0,_snapshot.state/1"] {
+            assert_eq!(port.append(query, "forged").send().await.unwrap().status(), 403, "{query}");
+        }
+        // The SDK refuses it alone, where the node would refuse its whole batch.
+        let client = fixture.client("east", token).await;
+        let (careless, careful) = (client.session(), client.session());
+        let (forged, honest) = (careless.submit(shard, "forged").await, careful.submit(0, "honest").await);
+        assert!(forged.await.unwrap_err().is_definite() && honest.await.is_ok());
+    }
+    for token in &savers {
+        let session = fixture.client("east", token).await.session();
+        session.append(shard, "saved").await.unwrap();
+        try_join_all([session.submit(0, "other").await, session.submit(shard, "saved").await]).await.unwrap();
+    }
+    let mut reader =
+        admin.session().read([shard], sennit::Start::Beginning, sennit::Until::End).await.unwrap();
+    while let Some(entry) = reader.next().await {
+        assert_eq!(entry.unwrap().data, "saved");
+    }
+}
+
 #[tokio::test]
 async fn the_node_refuses_a_retention_that_would_drop_a_snapshot() {
     let fixture = Fixture::secure(&[("east", 1)]).started();
     let client = fixture.client("east", &fixture.admin).await;
     let topic =
         client.create_topic_with("_snapshot.state", SNAPSHOT_SHARDS, Retain::Forever).await.unwrap().id();
-    let retention = TopicRetention { revision: 1, retain: Retain::Default };
     let mut raw = Raw::client(&fixture, Some(&fixture.admin)).await.unwrap();
-    raw.send(&Request::SetRetention { id: 1, topic, retention }).await;
+    raw.send(&Request::SetRetention { id: 1, topic, revision: 2, retain: Retain::Default }).await;
     loop {
         match raw.receive().await.unwrap() {
             Response::Refused { refusal, .. } => return assert_eq!(refusal, Refusal::Malformed),

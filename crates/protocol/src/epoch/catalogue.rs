@@ -6,13 +6,13 @@
 //!
 //! The log carries definitions between regions, in causal order with the entries. The state keeps them, so
 //! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins,
-//! and so does the newest retention, or the longer of two that are equally new.
+//! and so does the longest of the retentions that no later change has replaced.
 //!
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
 use sennit_wire::{
-    Cluster, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, Origin, Principal, Refusal, Response, Stamp, TOPICS_PER_PAGE,
-    TopicDefinition, TopicId, TopicListing, TopicRetention,
+    Cluster, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp,
+    TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
@@ -25,21 +25,19 @@ pub(crate) fn create_topic(
     builder: &mut RecordBuilder,
     id: u64,
     principal: Principal,
-    definition: TopicDefinition,
+    new: &NewTopic,
     is_disk_full: bool,
 ) -> Result<Response, Refusal> {
-    let (topic, known) =
-        (definition.validate().map_err(|_| Refusal::Malformed)?, &builder.state.catalogue.topics);
+    let (topic, definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
+    let known = &builder.state.catalogue.topics;
     if !known.contains_key(&topic) {
         let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
-        if definition.retention.revision > 0 {
-            return Err(Refusal::Malformed);
-        } else if known.len() >= MAX_TOPICS || created >= MAX_TOPICS_PER_TOKEN {
+        if known.len() >= MAX_TOPICS || created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
         } else if is_disk_full {
             return Err(Refusal::DiskFull);
         }
-        tracing::info!(name = definition.name, shards = definition.shards, retain = %definition.retention.retain, "creating a topic");
+        tracing::info!(name = new.name, shards = new.shards, retain = %new.retain, "creating a topic");
         log(ctx, builder, definition);
         if principal != Principal::UNLIMITED {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
@@ -55,12 +53,14 @@ pub(crate) fn set_retention(
     builder: &mut RecordBuilder,
     id: u64,
     topic: TopicId,
-    retention: TopicRetention,
+    revision: u64,
+    retain: Retain,
 ) -> Result<Response, Refusal> {
     let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
-    retention.retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
-    if let Some(known) = known.filter(|it| it.retention.revision + 1 == retention.revision) {
-        tracing::info!(name = known.name, retain = %retention.retain, "changing a topic's retention");
+    retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
+    if let Some(known) = known.filter(|it| it.retention.revision() + 1 == revision) {
+        tracing::info!(name = known.name, %retain, "changing a topic's retention");
+        let retention = known.retention.changed(ctx.origin, retain);
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
@@ -82,7 +82,9 @@ pub(super) fn merge(
             if ours.shards != merged.shards {
                 reached!("two regions created one topic with different counts");
             }
-            if ours.shards != merged.shards || ours.retention.revision == merged.retention.revision {
+            if ours.shards != merged.shards
+                || merged.retention.has_conflict() && ours.retain() != merged.retain()
+            {
                 tracing::warn!(?ours, theirs = ?definition, ?merged, %origin, "another region's definition of a topic wins");
             }
         }

@@ -168,6 +168,8 @@ impl Head {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
                     require(layout.lane_of(shard) == self.lane)?;
+                    // The node may have checked the token's grants against the first entry alone.
+                    require(count == 0 || !shard.holds_snapshots())?;
                     count += 1;
                 }
                 batch.len()

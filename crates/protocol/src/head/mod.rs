@@ -150,19 +150,13 @@ impl Head {
             {
                 ctx.respond(from, Response::Retry { lane: self.lane })
             }
-            Request::CreateTopic { id, definition } => {
-                let answer = create_topic(
-                    ctx,
-                    &mut self.builder,
-                    id,
-                    principal,
-                    definition,
-                    self.pipeline.is_disk_full(ctx),
-                );
+            Request::CreateTopic { id, topic } => {
+                let is_disk_full = self.pipeline.is_disk_full(ctx);
+                let answer = create_topic(ctx, &mut self.builder, id, principal, &topic, is_disk_full);
                 self.answer_on_commit(from, id, answer)
             }
-            Request::SetRetention { id, topic, retention } => {
-                let answer = set_retention(ctx, &mut self.builder, id, topic, retention);
+            Request::SetRetention { id, topic, revision, retain } => {
+                let answer = set_retention(ctx, &mut self.builder, id, topic, revision, retain);
                 self.answer_on_commit(from, id, answer)
             }
             Request::SetSettings { id, settings, is_bucket_copied } => {

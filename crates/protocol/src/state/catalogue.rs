@@ -33,8 +33,7 @@ impl Catalogue {
 
     /// The topics that do not have the cluster's retention, with their counts of shards.
     pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, u32, Retain)> {
-        let topics =
-            self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retention.retain));
+        let topics = self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retain()));
         topics.filter(|(.., retain)| *retain != Retain::Default)
     }
 

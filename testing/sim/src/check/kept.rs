@@ -128,11 +128,11 @@ impl Kept {
         {
             let definition =
                 TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");
-            let (topic, retain) = (definition.validate().expect("it is sound"), definition.retention.retain);
-            let wanted = || self.wanted.iter().filter(|(of, _)| *of == topic).map(|(_, wanted)| *wanted);
+            let (topic, retain) = (definition.validate().expect("it is sound"), definition.retain());
+            let is_wanted = |choice| choice == Retain::Default || self.wanted.contains(&(topic, choice));
+            let choices = || definition.retention.choices();
             assert!(
-                retain == Retain::Default
-                    || wanted().any(|one| wanted().any(|other| one.longer(other) == retain)),
+                choices().all(is_wanted) && choices().reduce(Retain::longer) == Some(retain),
                 "nobody asked for a retention: {definition:?}"
             );
             self.retentions.entry((stream.origin, topic)).or_default().push((at, retain));

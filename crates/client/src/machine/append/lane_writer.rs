@@ -77,7 +77,7 @@ impl LaneWriter {
         self.open.as_ref().map_or(0, |open| open.entries)
     }
 
-    /// Adds an entry to the open batch, if there is one and the entry fits.
+    /// Adds an entry to the open batch, if there is one and the entry fits. A snapshot's must [come first](Body::Batch).
     #[inline]
     pub fn join(
         &mut self,
@@ -88,7 +88,8 @@ impl LaneWriter {
     ) -> Option<Pending> {
         let open = self.open.as_mut()?;
         let fits = open.encoded.len() + ENTRY_PREFIX_BYTES + data.len() <= open.limit_bytes
-            && (open.entries as usize) < MAX_BATCH_ENTRIES;
+            && (open.entries as usize) < MAX_BATCH_ENTRIES
+            && !shard.holds_snapshots();
         if !fits && open.entries > 0 {
             return None;
         }

@@ -20,7 +20,7 @@ mod submit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Anchor, AppendId, Lane, Outage, Receipt, Refusal, Sequence, ShardRanges, Time, WriterId};
+use sennit_wire::{Anchor, AppendId, Grants, Lane, Outage, Receipt, Refusal, Sequence, Time, WriterId};
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
@@ -53,8 +53,8 @@ pub struct Appends {
     own: WriterId,
     writers: BTreeMap<WriterId, WriterCore>,
     budget: BufferBudget,
-    /// The shards that the client's token lets it append to.
-    granted: ShardRanges,
+    /// Those of the client's token.
+    grants: Grants,
     /// The lane writers that may have something to send.
     dirty: Vec<(WriterId, Lane)>,
     /// The earliest time at which a lane writer that is not dirty has something to do.
@@ -76,7 +76,7 @@ impl Appends {
             own,
             writers: [(own, WriterCore::new(own, view.layout.lanes))].into(),
             budget: BufferBudget::new(view.layout, &view.tuning),
-            granted: ShardRanges::all(),
+            grants: Grants::everything(),
             dirty: Vec::new(),
             next_due: Time::NEVER,
             keys_made: 0,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
-use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Tagging, Time, WriterId};
+use sennit_wire::{Body, Grants, Key, Lane, Refusal, Sequence, Shard, Shards, Tagging, Time, WriterId};
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
 use super::{AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, Pending, WriterCore, key};
@@ -148,8 +148,8 @@ impl ClientCore {
     }
 
     /// Refuses entries for other shards here, since a node would refuse the whole of their batch.
-    pub fn limit_appends_to(&mut self, granted: ShardRanges) {
-        self.appends.granted = granted;
+    pub fn limit_appends_to(&mut self, grants: Grants) {
+        self.appends.grants = grants;
     }
 
     /// A key that no other append has, and that knows when it was made.
@@ -249,7 +249,7 @@ impl ClientCore {
     #[inline]
     fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
         self.view.layout.check_entry(shard, data)?;
-        if self.appends.granted.contains(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
+        if self.appends.grants.may_append(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
     }
 
     fn check_disk(&mut self, now: Time, lane: Lane) -> Result<(), Refusal> {
