@@ -41,6 +41,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
 - A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
 - A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
+- In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
+- No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
 - The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
