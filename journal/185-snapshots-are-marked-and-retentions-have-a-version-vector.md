@@ -35,7 +35,7 @@ A unit test compares it with a model in all 531,441 sequences of six changes and
 
 ## A second look at hostile clients
 
-The earlier attacks all failed against a running cluster. Their relatives found no abort, but three ways to exhaust memory. Each input was bounded alone, and nothing bounded their sum.
+The earlier attacks failed against a running cluster. Their relatives found no abort, but three ways to exhaust memory. Each input was bounded alone, and nothing bounded their sum.
 
 | One token sends | Peak memory before | Now |
 |---|--:|--:|

@@ -6,7 +6,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
-- `status` can call a node drained while it has one of a range's three copies. Seed 7300569 showed it once in 1,000, after lanes had moved in a partition. The cause is not known.
+- `status` can call a node drained while it has one of a range's three copies. A holder released its copy and was cut off before it said so. Its peers counted that copy 0.8 s later, and `status` could still reach it. One seed in 1,000 showed it (7300569, whose schedule may since have moved), and it has no script.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 - Only the SDK checks that a topic's shard exists. A program that speaks the protocol itself can append to one that does not, within its grants.
 
