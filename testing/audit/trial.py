@@ -48,6 +48,8 @@ SCENARIOS = {
     "applications_retained": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP + ["kill_and_freeze_members"]),
     # The disks are small, so that old entries come from the bucket.
     "bucket": (["--max-bytes", "256MiB", "--bucket"], FAULTS + ["lose_the_bucket", "rehearse_a_restore"]),
+    "bucket_losses": (["--max-bytes", "256MiB", "--bucket"], ["empty_in_a_move", "empty_in_a_repair", "empty_in_a_split", "empty_in_a_power_cut"]),
+    "settings": (["--direct", "--retain-age", f"{RETAIN_AGE_S}s"], ["change_retention_behind_a_node", "add_a_node", "kill_every_node"] * 2),
 }
 
 
@@ -62,6 +64,7 @@ class Trial:
         self.cluster = Cluster(folder / "cluster", *options)
         self.processes, self.writers, self.over = [], {}, threading.Event()
         self.witnesses, self.forgotten, self.consumers = [], set(), {}
+        self.emptied = None
 
     def run(self, faults):
         with self.cluster:
@@ -380,6 +383,16 @@ class Trial:
         self.pause(2)
         self.cluster.fault("restart", missing)
 
+    def change_retention_behind_a_node(self):
+        """A head misses a change to 1 h, and then to 40 s again. `status` is healthy only once every node has the settings."""
+        head = self.lane()["head"]
+        for age in "1h", f"{RETAIN_AGE_S}s":
+            self.cluster.fault("kill", head)
+            self.admin("set", "--retain-age", age)
+            self.cluster.fault("restart", head)
+            self.cluster.await_health()
+            self.pause(10)
+
     # The bucket.
 
     def lose_the_bucket(self):
@@ -387,6 +400,33 @@ class Trial:
         gone = (self.folder / "bucket").rename(self.folder / "bucket.gone")
         self.pause(12)
         gone.rename(self.folder / "bucket")
+
+    def empty_the_bucket(self):
+        """Of this region alone. The documents give the nodes 5 s to notice."""
+        self.emptied = self.region
+        folder, = (self.folder / "bucket").glob(f"{REGIONS.index(self.region)}-*")
+        shutil.rmtree(folder.rename(self.folder / "emptied"))
+        self.pause(6)
+
+    def empty_in_a_move(self):
+        draining = threading.Thread(target=self.drain_a_node)
+        draining.start()
+        self.empty_the_bucket()
+        draining.join()
+
+    def empty_in_a_repair(self):
+        self.wipe_all_but_one()
+        self.empty_the_bucket()
+
+    def empty_in_a_split(self):
+        with self.split(self.links_of_the_region()):
+            self.empty_the_bucket()
+
+    def empty_in_a_power_cut(self):
+        self.each("kill", self.nodes(self.region))
+        self.empty_the_bucket()
+        self.each("restart", self.nodes(self.region))
+        self.pause(6)
 
     def rehearse_a_restore(self):
         backups.restore(self.recorder, self.folder, self.region, is_complete=False)
@@ -397,7 +437,7 @@ class Trial:
             if time.monotonic() > deadline:
                 raise Stuck("uploads are still behind, a minute after the load ended")
             time.sleep(0.5)
-        backups.restore(self.recorder, self.folder, self.random.choice(REGIONS), is_complete=True)
+        backups.restore(self.recorder, self.folder, self.emptied or self.random.choice(REGIONS), is_complete=True)
 
     # Links.
 
