@@ -21,8 +21,8 @@ fn placements(world: &World) -> Vec<Vec<NodeId>> {
     world.shape().cluster.layout().all_lanes().map(|lane| world.replicas(EAST, lane)).collect()
 }
 
-fn assert_keeps_its_members(lanes: u16, node_bytes_per_s: u64) {
-    for seed in 1..=4 {
+fn assert_keeps_its_members(lanes: u16, node_bytes_per_s: u64, seeds: u64) {
+    for seed in 1..=seeds {
         let mut world = World::new(shape(4, lanes, node_bytes_per_s), seed);
         world.await_health();
         let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
@@ -51,15 +51,17 @@ fn assert_keeps_its_members(lanes: u16, node_bytes_per_s: u64) {
 #[test]
 fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
     for (lanes, mb) in [(1, 20), (1, 5), (1, 3), (1, 2), (4, 5), (4, 3)] {
-        assert_keeps_its_members(lanes, mb * MB);
+        assert_keeps_its_members(lanes, mb * MB, 4);
     }
+    // Other seeds meet the open bug below.
+    assert_keeps_its_members(1, MB, 1);
 }
 
 #[test]
 #[ignore = "known: a head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too"]
 fn open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
-    assert_keeps_its_members(4, 2 * MB);
-    assert_keeps_its_members(1, MB);
+    assert_keeps_its_members(4, 2 * MB, 4);
+    assert_keeps_its_members(1, MB, 4);
 }
 
 #[test]

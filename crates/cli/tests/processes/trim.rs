@@ -143,7 +143,9 @@ async fn a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed() {
     until("the disk to fill with at least 16 MiB of entries", async || {
         let outcome = pour(&rig, EAST, &ledger).await;
         poured += usize::from(outcome.is_ok());
-        poured >= 16 && outcome.is_err_and(|error| error.to_string().contains("disk is full"))
+        let is_full = outcome.is_err_and(|error| error.to_string().contains("disk is full"));
+        assert!(!is_full || poured >= 12, "it refused appends after only {poured} MiB, of 24");
+        is_full && poured >= 16
     })
     .await;
     let read = rig.shell.run("read --topic ledger --json --bookmark all").await.json().len();

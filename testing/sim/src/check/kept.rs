@@ -24,6 +24,8 @@ pub struct Kept {
     layout: Layout,
     /// Each region's settings, by its true log, and since when.
     settings: BTreeMap<Origin, Vec<(Time, RegionSettings)>>,
+    /// The settings that the operator has asked each region for.
+    pub wanted_settings: Vec<(Origin, RegionSettings)>,
     streams: BTreeMap<Stream, Vec<Committed>>,
     admissions: BTreeMap<Origin, Vec<Admission>>,
     /// How far each region's monotonic clocks have been made to leap. Its servers cannot tell that from time.
@@ -104,7 +106,8 @@ impl Committed {
 impl Kept {
     pub fn new(layout: Layout) -> Self {
         let (settings, streams, admissions, leaps, retentions, wanted, trims, cut) = Default::default();
-        Self { layout, settings, streams, admissions, leaps, retentions, wanted, trims, cut }
+        let wanted_settings = Vec::new();
+        Self { layout, settings, wanted_settings, streams, admissions, leaps, retentions, wanted, trims, cut }
     }
 
     pub fn record_committed(&mut self, at: Time, record: &Record) {
@@ -118,6 +121,8 @@ impl Kept {
         if let Some(settings) =
             (stream.lane == self.layout.epoch_lane()).then(|| settings_in(record)).flatten()
         {
+            let is_wanted = self.wanted_settings.contains(&(stream.origin, settings.clone()));
+            assert!(is_wanted, "nobody asked for a region's settings: {settings:?}");
             self.settings.entry(stream.origin).or_default().push((at, settings));
         }
         for entry in record

@@ -69,6 +69,7 @@ impl World {
     /// Returns the request's id.
     fn send_settings(&mut self, region: Origin, settings: RegionSettings, is_bucket_copied: bool) -> u64 {
         let id = self.now.0;
+        self.checks.kept.wanted_settings.push((region, settings.clone()));
         let request = Request::SetSettings { id, settings: Box::new(settings), is_bucket_copied };
         for node in self.nodes_of(region) {
             let request = request.clone();
