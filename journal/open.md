@@ -18,7 +18,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).
 - Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
-- Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds how early, or for how long.
+- Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.

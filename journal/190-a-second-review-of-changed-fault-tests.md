@@ -1,0 +1,18 @@
+# Of twelve more changes to fault tests, three had made a test weaker
+
+2027-01-02. Status: a review, by someone who wrote none of the changes. It follows [188](188-changed-fault-tests-reviewed.md). Code: the tests below.
+
+| Commit | The change | As strict? | What we did |
+|---|---|---|---|
+| 604cec6 | `a_member_that_restarts_…` repeats its set-up. | Yes. It fails if the set-up never holds, and it catches mutant 283. | Nothing |
+| 604cec6 | The simulator's `kept` follows the committed settings. | **No.** It had taken the retention from the test. Now it believed any that a head committed. | Committed settings must be ones that the operator asked for. |
+| 604cec6 | `health` needs every node to have the same settings. | Stricter | Nothing |
+| 65cadc9 | `a_trim_that_overtook_…` holds uploads back, and `status_says_when_…` wants a problem. | Stricter. The first also checks what `restore` reports, and a new test has its old fault. | Nothing |
+| 65cadc9, 90fc4a8 | `archives` and `holdings` | Stricter. A release needs the node's own read, though any earlier read of the object counts. Restores are checked with retention too. | Nothing |
+| fddf8bb | The stand-in for systemd waits for every thread. The S3 test waits for its readers before a fault. | Yes. Every check during the fault is the same. | Nothing |
+| 7e3d32e | A disk of 24 MiB may refuse appends before it has taken 16. | **No.** The floor of 16 was wrong, since first refusals came at 14 to 19 MiB. But nothing bounded them any more. | None may come before 12 MiB. It passed 20 runs of 20. |
+| c1dd625 | The alert's test appends before the bucket is lost. | Yes. An empty region has no loss to report. | Nothing |
+| 588d469 | Four tests are made strict again, and a known limit becomes an open bug. | Yes. Its sound half still runs. | Nothing |
+| 7ac8260 | The simulator's link does not hold a small message for a large one behind it. | Yes. A real link does not, and the limits are the same. | Nothing |
+| 7ac8260 | `a_large_entry_on_slow_links_…` has four seeds, and two of its eight cases moved to an ignored test. | **No.** Both had passed with their seed. | One lane at 1 MB/s is back. Four lanes at 2 MB/s now **fails** with that seed, so it stays in [open.md](open.md). |
+| d5a1a36 | `a_thin_link_is_not_filled_with_repeats` also bounds each pull. | Stricter, with the same seed. Other seeds are an open bug. | Nothing |
