@@ -11,13 +11,12 @@ suspect out of that commit at a time, and then wrote a script of what was left.
 | 43003378 | Without the balancer | It moved three lanes of the receiving region in the second after a heal. Each new gateway began its pull again. | Four moves delay the first entry to 1.2 s. With none it takes 0.4 s. |
 | 50200210 | Only without moves off full disks after the heal | The same, but the lanes left nodes that had just filled | The same script |
 | 50701420 | Without the balancer | It gives a lane to a node that has room. Merging that lane's history fills the node, which loses its lanes, and has room again. | An idle region moves lanes five times in every 30 s. |
-| 50102030 | Its appends do, once answers overtake pages as in a real node (e91fce7) | A reader's small page still waits behind 1 MiB pages for the same client's other readers. | Appends wait under 0.5 s, and that reader 0.6 s. |
+| 50102030 | Its appends do, once answers overtake pages as in a real node (e91fce7) | A reader's small page still waits behind 1 MiB pages for the same client's other readers. | That reader waited 0.6 s, and now waits 0.4 s. |
 
 The first three need the balancer's successor, and moves that start the new member's feeds before they end the old one's. So their scripts assert the right behaviour, fail, and are
 listed in [open.md](open.md). Fresh seeds still find the first: 1 of 2,400 seeds with limited links did.
 
-**The fourth is not the balancer's, and is not fixed.** Sending large pages in parts, so that answers overtake them, passed the old seed in only two of four trials, and would add a copy to every replay.
-Letting small pages overtake large ones needs a third queue in the outbox, or a client's many tails would hold up its receipts again.
+**The fourth is not the balancer's,** and [188](188-a-clients-reads-share-its-link-fairly.md) fixes it.
 
 **A wrong guess** was that a backlog on several former members made heals slow by itself. Only its first epoch is needed for entries to flow, and that costs one more round trip.
 

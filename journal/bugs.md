@@ -668,3 +668,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Tests: `testing/sim/tests/large_entries.rs`, `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside`, and mutants 103 and 380 to 383.
 - **BUG-251, medium** (slow, never released). **A new gateway asked for 4 MiB of each lane's backlog at once,** however thin the link, and a restart wasted all that was queued. Only a copy that is
   keeping up now takes over a wide window ([187](187-the-four-old-seeds.md#the-thin-link)). Test: `a_thin_link_is_not_filled_with_repeats`, and mutant 389.
+- **BUG-252, medium** (slow). **A reader waited behind all the large pages of its client's other readers** (seed 50102030). A client's reads now share its link by
+  [fair queueing](188-a-clients-reads-share-its-link-fairly.md). Tests: `a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`, and mutant 390.

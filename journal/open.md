@@ -14,7 +14,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - Each move of a lane in a heal makes its new gateway begin again, so remote entries can take over 1 s to flow. Fresh seeds find this ([187](187-the-four-old-seeds.md); `open_bug_a_backlog_flows_within_a_second_of_a_heal_while_lanes_move`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
-- A reader waits behind large pages for its client's other readers, for 0.6 s at 4 MB/s (`open_bug_a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`).
 - A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).
 - Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).

@@ -181,9 +181,13 @@ pub enum Response {
 }
 
 impl Response {
-    /// Whether others may overtake it. A client that replays must not wait behind its own pages for its acknowledgements.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Read { answer, .. } if !answer.is_warning())
+    /// If others may overtake it, its flow in the connection's [`FairQueue`](crate::FairQueue): its read's cursor.
+    /// A client that replays must not wait behind those pages for its acknowledgements, or for its other reads.
+    pub fn bulk_flow(&self) -> Option<u64> {
+        match self {
+            Self::Read { id, answer } if !answer.is_warning() => Some(id.cursor),
+            _ => None,
+        }
     }
 }
 

@@ -122,8 +122,15 @@ fn a_clients_appends_do_not_wait_for_the_flood_that_it_is_reading() {
 }
 
 #[test]
-#[ignore = "known: a client's pages from one node are sent in order, so a small one waits behind large ones"]
-fn open_bug_a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading() {
+fn a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading() {
     let [_, delivery] = waits_beside_a_flood(3);
     assert!(delivery < SECOND / 2, "{delivery:?}");
+}
+
+#[test]
+fn a_clients_other_readers_wait_no_longer_when_more_of_its_readers_read_the_flood() {
+    for flood_readers in [2, 4, 10] {
+        let [_, delivery] = waits_beside_a_flood(flood_readers);
+        assert!(delivery < SECOND / 2, "{delivery:?} beside {flood_readers} readers");
+    }
 }

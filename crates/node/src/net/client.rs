@@ -147,15 +147,16 @@ impl Clients {
             if let Response::Report { report, .. } = &mut response {
                 self.worker.shared.complete(report);
             }
-            if response.is_bulk() {
-                pages.push(response);
+            if let Some(flow) = response.bulk_flow() {
+                pages.push((flow, response));
                 return None;
             }
             Some(response)
         });
         self.queue(client, self.worker.frames_at(client.version, answers), Outbox::push_quietly);
-        for page in pages {
-            self.queue(client, self.worker.frames_at(client.version, [page]), Outbox::push_bulk_quietly);
+        for (flow, page) in pages {
+            let frame = self.worker.frames_at(client.version, [page]);
+            self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
         }
     }
 
@@ -172,7 +173,7 @@ impl Clients {
         }
     }
 
-    fn queue(&self, client: &ClientConnection, frame: Frame, push: fn(&Outbox, Frame)) {
+    fn queue(&self, client: &ClientConnection, frame: Frame, push: impl FnOnce(&Outbox, Frame)) {
         let before = client.outbox.bytes();
         push(&client.outbox, frame);
         if client.unsent_bytes.get() > 0 {

@@ -1,6 +1,7 @@
 //! The frames that wait for one connection. All that has gathered goes in one vectored write.
 //!
-//! Frames keep their order, except that others overtake those that were pushed as bulk.
+//! Frames keep their order, except that others overtake those that were pushed as bulk. Bulk waits in a
+//! [`FairQueue`], and keeps its order within each flow.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -10,8 +11,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
-use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
+use sennit_wire::{FairQueue, Wire};
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -22,7 +23,6 @@ const MAX_SLICES: usize = 1024;
 
 /// An empty outbox keeps room for no more than this.
 const IDLE_CHUNKS: usize = 64;
-const IDLE_FRAMES: usize = 16;
 
 /// Bulk takes its place in the order only while less than this is ahead of it.
 const MAX_AHEAD_BYTES: usize = 256 << 10;
@@ -30,7 +30,7 @@ const MAX_AHEAD_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct Outbox {
     chunks: RefCell<VecDeque<Bytes>>,
-    bulk: RefCell<VecDeque<Frame>>,
+    bulk: RefCell<FairQueue<Frame>>,
     /// Of both queues together, and of the second.
     bytes: Cell<usize>,
     bulk_bytes: Cell<usize>,
@@ -58,12 +58,16 @@ impl Outbox {
         }
     }
 
-    /// As [`Self::push_quietly`], for a frame that may be overtaken by all but other bulk.
-    pub fn push_bulk_quietly(&self, frame: Frame) {
-        if self.is_open() {
-            self.bytes.set(self.bytes() + size(&frame));
-            self.bulk_bytes.set(self.bulk_bytes.get() + size(&frame));
-            self.bulk.borrow_mut().push_back(frame);
+    /// As [`Self::push_quietly`], for a frame that may be overtaken by all but the later bulk of its flow.
+    pub fn push_bulk_quietly(&self, flow: u64, frame: Frame) {
+        if self.bulk_bytes.get() == 0 && self.bytes() < MAX_AHEAD_BYTES {
+            // It would be admitted at once, so a connection that keeps up does not pay for the queue.
+            self.push_quietly(frame);
+        } else if self.is_open() {
+            let bytes = size(&frame);
+            self.bytes.set(self.bytes() + bytes);
+            self.bulk_bytes.set(self.bulk_bytes.get() + bytes);
+            self.bulk.borrow_mut().push(flow, bytes, frame);
         }
     }
 
@@ -146,13 +150,10 @@ impl Outbox {
     fn admit_bulk(&self) {
         let mut bulk = self.bulk.borrow_mut();
         while self.bytes() - self.bulk_bytes.get() < MAX_AHEAD_BYTES
-            && let Some(frame) = bulk.pop_front()
+            && let Some(frame) = bulk.pop()
         {
             self.bulk_bytes.set(self.bulk_bytes.get() - size(&frame));
             self.chunks.borrow_mut().extend(frame);
-        }
-        if bulk.is_empty() {
-            bulk.shrink_to(IDLE_FRAMES);
         }
     }
 

@@ -5,7 +5,7 @@ use sennit::{Start, Until};
 use sennit_wire::frame::Framer;
 use sennit_wire::{
     Caller, ClusterId, Greeting, Hello, Layout, MIN_PROTOCOL_VERSION, NodeId, PROTOCOL_VERSION, Read, ReadId,
-    Rejection, Request, Response, Seek, Selection, Stamp, Stream, VersionRange,
+    Rejection, Request, Response, Seek, Selection, Shard, Stamp, Stream, VersionRange,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -145,9 +145,10 @@ async fn entries_of_the_largest_size_pass_through_tls_and_replication() {
     assert_eq!(count, 24);
 }
 
-#[tokio::test]
-async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
-    const PAGES: u64 = 14;
+const PAGES: u64 = 14;
+
+/// How many of a slow client's large pages reach it before the answer to a request that it sends once they are queued.
+async fn pages_ahead_of(request: Request) -> u64 {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let client = fixture.client("east", "").await;
     let session = client.session();
@@ -162,11 +163,28 @@ async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
     eventually(async || read_bytes().await >= PAGES << 20).await;
     // Each append gives the node time to answer all that came before it.
     session.append(0, b"the pages are queued").await.unwrap();
-    slow.send(&Request::Report { id: 1 }).await;
-    session.append(0, b"the report is queued").await.unwrap();
+    slow.send(&request).await;
+    session.append(0, b"the answer is queued").await.unwrap();
     let mut pages_ahead = 0;
-    while let Response::Read { answer, .. } = slow.answer().await.unwrap() {
+    while let Response::Read { id, answer } = slow.answer().await.unwrap()
+        && (id.cursor < PAGES || answer.is_warning())
+    {
         pages_ahead += u64::from(!answer.is_warning());
     }
+    pages_ahead
+}
+
+#[tokio::test]
+async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
+    let pages_ahead = pages_ahead_of(Request::Report { id: 1 }).await;
+    assert!(pages_ahead < PAGES / 2, "{pages_ahead} pages came first");
+}
+
+#[tokio::test]
+async fn a_small_page_overtakes_the_large_pages_of_the_same_clients_other_reads() {
+    let Request::Read(mut read) = read_all(PAGES) else { unreachable!() };
+    read.selection = Selection::Only(vec![Shard::ADMISSIONS]);
+    read.is_tailing = true;
+    let pages_ahead = pages_ahead_of(Request::Read(read)).await;
     assert!(pages_ahead < PAGES / 2, "{pages_ahead} pages came first");
 }

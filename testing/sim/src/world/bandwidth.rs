@@ -7,8 +7,8 @@
 //! its links in the same way.
 //!
 //! A flow has one connection until the real [`CongestionDetector`] finds that congested. A few round trips later
-//! it has as many as a real stream would. Its messages stay in order, except that a node's other responses
-//! overtake its pages, as they do in a real node's outbox.
+//! it has as many as a real stream would. Its messages stay in order, except that a node's pages wait in the
+//! real [`FairQueue`], where its other responses overtake them, as in a real node's outbox.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
-use sennit_wire::{NodeId, Time, Wire};
+use sennit_wire::{FairQueue, NodeId, Time, Wire};
 
 use super::{Event, Message, Party, World};
 use crate::limits::transfer_time;
@@ -53,7 +53,9 @@ pub(super) struct Bandwidth {
 #[derive(Default)]
 struct SendQueue {
     messages: VecDeque<Queued>,
-    /// The bytes that no turn has taken yet.
+    /// Pages that have yet to take their place among the messages.
+    bulk: FairQueue<Queued>,
+    /// The bytes of the messages that no turn has taken yet.
     waiting_bytes: u64,
     /// The bytes of each turn that is under way, oldest first.
     turns: VecDeque<u64>,
@@ -80,17 +82,29 @@ impl SendQueue {
         whole_turn
     }
 
-    fn place_for(&self, message: &Message) -> usize {
-        let is_page = |it: &Message| matches!(it, Message::Response(_, response) if response.is_bulk());
-        if !matches!(message, Message::Response(..)) || is_page(message) {
-            return self.messages.len();
+    fn push(&mut self, queued: Queued) {
+        if let Message::Response(_, response) = &queued.message
+            && let Some(flow) = response.bulk_flow()
+        {
+            self.bulk.push(flow, queued.bytes as usize, queued);
+        } else {
+            self.admit(queued);
         }
-        let (limit, mut ahead) = (self.turns.iter().sum::<u64>() + MAX_AHEAD_BYTES, 0);
-        let is_overtaken = |queued: &Queued| {
-            ahead += queued.unsent_bytes;
-            is_page(&queued.message) && ahead - queued.unsent_bytes >= limit
-        };
-        self.messages.iter().position(is_overtaken).unwrap_or(self.messages.len())
+    }
+
+    fn admit(&mut self, queued: Queued) {
+        self.waiting_bytes += queued.bytes;
+        self.messages.push_back(queued);
+    }
+
+    /// Returns whether any bytes wait for a turn.
+    fn admit_bulk(&mut self) -> bool {
+        while self.waiting_bytes < MAX_AHEAD_BYTES
+            && let Some(page) = self.bulk.pop()
+        {
+            self.admit(page);
+        }
+        self.waiting_bytes > 0
     }
 }
 
@@ -134,11 +148,7 @@ impl World {
         let channel = if let Message::Peer(message) = &message { Some(message.channel()) } else { None };
         let flow = Flow { from, to, channel };
         let queue = self.bandwidth.queues.entry(flow).or_default();
-        queue.messages.insert(
-            queue.place_for(&message),
-            Queued { message, bytes: bytes as u64, unsent_bytes: bytes as u64 },
-        );
-        queue.waiting_bytes += bytes as u64;
+        queue.push(Queued { message, bytes: bytes as u64, unsent_bytes: bytes as u64 });
         self.begin_turns(flow);
     }
 
@@ -146,7 +156,7 @@ impl World {
     fn begin_turns(&mut self, flow: Flow) {
         let mut queue = std::mem::take(self.bandwidth.queues.entry(flow).or_default());
         let connections = if queue.wide.contains(&self.now) { MAX_CONNECTIONS } else { 1 };
-        while queue.waiting_bytes > 0 && queue.turns.len() < connections {
+        while queue.admit_bulk() && queue.turns.len() < connections {
             let bytes = queue.next_turn_bytes();
             queue.waiting_bytes -= bytes;
             queue.turns.push_back(bytes);
