@@ -3,7 +3,7 @@
 | | |
 |---|---|
 | Date | 2027-01-02 |
-| Status | In use. It corrects [111](111-a-lane-commits-its-objects.md). |
+| Status | In use. It corrects [111](111-a-lane-commits-its-objects.md), and is corrected by [172](172-only-an-operator-marks-a-bucket.md). |
 | Code | `crates/storage/src/archive`, `crates/storage/src/store/eviction.rs`, `crates/protocol/src/archive`, `plan_cache` in `crates/protocol/src/history/plan.rs` |
 | Repeat | `cargo test -p sennit-sim --test bucket_losses`, and `cargo run -p sennit-sim -- --seeds 1000 --from 7 --step 14` |
 
@@ -29,9 +29,8 @@ Without that, each restart would copy back whatever its neighbours had yet to ev
 
 ## Whose bucket it is
 
-A marker file bears the region's UUID, and no job writes or calls anything lost without it. An emptied bucket has lost its marker too, so something must write it again. An operator's command would
-leave the disks unprotected until someone woke up. So the lowest node writes it, once most nodes have missed it for 2 s and none finds it. If every mount is bare, one bare folder is marked. That costs only uploads,
-since the other nodes cannot read them, and so keep their copies.
+A marker file bears the region's UUID, and no job writes or calls anything lost without it. An emptied bucket has lost its marker too, so something must write it again. We had the nodes do that
+by themselves, and thought that marking a bare folder would cost only uploads. It lost entries, so [an operator now does](172-only-an-operator-marks-a-bucket.md).
 
 ## Replacing an object
 

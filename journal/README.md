@@ -133,8 +133,9 @@ Older entries use earlier words:
 | 111 | [A lane commits its objects, which form a Fenwick tree](111-a-lane-commits-its-objects.md) | Corrected by [170](170-the-bucket-is-a-holder-that-can-fail.md) |
 | 112 | [A restore cuts every stream at an epoch, and copies it](112-a-restore-cuts-at-epochs.md) | Corrected by [113](113-a-backup-dates-its-trims.md) |
 | 113 | [A backup dates its trims, so that a restore can leave out the later ones](113-a-backup-dates-its-trims.md) | Corrected by [171](171-a-restore-goes-on-to-the-last-point-before-a-loss.md) |
-| 170 | [The bucket is a holder that can fail](170-the-bucket-is-a-holder-that-can-fail.md) | In use |
+| 170 | [The bucket is a holder that can fail](170-the-bucket-is-a-holder-that-can-fail.md) | Corrected by [172](172-only-an-operator-marks-a-bucket.md) |
 | 171 | [A restore goes on to the last point before a loss](171-a-restore-goes-on-to-the-last-point-before-a-loss.md) | In use |
+| 172 | [Only an operator marks a bucket that had objects](172-only-an-operator-marks-a-bucket.md) | In use |
 
 ## Topics, groups and snapshots
 

@@ -599,6 +599,12 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Tests: `a_restore_names_a_lost_object_and_goes_on_to_the_last_point_before_it`, `a_restore_needs_no_one_manifest`, `a_restore_says_what_is_lost_and_can_be_run_again`.
 - **BUG-206, critical** (data loss, never released). **One lost object could hide an earlier replacement.** Found by emptying, and then damaging, the bucket of real nodes under load.
   Test: `a_lost_object_hides_no_replacement`, and mutant 309.
+- **BUG-207, critical** (data loss, never released). **When every node's mount was bare, one node marked its folder and committed objects there.** Found by outside testing.
+  [Only an operator now marks a bucket](172-only-an-operator-marks-a-bucket.md). Tests: `a_region_whose_mounts_are_all_bare_waits_for_its_bucket`, `a_marked_folder_that_one_node_sees_gets_no_objects`, and mutants 310 and 311.
+- **BUG-208, critical** (data loss, never released). **Lost objects hid intact ones of an earlier generation, and a lost replacement hid its originals.** Found by outside testing. A listing now finds every object that
+  was ever committed. Tests: `lost_objects_hide_none_of_an_earlier_generation`, `a_lost_replacement_does_not_hide_its_originals`, and mutants 312 and 313.
+- **BUG-209, critical** (data loss, never released). **After `exclude`, a restore could give the history that the region had gone on without.** Found by outside testing. A head now deletes that history's manifests and
+  cutoffs. Test: `a_restore_gives_the_history_that_went_on`, and mutants 314 and 315.
 - **BUG-210, critical** (outage, then loss). **An excluded node that returned with a higher controller epoch stopped every lane,** and `status` said to wipe the nodes that had been serving.
   Found by outside testing. Controller epochs are now [compared by ancestry](174-histories-are-compared-by-ancestry.md).
   Tests: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`, `a_region_that_starts_with_two_histories_waits_for_an_operator_to_choose`.

@@ -26,10 +26,12 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
 - Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
-- Two adjacent lost objects with a failover between them can hide older, intact objects until they are replaced. A restore then stops earlier than it need.
-- A replacement that only a lost object named is found by readers and restores, but `status` calls its records lost until a disk or another region supplies them again. If the object that it had replaced is damaged
-  only in a block, readers do not find it either.
-- While an object's directory is lost, each read of the older objects that only it named lists the stream's folder, and downloads a whole object.
+- A wrong bucket that bears the marker is taken for the region's if most nodes see it: an old copy, or one that an operator has marked. So is the first that a new region sees. What is evicted to it must later be copied
+  to the true one by hand, and until then `status` calls it lost.
+- The order to mark a new bucket is not committed. If the epoch lane's head moves within a second of `admin set --bucket`, or the bucket is down then, `status` asks for `admin mark-bucket`.
+- Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
+- A bucket that is rolled back keeps its marker, so only the scrub or a read finds what it lacks, and its files of cutoffs are not written again until the next trim or change of head.
+- While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 ## Missed targets
 
 ## Doubts

@@ -401,12 +401,19 @@ class Trial:
         self.pause(12)
         gone.rename(self.folder / "bucket")
 
-    def empty_the_bucket(self):
+    def delete_all_objects(self):
         """Of this region alone. The documents give the nodes 5 s to notice."""
         self.emptied = self.region
         folder, = (self.folder / "bucket").glob(f"{REGIONS.index(self.region)}-*")
         shutil.rmtree(folder.rename(self.folder / "emptied"))
         self.pause(6)
+
+    def mark_the_bucket(self):
+        self.admin("mark-bucket", "--region", self.region, "--yes")
+
+    def empty_the_bucket(self):
+        self.delete_all_objects()
+        self.mark_the_bucket()
 
     def empty_in_a_move(self):
         draining = threading.Thread(target=self.drain_a_node)
@@ -424,9 +431,10 @@ class Trial:
 
     def empty_in_a_power_cut(self):
         self.each("kill", self.nodes(self.region))
-        self.empty_the_bucket()
+        self.delete_all_objects()
         self.each("restart", self.nodes(self.region))
         self.pause(6)
+        self.mark_the_bucket()
 
     def rehearse_a_restore(self):
         backups.restore(self.recorder, self.folder, self.region, is_complete=False)

@@ -39,6 +39,8 @@ enum Command {
         #[arg(long, requires = "bucket")]
         copied: bool,
     },
+    /// Take the region's bucket into use again after it was emptied, and fill it from the disks and other regions
+    MarkBucket,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
     /// Move every lane and all history off a node, without ever having fewer copies
@@ -65,6 +67,16 @@ impl Admin {
         match &self.order {
             Command::Found(flags) => found(target, flags, self.yes).await?,
             Command::Set { settings, copied } => set(target, settings, *copied).await?,
+            Command::MarkBucket => {
+                self.confirm(
+                    "the region will evict records to the bucket that its nodes see now. If that is another \
+                     bucket, or a bare mount point, mend that instead"
+                        .into(),
+                )?;
+                let client = connect(target.origin(&cluster)?).await?;
+                mark_bucket(client).await.context("cannot mark the bucket")?;
+                eprintln!("every node finds the region's identity in the bucket");
+            }
             Command::Exclude { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
@@ -322,6 +334,23 @@ async fn set(target: &Target, flags: &SettingsFlags, is_bucket_copied: bool) -> 
     let changes =
         clients.iter().map(|client| settings::change(client, |it| flags.apply(it), is_bucket_copied));
     futures::future::join_all(changes).await.into_iter().collect()
+}
+
+/// Repeats the order until it has worked, since a head that is replaced forgets it.
+async fn mark_bucket(client: Client) -> anyhow::Result<()> {
+    let deadline = Instant::now() + ADMIN_TIMEOUT;
+    loop {
+        client.mark_bucket().await?;
+        let reports = client.reports().await;
+        if !reports.iter().flat_map(|(_, report)| report).any(|it| it.bucket.lacks_identity) {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "some nodes do not find the region's identity, so they may see different folders; see `sennit status`"
+        );
+        tokio::time::sleep(POLL_EVERY).await;
+    }
 }
 
 /// Fails with the reason of a lane that still waits.

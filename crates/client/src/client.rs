@@ -11,7 +11,7 @@ use sennit_wire::{
 };
 
 use crate::connection::{self, Dialer};
-use crate::machine::{self, FindDeps, GatherReports, OpenWriter, RunAdminCommand, SetSettings};
+use crate::machine::{self, FindDeps, GatherReports, OpenWriter, RunAdminCommand, SettingsCall};
 use crate::shared::{ConnectionFailure, LockedState, SendQueue, Shared};
 use crate::{
     AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError, driver,
@@ -144,7 +144,7 @@ impl Client {
 
     /// The region's committed settings. It needs the admin grant. [Reports](Self::reports) have each node's copy.
     pub async fn settings(&self) -> Result<RegionSettings, OrderError> {
-        self.shared().run(SetSettings::new(RegionSettings::default(), false)).await
+        self.shared().run(SettingsCall::set(RegionSettings::default(), false)).await
     }
 
     /// Changes the region's settings, and returns them once that is committed. It needs the admin grant.
@@ -165,11 +165,19 @@ impl Client {
                 return Ok(present);
             }
             wanted.revision = present.revision + 1;
-            present = self.shared().run(SetSettings::new(wanted.clone(), is_bucket_copied)).await?;
+            present = self.shared().run(SettingsCall::set(wanted.clone(), is_bucket_copied)).await?;
             if present == wanted {
                 return Ok(present);
             }
         }
+    }
+
+    /// Says that the region's bucket was emptied. Unless some node finds its marker, the region then writes a new one,
+    /// and uploads again what it can. Repeat it until [reports](Self::reports) show that it has. It needs the admin grant.
+    ///
+    /// Never call it for a bucket that is merely not mounted: nodes would evict records to the wrong folder.
+    pub async fn mark_bucket(&self) -> Result<(), OrderError> {
+        self.shared().run(SettingsCall::mark_bucket()).await.map(drop)
     }
 
     /// Says whether the order makes sense, without giving it.

@@ -179,7 +179,7 @@ fn explain_loss(error: io::Error, mut backup: Backup, bucket: &dyn Bucket) -> io
 }
 
 fn describe(losses: &[Lost], backup: &Backup) -> Vec<String> {
-    let line = |Lost { stream, records, cause }: &Lost| {
+    let line = |Lost { stream, records, cause, .. }: &Lost| {
         let region = &backup.regions()[usize::from(stream.origin.0)];
         format!(
             "records {} to {} of {region}'s lane {} ({cause})",

@@ -18,12 +18,12 @@ use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{Message, SettingsMessage};
 use crate::state::Change;
-use crate::timeouts::{HEARTBEAT_INTERVAL, SETTINGS_RESEND_INTERVAL};
+use crate::timeouts::{HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
 
 /// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
 /// The answer must wait for the draft's commit.
 pub(crate) fn set_settings(
-    ctx: &NodeContext,
+    ctx: &mut NodeContext,
     builder: &mut RecordBuilder,
     id: u64,
     wanted: RegionSettings,
@@ -35,10 +35,28 @@ pub(crate) fn set_settings(
             wanted.validate().and_then(|()| check_bucket(ctx, present, &wanted, is_bucket_copied)).err();
         if refusal.is_none() {
             tracing::info!(?wanted, "changing the region's settings");
+            // A copy has the marker already, and is not mounted if it seems not to.
+            if wanted.bucket != present.bucket && !is_bucket_copied {
+                allow_marking(ctx);
+            }
             builder.change(ctx, Change::Settings(Box::new(wanted)));
         }
     }
     Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal }
+}
+
+/// Takes an operator's word that the bucket which the settings name is the region's, though it has no marker (O7).
+pub(crate) fn mark_bucket(ctx: &mut NodeContext, builder: &RecordBuilder, id: u64) -> Response {
+    tracing::info!("an operator says that the bucket is the region's");
+    allow_marking(ctx);
+    Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal: None }
+}
+
+/// The order soon expires, so that it cannot apply to a later fault. A region without objects needs none.
+fn allow_marking(ctx: &mut NodeContext) {
+    if RangeMap::has_archives(ctx) {
+        ctx.may_mark_bucket_until = ctx.now + MARKER_ORDER_TIMEOUT;
+    }
 }
 
 /// Refuses to leave a bucket that the region needs. The range map may be a second old, so this can miss the region's

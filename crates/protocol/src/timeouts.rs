@@ -238,8 +238,8 @@ pub const MANIFEST_REWRITE_INTERVAL: Duration = Duration::from_secs(60);
 pub const MARKER_INTERVAL: Duration = Duration::from_secs(5);
 /// The same, while some node misses it.
 pub const MARKER_RETRY_INTERVAL: Duration = Duration::from_millis(300);
-/// A bucket that had objects is marked again once most nodes have missed the marker for this long.
-pub const MARKER_WRITE_DELAY: Duration = Duration::from_secs(2);
+/// How long an operator's order to mark the bucket stands. Every node looks for the marker again in that time.
+pub const MARKER_ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between two steps of the scrub of one stream's objects.
 pub const BUCKET_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// A scrub waits this long after the bucket has failed it.

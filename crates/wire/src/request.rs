@@ -93,6 +93,11 @@ pub enum Request {
         /// The operator has copied every object to the new bucket.
         is_bucket_copied: bool,
     },
+    /// To the epoch lane's head: the region's bucket was emptied, and is to be marked as the region's again. The answer
+    /// has the region's settings.
+    MarkBucket {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

@@ -1,11 +1,11 @@
-//! The bucket can lose a copy, as a disk can: O2 and O6 of docs/PROTOCOL.md.
+//! The bucket can lose a copy, as a disk can: O2, O6 and O7 of docs/PROTOCOL.md.
 
 use std::time::Duration;
 
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_protocol::restore::Backup;
-use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
-use sennit_wire::{Lane, Origin, Stream};
+use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -102,6 +102,59 @@ fn a_head_that_sees_another_bucket_uploads_nothing_to_it() {
     assert_eq!(restored(&mut world), appends);
 }
 
+/// Cuts east's power. Each node starts again with a bare mount point in place of the bucket.
+fn restart_unmounted(world: &mut World) {
+    let nodes = world.nodes_of(EAST);
+    nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    nodes.iter().for_each(|node| world.give_other_bucket(*node));
+    nodes.iter().for_each(|node| world.start(*node));
+    await_problem(world, "does not bear");
+}
+
+#[test]
+fn a_region_whose_mounts_are_all_bare_waits_for_its_bucket() {
+    for shape in [Shape::plain(1), Shape::of(&[1], 1, 1)] {
+        let mut world = world_with(Shape { entry_bytes: 3000, ..shape }, Some(256 << 10));
+        let mut appends = append(&mut world, 200);
+        await_uploads(&mut world);
+        assert_eq!(holders(&world, 1), 0);
+        restart_unmounted(&mut world);
+        appends.extend(append(&mut world, 200));
+        world.run_for(20 * SECOND);
+
+        assert_eq!(world.take_other_buckets(), 0);
+        await_uploads(&mut world);
+        assert_eq!(world.replay(EAST, &[0]), appends);
+        assert_eq!(restored(&mut world), appends);
+    }
+}
+
+/// The operator is wrong. The mounts then come back one at a time, and the one that was marked comes last.
+#[test]
+fn a_marked_folder_that_one_node_sees_gets_no_objects() {
+    let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::plain(1) }, Some(256 << 10));
+    let mut appends = append(&mut world, 200);
+    await_uploads(&mut world);
+    restart_unmounted(&mut world);
+    appends.extend(append(&mut world, 10));
+    world.mark_bucket(EAST);
+    await_problem(&mut world, "has lost");
+    let finds_marker = |node: &NodeId| world.server(*node).unwrap().store().marker().is_present();
+    let others: Vec<_> = world.nodes_of(EAST).into_iter().filter(|node| !finds_marker(node)).collect();
+    assert_eq!(others.len(), 2);
+    for node in others {
+        appends.extend(append(&mut world, 100));
+        assert_eq!(world.take_other_bucket(node), 0);
+    }
+    appends.extend(append(&mut world, 100));
+    world.run_for(20 * SECOND);
+
+    assert_eq!(world.take_other_buckets(), 1, "it has more than a marker");
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+    assert_eq!(restored(&mut world), appends);
+}
+
 #[test]
 fn a_node_that_cannot_see_an_object_keeps_its_copy() {
     let mut world = world_with(Shape::plain(1), Some(0));
@@ -136,6 +189,7 @@ fn an_emptied_bucket_is_filled_again_from_the_disks() {
     await_uploads(&mut world);
     world.empty_bucket(EAST);
     await_problem(&mut world, "does not bear");
+    world.mark_bucket(EAST);
     await_uploads(&mut world);
     assert_eq!(restored(&mut world), appends);
 }
@@ -148,6 +202,7 @@ fn an_emptied_bucket_is_filled_again_from_another_region() {
     assert_eq!(holders(&world, 1), 0);
     world.isolate(CENTRAL);
     world.empty_bucket(EAST);
+    world.mark_bucket(EAST);
     await_problem(&mut world, "has lost");
     world.mend_all();
     await_uploads(&mut world);
@@ -343,6 +398,7 @@ fn a_lost_object_hides_no_replacement() {
         await_uploads(&mut world);
         world.isolate(CENTRAL);
         world.empty_bucket(EAST);
+        world.mark_bucket(EAST);
         await_problem(&mut world, "has lost");
         append(&mut world, count);
         world.run_for(SECOND);
@@ -358,5 +414,64 @@ fn a_lost_object_hides_no_replacement() {
             let last: u64 = path.rsplit(['/', '-']).nth(1).unwrap().parse().unwrap();
             assert!(losses.iter().all(|it| *it.records.end() == last), "without {path}: {losses:?}");
         }
+    }
+}
+
+/// As when a bucket is rolled back. Only the lost objects name the old ones, which are of another generation.
+#[test]
+fn lost_objects_hide_none_of_an_earlier_generation() {
+    let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::plain(1) }, Some(256 << 10));
+    let mut appends = append(&mut world, 200);
+    await_uploads(&mut world);
+    let old = objects(&world);
+    let head = world.replicas(EAST, STREAM.lane)[0];
+    world.crash(head);
+    world.start(head);
+    world.await_health();
+    while objects(&world).len() <= old.len().next_power_of_two().max(old.len() + 2) {
+        appends.extend(append(&mut world, 1));
+        await_uploads(&mut world);
+    }
+    assert_eq!(holders(&world, 1), 0);
+    let new = objects(&world).into_iter().filter(|path| !old.contains(path));
+    new.for_each(|path| world.harm_object(&path, ObjectHarm::Delete));
+    await_problem(&mut world, "has lost");
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+    assert_eq!(restored(&mut world), appends);
+}
+
+/// The bucket is swapped for an empty one, which is marked and filled. The disks then evict, and the first comes back.
+#[test]
+fn a_lost_replacement_does_not_hide_its_originals() {
+    for harm in ObjectHarm::ALL {
+        let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::plain(1) }, Some(256 << 10));
+        let mut appends = append(&mut world, 10);
+        let head = world.replicas(EAST, STREAM.lane)[0];
+        world.crash(head);
+        world.start(head);
+        world.await_health();
+        appends.extend(append(&mut world, 10));
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        let last = tip(&world);
+        world.empty_bucket(EAST);
+        world.mark_bucket(EAST);
+        await_problem(&mut world, "does not bear");
+        await_uploads(&mut world);
+        let replacements = objects(&world);
+        appends.extend(append(&mut world, 300));
+        assert_eq!(holders(&world, last), 0);
+
+        world.put_back_objects();
+        replacements.iter().for_each(|path| world.harm_object(path, harm));
+        let backup = Backup::find_all(world.bucket()).unwrap().remove(0);
+        assert!(backup.find_losses(world.bucket(), STREAM).unwrap().is_empty(), "{harm:?}");
+        assert_eq!(world.replay(EAST, &[0]), appends, "{harm:?}");
+        let count = objects(&world).len();
+        world.run_for(61 * SECOND);
+        await_uploads(&mut world);
+        assert!(objects(&world).len() > count, "{harm:?} was not repaired");
+        assert_eq!(restored(&mut world), appends, "{harm:?}");
     }
 }

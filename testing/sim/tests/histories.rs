@@ -84,7 +84,11 @@ struct Excluded {
 
 /// The absent node's history has had so many controllers since the two parted.
 fn exclude_the_only_copy(controllers: usize) -> Excluded {
-    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    exclude_the_only_copy_in(World::healthy(Shape::of(&[3], 1, 1)), controllers, |_| {})
+}
+
+/// `last_act` is the last thing to happen in the history that is lost.
+fn exclude_the_only_copy_in(mut world: World, controllers: usize, last_act: fn(&mut World)) -> Excluded {
     let [wiped, absent, stale] = world.nodes_of(EAST)[..] else { unreachable!() };
     let shared = append_and_die(&mut world, EAST, 3);
     world.run_for(SECOND);
@@ -94,6 +98,7 @@ fn exclude_the_only_copy(controllers: usize) -> Excluded {
         exclude(&mut world, stale);
     }
     let lost = [shared.clone(), append_and_die(&mut world, EAST, 100)].concat();
+    last_act(&mut world);
     world.run_for(SECOND);
     restart_only(&mut world, EAST, &[]);
     world.roll_back(&[(wiped, Default::default())]);
@@ -342,4 +347,32 @@ fn a_reader_that_waits_for_its_place_to_be_copied_is_told_if_another_history_com
     world.run_for(SECOND);
     assert_eq!(world.reading(reader).delivered, []);
     assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Bookmark(other_history()))));
+}
+
+#[test]
+fn a_restore_gives_the_history_that_went_on() {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(&[3], 1, 1) };
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND / 10);
+    fn has_cutoffs(world: &World) -> bool {
+        world.paths_of(EAST).iter().any(|path| path.contains("/cutoffs/"))
+    }
+    let trim_everything = |world: &mut World| {
+        let session = world.new_session(EAST);
+        let reader = world.read(session, &[0], Start::Beginning, Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        world.trim(session, vec![0.into()], world.reading(reader).bookmark.clone().unwrap());
+        world.run_until("the trim to be in the bucket", has_cutoffs);
+        world.outwait(|world| world.unfinished_operation());
+        world.kill_client(world.client_of(session));
+    };
+    let Excluded { mut world, kept, .. } =
+        exclude_the_only_copy_in(World::healthy(shape), 3, trim_everything);
+    world.outwait(|world| {
+        let status = world.status();
+        status.regions[0].bucket.as_ref().is_none_or(|it| it.lag_ms > 0).then(|| status.to_string())
+    });
+    assert!(!has_cutoffs(&world));
+    world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    assert_eq!(world.replay(EAST, &[0]), kept);
 }

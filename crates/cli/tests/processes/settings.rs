@@ -1,5 +1,7 @@
 //! `sennit admin set`, and the settings that `sennit admin found` gives a new region.
 
+use sennit::Report;
+
 use crate::rig::{EAST, Rig};
 
 #[tokio::test]
@@ -22,4 +24,31 @@ async fn settings_are_changed_by_a_command_and_shown_by_status() {
     assert!(
         settings["retain_bytes"].is_null() && settings["bucket"].as_str().unwrap().ends_with("/east-bucket")
     );
+}
+
+#[tokio::test]
+async fn a_new_bucket_is_filled_at_once_and_an_emptied_one_on_an_order() {
+    let rig = Rig::one_region(|plan| plan.set("tuning", "upload_after", "100ms")).await;
+    let shell = &rig.shell;
+    let has_manifests = |name: &str| {
+        let mut regions = shell.path(name).read_dir().unwrap();
+        regions.any(|region| region.unwrap().path().join("0/manifests").exists())
+    };
+    shell.run("append --shard 0 kept").await.succeeds();
+    for name in ["first", "second"] {
+        std::fs::create_dir(shell.path(name)).unwrap();
+        shell.run(&format!("admin set --bucket {name}")).await.succeeds();
+        let is_filled = |report: &Report| report.bucket.lag_ms == 0 && has_manifests(name);
+        rig.until(EAST, "the uploads", |view| view.reports().all(is_filled)).await;
+        shell.run("status --wait 30").await.succeeds();
+    }
+
+    std::fs::rename(shell.path("second"), shell.path("gone")).unwrap();
+    std::fs::create_dir_all(shell.path("second")).unwrap();
+    shell.run("append --shard 0 noticed").await.succeeds();
+    rig.until(EAST, "every node to notice", |view| view.reports().all(|it| it.bucket.lacks_identity)).await;
+    shell.run("admin mark-bucket").await.fails(2, "--yes");
+    shell.run("admin mark-bucket --yes").await.succeeds();
+    shell.run("status --wait 30").await.succeeds();
+    rig.until(EAST, "the manifests", |_| has_manifests("second")).await;
 }

@@ -144,29 +144,42 @@ impl Operation for RunAdminCommand {
     }
 }
 
-/// Commits the region's settings if these are their next revision, and gives the present ones. Revision 0 only asks.
-pub struct SetSettings {
-    settings: RegionSettings,
-    is_bucket_copied: bool,
+/// Sends the epoch lane's head a request about the region's settings, and gives the present ones.
+pub struct SettingsCall {
+    order: SettingsOrder,
     call: Option<CallId>,
 }
 
-impl SetSettings {
-    pub fn new(settings: RegionSettings, is_bucket_copied: bool) -> Self {
-        Self { settings, is_bucket_copied, call: None }
+enum SettingsOrder {
+    Set { settings: Box<RegionSettings>, is_bucket_copied: bool },
+    MarkBucket,
+}
+
+impl SettingsCall {
+    /// Commits the settings if these are their next revision. Revision 0 only asks.
+    pub fn set(settings: RegionSettings, is_bucket_copied: bool) -> Self {
+        Self { order: SettingsOrder::Set { settings: settings.into(), is_bucket_copied }, call: None }
+    }
+
+    pub fn mark_bucket() -> Self {
+        Self { order: SettingsOrder::MarkBucket, call: None }
     }
 }
 
-impl Operation for SetSettings {
+impl Operation for SettingsCall {
     type Output = Result<RegionSettings, OrderError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         if let Some(outage) = ctx.view.outage {
             return Some(Err(OrderError::Outage(outage)));
         }
-        let (lane, is_bucket_copied) = (ctx.view.layout.epoch_lane(), self.is_bucket_copied);
-        let request =
-            |id| Request::SetSettings { id, settings: self.settings.clone().into(), is_bucket_copied };
+        let lane = ctx.view.layout.epoch_lane();
+        let request = |id| match &self.order {
+            SettingsOrder::Set { settings, is_bucket_copied } => {
+                Request::SetSettings { id, settings: settings.clone(), is_bucket_copied: *is_bucket_copied }
+            }
+            SettingsOrder::MarkBucket => Request::MarkBucket { id },
+        };
         let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
         Some(match ctx.calls.take(call)? {
             Response::Settings { refusal: Some(refusal), .. } => Err(OrderError::Settings(refusal)),

@@ -252,7 +252,7 @@ impl Calls {
             ) => view.see(*clock),
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
-            | (Some(Request::SetSettings { .. }), Response::Settings { .. })
+            | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
             | (Some(Request::Trim { .. }), Response::Trimmed { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Admin { .. }), Response::AdminAck { .. }) => {}

@@ -34,7 +34,7 @@ use sennit_wire::{
     ShardRanges, Stamp, Time,
 };
 
-pub use self::admin::{GatherReports, RunAdminCommand, SetSettings};
+pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
 use self::append::Appends;
 pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
 use self::calls::Calls;

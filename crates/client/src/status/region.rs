@@ -247,8 +247,8 @@ impl<'a> RegionReports<'a> {
             let name = self.node_name(*node);
             if bucket.lacks_identity {
                 problems.push(format!(
-                    "the bucket that {name} sees does not bear {}'s identity: it was emptied, is not mounted, or is \
-                     another one",
+                    "the bucket that {name} sees does not bear {}'s identity: mount it, or if it was emptied, run \
+                     `sennit admin mark-bucket`",
                     self.name
                 ));
             }

@@ -53,7 +53,7 @@ impl Authorization {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
             Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
-            Request::Admin { id, .. } | Request::SetSettings { id, .. } => {
+            Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
                 (!self.grants.admin).then(|| refused(id))
             }
             Request::Ping

@@ -1,21 +1,28 @@
 //! The head's part: it decides what is uploaded and when, commits each object, and keeps the lane's manifest.
 //!
-//! O6: records that the bucket has lost are uploaded again in the same way, from any disk that has them. If none has,
-//! the head first has them copied to its own, from another region.
+//! O6: records that the bucket has lost are uploaded again in the same way, from any disk or other object that has
+//! them. If none has, the head first has them copied to its own, from another region.
+//!
+//! O8: a restore takes the manifest of the highest generation, but a history that the lane has gone on without can have
+//! higher ones. So a head deletes every manifest and file of cutoffs that is not of its own history. It first commits a
+//! record, which proves that what it had listed is not a successor's.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Marker, Publication, Store, Ticket, Upload};
+use sennit_storage::{
+    Archive, BucketOutcome, LaneFile, MAX_OBJECT_BYTES, Publication, Store, Ticket, Upload,
+};
 use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
 
+use super::marker::is_marker_shared;
 use super::{LaneManifest, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
-use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
+use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, LoggedAt};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
 };
@@ -27,7 +34,6 @@ const MANIFESTS_PER_INTERVAL: u32 = 4;
 const WAITING_FRACTION: u64 = 8;
 
 pub(super) struct Archivist {
-    lane: Lane,
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
@@ -73,6 +79,18 @@ struct Publisher {
     next_at: Time,
     /// The manifest is written again at this time even if it has not changed, in case it was lost.
     rewrite_at: Time,
+    others: OtherFiles,
+}
+
+/// The files that a publication has left in the bucket, on their way to being deleted if they are of another history.
+#[derive(Default)]
+enum OtherFiles {
+    #[default]
+    Unknown,
+    Listed(Vec<LaneFile>),
+    /// They are abandoned if this head commits that record.
+    Foreign(Vec<LaneFile>, LoggedAt),
+    None,
 }
 
 #[derive(Default)]
@@ -102,7 +120,6 @@ impl Archivist {
             )
         };
         Self {
-            lane,
             generation: ctx.tip(lane).position.generation,
             streams: ctx.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
@@ -134,10 +151,13 @@ impl Archivist {
             }
         }
         let ids = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::id));
-        if ctx.store.marker() != Marker::Present {
+        if !is_marker_shared(ctx) {
             self.publisher.forget(ctx.now);
-        } else if ids(&builder.state) == ids(&log.state) {
-            self.publisher.tick(ctx, self.lane, log);
+            return;
+        }
+        self.publisher.judge_other_files(ctx.now, log, builder);
+        if ids(&builder.state) == ids(&log.state) {
+            self.publisher.tick(ctx, log, builder);
         }
     }
 
@@ -160,7 +180,7 @@ impl Archivist {
 
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         let has_succeeded = matches!(outcome, BucketOutcome::Succeeded);
-        self.publisher.handle_outcome(ticket, has_succeeded);
+        self.publisher.handle_outcome(ticket, outcome);
         for uploads in self.streams.values_mut() {
             if let ArchiveStage::Checking { upload, ticket: awaited, .. } = &mut uploads.stage
                 && awaited.take_if(|awaited| *awaited == ticket).is_some()
@@ -180,6 +200,10 @@ impl StreamUploads {
         let ArchiveStage::Checked(upload) = &self.stage else { return None };
         let (Stream { lane, origin }, object, upload) = (self.stream, upload.object, upload.clone());
         (self.stage, self.retry_at) = (ArchiveStage::Idle, ctx.now);
+        // O7: the check may have found the object in a folder that was mounted since the upload began.
+        if !is_marker_shared(ctx) {
+            return None;
+        }
         // O1: a former member may have records that the lane was overruled to go on without.
         let tip = ctx.tip(lane).position;
         if origin == ctx.origin
@@ -217,7 +241,7 @@ impl StreamUploads {
             return;
         }
         match &mut self.stage {
-            ArchiveStage::Idle if ctx.store.marker() == Marker::Present => {
+            ArchiveStage::Idle if is_marker_shared(ctx) => {
                 let is_due = is_waiting
                     && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered));
                 let archive = builder.state.archives.get(&stream.origin);
@@ -282,17 +306,18 @@ impl StreamUploads {
     }
 }
 
-/// The oldest lost records that some disk of the region has.
+/// The oldest lost records that some disk of the region has, or some other object.
 fn replaceable(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
     ctx.store.lost_in_bucket(stream).find_map(|lost| {
         let ranges = RangeMap::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
         let held = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.indexes());
         let parts = held.map(|held| *held.start().max(lost.start())..=*held.end().min(lost.end()));
-        Some(parts.filter(|part| !part.is_empty()).map(|part| *part.start()).min()?..=*lost.end())
+        let on_disks = parts.filter(|part| !part.is_empty()).map(|part| *part.start());
+        Some(on_disks.chain(ctx.store.first_with_stand_in(stream, lost.clone())).min()?..=*lost.end())
     })
 }
 
-/// Has the oldest lost records copied to this node, unless a disk of the region has the first of them.
+/// Has the oldest lost records copied to this node, unless the region has the first of them.
 fn request_lost_records(ctx: &mut NodeContext, stream: Stream) {
     let Some(lost) = ctx.store.lost_in_bucket(stream).next() else { return };
     let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
@@ -352,10 +377,31 @@ impl Publisher {
         *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
     }
 
-    fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, log: &Log) {
+    /// The manifest that was written counts only if no other history's files are beside it.
+    fn judge_other_files(&mut self, now: Time, log: &Log, builder: &mut RecordBuilder) {
+        let OtherFiles::Listed(files) = &mut self.others else { return };
+        let history = &log.state.generation_history;
+        files.retain(|file| file.as_of.generation > builder.generation || history.contradicts(file.as_of));
+        if files.is_empty() {
+            (self.others, self.waiting_since[1]) = (OtherFiles::None, None);
+        } else {
+            tracing::warn!(lane = %log.lane, ?files, "the bucket has files of another history");
+            let others = OtherFiles::Foreign(std::mem::take(files), builder.prove_leadership());
+            self.forget(now);
+            self.others = others;
+        }
+    }
+
+    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &RecordBuilder) {
         if self.running.is_some() || ctx.now < self.next_at {
             return;
         }
+        let lane = log.lane;
+        let abandoned = match &self.others {
+            OtherFiles::Foreign(_, proof) if !builder.has_committed(ctx, *proof) => return,
+            OtherFiles::Foreign(files, _) => files.clone(),
+            _ => Vec::new(),
+        };
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
@@ -380,6 +426,8 @@ impl Publisher {
                 .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_bytes(ctx.version()))),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
+            abandoned,
+            lists_cutoffs: !matches!(self.others, OtherFiles::None),
         };
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
@@ -389,11 +437,11 @@ impl Publisher {
         self.waiting_since = [None, self.waiting_since[0]];
     }
 
-    fn handle_outcome(&mut self, ticket: Ticket, has_succeeded: bool) {
+    fn handle_outcome(&mut self, ticket: Ticket, outcome: &BucketOutcome) {
         let Some((_, published)) = self.running.take_if(|(awaited, _)| *awaited == ticket) else { return };
         let [unnamed, named] = self.waiting_since;
-        if has_succeeded {
-            (self.published, self.waiting_since) = (published, [unnamed, None]);
+        if let BucketOutcome::Published(files) = outcome {
+            (self.published, self.others) = (published, OtherFiles::Listed(files.clone()));
         } else {
             self.waiting_since = [named.or(unnamed), None];
         }

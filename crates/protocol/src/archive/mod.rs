@@ -9,9 +9,10 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O6 are in docs/PROTOCOL.md, and the reasons in journal/111, 113 and 170.
+//! The invariants O1 to O8 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
+mod marker;
 pub mod restore;
 mod scrubber;
 mod uploader;
@@ -24,6 +25,7 @@ use sennit_wire::{
 };
 
 use self::archivist::Archivist;
+use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::Scrubber;
 use self::uploader::Uploader;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
@@ -70,6 +72,7 @@ pub(crate) struct Archiver {
     archivists: BTreeMap<Lane, Archivist>,
     uploader: Uploader,
     scrubber: Scrubber,
+    marker: MarkerWatch,
 }
 
 impl Archiver {
@@ -96,6 +99,7 @@ impl Archiver {
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.uploader.handle_outcome(ctx, ticket, outcome);
+        self.marker.handle_outcome(ctx, ticket);
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx.now, ticket, outcome));
     }
@@ -125,6 +129,7 @@ impl Archiver {
             }
         }
         if ctx.is_period_start(EVICT_INTERVAL) {
+            self.marker.tick(ctx, self.archivists.contains_key(&ctx.layout.epoch_lane()));
             self.scrubber.tick(ctx, |stream| self.archivists.contains_key(&stream.lane));
             evict(ctx, replicas);
         }
@@ -136,7 +141,7 @@ impl Archiver {
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
-            lacks_identity: self.scrubber.may_be_emptied(),
+            lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx),
             lost_records: lost_records(ctx),
             ..ctx.store.bucket_report()
         }

@@ -161,11 +161,11 @@ impl Backup {
         while next <= last {
             let mut verified = reader.verify(bucket, next..=last)?;
             // The bytes may have been damaged only on their way here.
-            if !verified.lost.is_empty() {
+            if verified.lost.iter().any(|lost| !lost.has_stand_in) {
                 verified = reader.verify(bucket, next..=last)?;
             }
             next = verified.next;
-            for lost in verified.lost {
+            for lost in verified.lost.into_iter().filter(|lost| !lost.has_stand_in) {
                 match losses.last_mut().filter(|before| before.records.end() + 1 == *lost.records.start()) {
                     Some(before) => before.records = *before.records.start()..=*lost.records.end(),
                     None => losses.push(lost),
@@ -322,7 +322,7 @@ impl Restore {
 
     /// Makes a bucket that of a region of the new cluster.
     pub fn claim(&self, region: Origin, bucket: &dyn Bucket) -> io::Result<()> {
-        write_marker(bucket, self.folder_of(region))
+        write_marker(bucket, self.folder_of(region), self.seed)
     }
 
     /// Where a region of the new cluster keeps its objects.

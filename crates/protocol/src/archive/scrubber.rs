@@ -2,28 +2,23 @@
 //!
 //! | What is read                         | By whom            | How often                          |
 //! |--------------------------------------|--------------------|------------------------------------|
-//! | The region's marker                  | Every node         | Every few seconds                  |
 //! | A stream's oldest object             | Its lane's head    | Each minute                        |
 //! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
 //! | The objects after a lost one         | Whoever found that | At once                            |
 //! | Every object, round and round        | Its lane's head    | At a steady pace                   |
 //! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
-//!
-//! A bucket gets the marker only when most of the region's nodes miss it, and none finds it. So a bucket that is new or
-//! was emptied is taken into use, and a folder that one node has in its place is not. If that ever goes wrong, only
-//! uploads are wasted, since no node evicts what it has not itself read (O2).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{BucketOutcome, Marker, Ticket};
+use sennit_storage::{BucketOutcome, Ticket};
 use sennit_wire::{Index, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::timeouts::{
     BUCKET_SCRUB_BLOCK_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
-    MARKER_INTERVAL, MARKER_RETRY_INTERVAL, MARKER_WRITE_DELAY, OLDEST_OBJECT_INTERVAL,
+    OLDEST_OBJECT_INTERVAL,
 };
 
 /// For all of a node's streams together. Its disk is scrubbed as fast.
@@ -31,10 +26,6 @@ const SCRUB_BYTES_PER_MS: u64 = 4096;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
-    marker_check: Option<Ticket>,
-    marker_checked_at: Option<Time>,
-    /// Since when it has been this node's turn to write the marker.
-    missed_since: Option<Time>,
     streams: BTreeMap<Stream, StreamScrub>,
 }
 
@@ -69,7 +60,6 @@ enum Check {
 
 impl Scrubber {
     pub fn tick(&mut self, ctx: &mut NodeContext, is_head: impl Fn(Stream) -> bool) {
-        self.check_marker(ctx);
         for stream in super::streams(ctx) {
             let archived = ctx.store.trim(stream).index() + 1..=ctx.store.archived(stream);
             // A node that holds nothing of a lane does not hear what it deletes or replaces.
@@ -88,37 +78,7 @@ impl Scrubber {
         self.streams.values().any(|scrub| scrub.may_be_emptied)
     }
 
-    fn check_marker(&mut self, ctx: &mut NodeContext) {
-        let with = |marker| RangeMap::live(ctx).filter(move |(_, it)| it.inventory.marker == marker);
-        let is_calm = ctx.store.marker() == Marker::Present && with(Marker::Absent).next().is_none();
-        let interval = if is_calm { MARKER_INTERVAL } else { MARKER_RETRY_INTERVAL };
-        if self.marker_check.is_some()
-            || self.marker_checked_at.is_some_and(|last| ctx.now - last < interval)
-            || !ctx.knows_of_records()
-        {
-            return;
-        }
-        let is_missed = ctx.store.marker() == Marker::Absent
-            && with(Marker::Present).next().is_none()
-            && 2 * with(Marker::Absent).count() > ctx.map.present_nodes().count()
-            && with(Marker::Absent).all(|(node, _)| node >= ctx.me.node);
-        self.missed_since = is_missed.then(|| self.missed_since.unwrap_or(ctx.now));
-        // What the others found may be out of date. A new region has no right bucket to be mistaken about.
-        let is_to_be_written = self
-            .missed_since
-            .is_some_and(|since| ctx.now - since >= MARKER_WRITE_DELAY || self.streams.is_empty());
-        self.marker_check = Some(ctx.store.check_marker(ctx.region_uuid(), is_to_be_written));
-    }
-
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
-        if self.marker_check.take_if(|awaited| *awaited == ticket).is_some() {
-            self.marker_checked_at = Some(ctx.now);
-            ctx.ranges.is_stale |= ctx
-                .ranges
-                .nodes
-                .get(&ctx.me.node)
-                .is_some_and(|own| own.inventory.marker != ctx.store.marker());
-        }
+    pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
         for scrub in self.streams.values_mut() {
             if let Some((_, check)) = scrub.running.take_if(|(awaited, _)| *awaited == ticket) {
@@ -140,7 +100,7 @@ impl StreamScrub {
             (self.may_be_emptied, self.suspect, self.running) = (true, Some(0), None);
         }
         self.all.next = self.all.next.filter(|_| is_head);
-        if self.running.is_some() || ctx.now < self.retry_at || ctx.store.marker() != Marker::Present {
+        if self.running.is_some() || ctx.now < self.retry_at || !ctx.store.marker().is_present() {
             return;
         }
         let (check, records) = if let Some(suspect) = self.suspect {

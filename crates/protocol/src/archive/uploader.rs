@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Marker, Query, Ticket, Want};
+use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Want};
 use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
+use super::marker::is_marker_shared;
 use super::send;
 use crate::context::{NodeContext, ReadWaiter};
 use crate::history::doubtful_end;
@@ -67,7 +68,7 @@ impl Uploader {
     ) {
         let (stream, id) = (request.stream, request.id);
         if self.uploads.get(&stream).is_none_or(|upload| upload.request.id != id) {
-            let is_able = ctx.store.marker() == Marker::Present && is_trusted(ctx, replicas, stream);
+            let is_able = is_marker_shared(ctx) && is_trusted(ctx, replicas, stream);
             let stage =
                 if is_able { UploadStage::Queued } else { UploadStage::Ended(UploadProgress::Failed) };
             self.uploads
@@ -147,7 +148,11 @@ impl PendingUpload {
         let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: gathered.until });
         let max_bytes =
             (READ_QUANTA * ctx.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
-        let found = ctx.store.find(Query { stream, seek, want, max_bytes, last_epoch: None });
+        let query = Query { stream, seek, want, max_bytes, last_epoch: None };
+        let mut found = ctx.store.find(query.clone());
+        if ctx.store.first_with_stand_in(stream, from..=from).is_some() {
+            found = ctx.store.or_from_bucket(found, query);
+        }
         match ctx.await_found(found, ReadWaiter::Uploader(stream)) {
             Ok(answer) => {
                 gathered.take(ctx, &self.request, answer);

@@ -59,6 +59,8 @@ pub(crate) struct NodeContext {
     pub is_hard_state_stale: bool,
     pub ranges: RangeMap,
     pub store: Store,
+    /// When an operator's last order to mark the bucket expires.
+    pub may_mark_bucket_until: Time,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
     pub commit_delays: CommitDelays,

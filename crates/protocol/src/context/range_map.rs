@@ -86,6 +86,14 @@ impl RangeMap {
         Self::current_holdings(ctx, stream).map(|holding| holding.archived).max().unwrap_or(0)
     }
 
+    /// Whether any lane is known to have committed an object.
+    pub fn has_archives(ctx: &NodeContext) -> bool {
+        let lanes = ctx.layout.all_lanes();
+        let mut streams =
+            lanes.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin }));
+        streams.any(|stream| ctx.store.archived(stream).max(Self::archived(ctx, stream)) > 0)
+    }
+
     /// Whether some node has a newer archive of the stream than this one.
     pub fn has_newer_archive(ctx: &NodeContext, stream: Stream) -> bool {
         let own = ctx.store.archive(stream).map_or(0, Archive::version);

@@ -36,7 +36,7 @@ use crate::messages::{
     Proposal, RetentionMessage, ToCoordinator, ToParticipant,
 };
 use crate::retention::{Trimmer, trim_shards};
-use crate::settings::set_settings;
+use crate::settings::{mark_bucket, set_settings};
 use crate::state::{Change, KeyClaim, Placement, WriterName};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
@@ -145,6 +145,7 @@ impl Head {
             Request::CreateTopic { .. }
             | Request::SetRetention { .. }
             | Request::SetSettings { .. }
+            | Request::MarkBucket { .. }
             | Request::Trim { .. }
                 if !self.has_room(ctx) =>
             {
@@ -161,6 +162,10 @@ impl Head {
             }
             Request::SetSettings { id, settings, is_bucket_copied } => {
                 let answer = set_settings(ctx, &mut self.builder, id, *settings, is_bucket_copied);
+                self.answer_on_commit(from, id, Ok(answer))
+            }
+            Request::MarkBucket { id } => {
+                let answer = mark_bucket(ctx, &self.builder, id);
                 self.answer_on_commit(from, id, Ok(answer))
             }
             Request::Trim { id, cutoffs, .. } => {

@@ -159,6 +159,12 @@ impl RecordBuilder {
         self.steps.add(to, step);
     }
 
+    /// Forces a record, whose commit will prove that this head still leads now.
+    pub fn prove_leadership(&mut self) -> LoggedAt {
+        self.bookkeeping_bytes += BOOKKEEPING_BYTES;
+        LoggedAt(self.stream_state.position.index + 1)
+    }
+
     /// Whether this head has committed that record. Its first record commits all that it inherited.
     pub fn has_committed(&self, ctx: &NodeContext, LoggedAt(index): LoggedAt) -> bool {
         let tip = ctx.tip(self.stream.lane).position;

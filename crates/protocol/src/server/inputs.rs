@@ -243,14 +243,15 @@ impl Server {
                 };
                 ctx.respond(from, response);
             }
-            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::SetSettings { .. } => {
-                match self.replicas.last_mut().and_then(Replica::head) {
-                    Some((head, _)) if !ctx.is_rolled_back() => {
-                        head.handle_request(ctx, from, principal, request)
-                    }
-                    _ => ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() }),
+            Request::CreateTopic { .. }
+            | Request::SetRetention { .. }
+            | Request::SetSettings { .. }
+            | Request::MarkBucket { .. } => match self.replicas.last_mut().and_then(Replica::head) {
+                Some((head, _)) if !ctx.is_rolled_back() => {
+                    head.handle_request(ctx, from, principal, request)
                 }
-            }
+                _ => ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() }),
+            },
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.layout.epoch_lane();
                 let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {

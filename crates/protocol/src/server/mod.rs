@@ -120,6 +120,7 @@ impl Server {
             ranges: RangeMap::default(),
             store,
             uncommitted_bytes: 0,
+            may_mark_bucket_until: Time(0),
             scheduler: Scheduler::default(),
             random: fastrand::Rng::with_seed(boot_id.0),
             totals: Totals::default(),

@@ -8,7 +8,7 @@ use sennit_wire::{BootId, Generation, Index, Stream, StreamState, Wire};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Inventory {
     pub streams: BTreeMap<Stream, Holding>,
-    /// Whether the bucket that it sees bears the region's identity.
+    /// The marker of the bucket that it sees.
     pub marker: Marker,
 }
 

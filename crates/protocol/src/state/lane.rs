@@ -98,7 +98,11 @@ impl LaneState {
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.generation_history.add_fork(first),
             Change::Succession(succession) => self.successions.push(succession),
-            Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
+            Change::Archive(origin, upload) => {
+                let archive = self.archives.entry(origin).or_default();
+                archive.push(*upload);
+                archive.forget_through(self.retention.trimmed_through(origin));
+            }
             Change::SetRegionUuid(region_uuid) => self.region_uuid = region_uuid,
             Change::Retention(change) => self.retention.apply(*change),
             Change::Settings(settings) => {

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use sennit_wire::{Index, Record};
 
 use super::{
-    ArchiveReader, Bucket, Lost, Marker, Object, Publication, RegionFolder, Upload, Verified, upload,
-    write_marker,
+    ArchiveReader, Bucket, LaneFile, Lost, Marker, Object, Publication, RegionFolder, Upload, Verified,
+    upload, write_marker,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -30,7 +30,7 @@ pub(crate) enum Task {
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
     FindMarker,
-    WriteMarker,
+    WriteMarker(u64),
 }
 
 pub(crate) enum Product {
@@ -39,6 +39,7 @@ pub(crate) enum Product {
     Samples(Vec<Object>),
     Upload(Upload),
     Verified(Verified),
+    Published(Vec<LaneFile>),
     Nothing,
 }
 
@@ -77,43 +78,36 @@ impl BucketJob {
 impl Task {
     /// Nothing is written before the marker has been seen. Nothing is called intact or lost unless it is seen afterwards.
     fn run(self, bucket: &dyn Bucket, folder: RegionFolder, marker: &mut Marker) -> io::Result<Product> {
-        let mut find_marker = || {
-            let result;
-            (*marker, result) = Marker::find(bucket, folder);
-            result.map(|()| *marker)
-        };
-        let mut expect_marker = || match find_marker()? {
-            Marker::Present => Ok(()),
-            _ => Err(io::Error::other(format!("the bucket has no file {}", folder.of_marker()))),
-        };
         let product = match self {
             Self::Read(reader, query) => reader.answer(bucket, query).map(Product::Answer),
             Self::TrimScan(reader, trim, limit) => reader.trim_scan(bucket, trim, limit).map(Product::Trim),
             Self::Sample(reader, trimmed) => reader.sample(bucket, trimmed).map(Product::Samples),
             Self::Upload { reader, id, first, records } => {
-                expect_marker()?;
+                marker.expect(bucket, folder)?;
                 upload(bucket, &reader, id, first, &records).map(Product::Upload)
             }
             Self::Check(reader, object) => {
-                expect_marker()?;
+                marker.expect(bucket, folder)?;
                 reader.check(bucket, &object).map(|()| Product::Nothing)
             }
             Self::Verify(reader, records) => {
-                let verified = ArchiveReader { takes_any_holder: false, ..reader }.verify(bucket, records)?;
-                expect_marker().map(|()| Product::Verified(verified))
+                let verified = reader.verify(bucket, records)?;
+                marker.expect(bucket, folder).map(|()| Product::Verified(verified))
             }
             Self::Publish(publication) => {
-                expect_marker()?;
-                publication.write(bucket, folder).map(|()| Product::Nothing)
+                marker.expect(bucket, folder)?;
+                publication.write(bucket, folder).map(Product::Published)
             }
-            Self::WriteMarker => {
-                write_marker(bucket, folder)?;
-                expect_marker().map(|()| Product::Nothing)
+            Self::WriteMarker(id) => {
+                if marker.find(bucket, folder)? == Marker::Absent {
+                    write_marker(bucket, folder, id)?;
+                }
+                marker.expect(bucket, folder).map(|()| Product::Nothing)
             }
-            Self::FindMarker => return find_marker().map(|_| Product::Nothing),
+            Self::FindMarker => return marker.find(bucket, folder).map(|_| Product::Nothing),
         };
         if product.as_ref().is_err_and(|error| Lost::in_error(error).is_some()) {
-            expect_marker()?;
+            marker.expect(bucket, folder)?;
         }
         product
     }
@@ -159,7 +153,7 @@ impl fmt::Debug for BucketJob {
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",
             Task::Verify(..) => "verify",
-            Task::FindMarker | Task::WriteMarker => "marker",
+            Task::FindMarker | Task::WriteMarker(_) => "marker",
             Task::Publish(..) => "publish",
         };
         write!(f, "BucketJob({kind})")

@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! REGION-UUID/identity                            says that this is the region's bucket
-//! REGION-UUID/LANE/ORIGIN/LAST_INDEX-ID           an object:  block…  directory  trailer
+//! REGION-UUID/LANE/ORIGIN/LAST-FIRST.ID           an object:  block…  directory  trailer
 //! REGION-UUID/LANE/manifests/GENERATION-INDEX     what a restore starts from
-//! REGION-UUID/LANE/cutoffs/EPOCH-INDEX            the lane's explicit trims, as of that epoch
+//! REGION-UUID/LANE/cutoffs/EPOCH-GENERATION-INDEX the lane's explicit trims, as of that epoch
 //! ```
 //!
 //! A stream gains thousands of objects a day, so nobody keeps a list of them. They form a Fenwick tree: object `n`
@@ -15,7 +15,8 @@
 //!
 //! A *replacement* holds records again whose object is lost. It becomes a root, and so do the objects that a search
 //! passes on its way to those records. Searches then end at the replacement, and no other object is rewritten. If it
-//! begins inside a lost object, its directory names that one too, so a replacement never hides a record. See journal/170.
+//! begins inside a lost object, its directory names that one too. If it is itself lost, a listing finds what it replaced.
+//! So a replacement never hides a record. See journal/170 and 172.
 
 mod bucket;
 mod cache;
@@ -25,6 +26,7 @@ mod reader;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use sennit_wire::{
     Generation, Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, Stamp, Stream,
@@ -36,7 +38,7 @@ pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
 pub use self::marker::{Marker, write_marker};
 pub use self::reader::{ArchiveReader, Lost, Verified};
-pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
+pub use self::writer::{LaneFile, MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Section;
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
@@ -46,6 +48,8 @@ pub struct Archive {
     roots: Vec<Object>,
     /// With this, a reader of a quiet shard can tell without the bucket that it has nothing there.
     newest: NewestEntries,
+    /// For each generation in which an object ended, the last record at which one did.
+    ends: BTreeMap<Generation, Index>,
     /// How many objects it has taken.
     version: u64,
     /// The id of the last of those.
@@ -76,8 +80,6 @@ pub struct Object {
     id: u64,
     /// Its first record. A bundle that holds that record may begin earlier.
     pub first: Index,
-    /// The generation of the record before that.
-    previous: Generation,
     pub end: StreamState,
     /// The size of its records and of all before them in the archive.
     total_bytes: u64,
@@ -150,7 +152,22 @@ impl Archive {
         self.roots.truncate(self.roots.len() - children_among(&self.roots).len());
         self.roots.push(object);
         self.roots.extend(later);
+        let end = self.ends.entry(object.end.position.generation).or_default();
+        *end = object.last().max(*end);
         (self.version, self.id) = (self.version + 1, object.id);
+    }
+
+    /// Forgets what it needs only for the records up to this one.
+    pub fn forget_through(&mut self, trimmed: Index) {
+        self.ends.retain(|_, last| *last > trimmed);
+    }
+
+    /// Whether an object is of this archive's log, as every one is that it has ever taken.
+    ///
+    /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
+    /// head writes a generation's records (R2). So a record is of the same log as any later one of its generation.
+    fn is_of_its_log(&self, object: &Object) -> bool {
+        self.ends.get(&object.end.position.generation).is_some_and(|last| object.last() <= *last)
     }
 
     /// Whether it has an entry of a selected shard that is stamped above `after`.
@@ -229,8 +246,14 @@ impl RegionFolder {
     }
 
     fn path_of(self, stream: Stream, object: &Object) -> String {
-        format!("{}/{}-{:016x}", self.of_stream(stream), sortable(object.last()), object.id)
+        format!("{}/{}-{}.{:016x}", self.of_stream(stream), sortable(object.last()), object.first, object.id)
     }
+}
+
+/// The records of the object that has this name.
+fn records_named(name: &str) -> Option<RangeInclusive<Index>> {
+    let (last, first) = name.split_once('.')?.0.split_once('-')?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
 }
 
 /// A bucket lists names in the order of their bytes.

@@ -1,17 +1,18 @@
 //! Finding, reading and verifying a stream's objects. Every byte is checked against a sum that leads back to the lane's log.
 //!
 //! An object is *lost* if the bucket says that it has no such object, or returns bytes that fail their checksum. Any
-//! other error says nothing of the object. A lost object costs only its own records: the objects that only its directory
-//! named are found again by listing, and are believed if they are of the same log.
+//! other error says nothing of the object. A lost object costs only the records that no other object has. Those that only
+//! its directory named are found again by listing, and so is a *stand-in*: any other object that has its records, such as
+//! the one that it replaced. A listed object is believed if it is of the archive's log.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Position, Record, Seek, Stamp, Stream, StreamState};
+use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
 
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
-use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, sortable};
+use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
 use crate::format::pack::Section;
 use crate::query::page_through;
 use crate::{Answer, Query, Trim, TrimLimit, Want};
@@ -34,9 +35,6 @@ pub struct ArchiveReader {
     pub(crate) stream: Stream,
     pub(crate) archive: Arc<Archive>,
     pub(crate) cache: Arc<ObjectCache>,
-    /// Whether an object that no directory names may stand in for a lost one. A node's own verification takes none, so
-    /// that the lane commits a replacement.
-    pub(crate) takes_any_holder: bool,
 }
 
 /// Records that an archive should have, and that the bucket has lost. It is the cause inside an [`io::Error`].
@@ -47,6 +45,8 @@ pub struct Lost {
     pub records: RangeInclusive<Index>,
     /// What the bucket said.
     pub cause: String,
+    /// Another object has these records, so they can still be read.
+    pub has_stand_in: bool,
 }
 
 /// What [`ArchiveReader::verify`] found.
@@ -108,7 +108,6 @@ impl ArchiveReader {
             folder,
             stream,
             archive: Arc::new(archive),
-            takes_any_holder: true,
             cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)),
         }
     }
@@ -123,6 +122,25 @@ impl ArchiveReader {
 
     /// The seek must begin after the stream's trim, since the objects before that may be gone.
     pub(super) fn answer(&self, bucket: &dyn Bucket, mut query: Query) -> io::Result<Answer> {
+        loop {
+            let error = match self.answer_from_tree(bucket, query.clone()) {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            let Some(from) = Lost::in_error(&error).map(|lost| *lost.records.start()) else {
+                return Err(error);
+            };
+            let Some(stand_in) = self.stand_in(bucket, &self.list(bucket)?, from)? else { return Err(error) };
+            if query.seek.is_reached_by(&stand_in.end) {
+                query.seek.from = from;
+                let archive = Arc::new(Archive { roots: vec![stand_in], ..Archive::default() });
+                return Self { archive, ..self.clone() }.answer_from_tree(bucket, query);
+            }
+            query.seek.from = stand_in.last() + 1;
+        }
+    }
+
+    fn answer_from_tree(&self, bucket: &dyn Bucket, mut query: Query) -> io::Result<Answer> {
         // A query for no bytes is for the very record at its seek.
         let selection = if let (Want::Chunks(it), 1..) = (&query.want, query.max_bytes) {
             Some(it.clone())
@@ -214,64 +232,40 @@ impl ArchiveReader {
                 }
             };
         }
-        if self.takes_any_holder
-            && let Some(holder) = place.holder()
-        {
-            place.has_listed |= unless_lost(self.directory(bucket, holder))?.is_none();
-        }
-        // A lost directory may have been the only one to name some replacement.
-        while place.has_listed
-            && self.takes_any_holder
-            && let Some(holder) = self.list_holder(bucket, &place)?
-        {
-            if seek.is_reached_by(&holder.end) {
-                place.path.insert(0, holder);
-                break;
-            }
-            place.passed.push(holder);
-            place.from = holder.last() + 1;
-        }
         Ok(place)
     }
 
-    /// Stands in for the list in a lost directory: the newest intact object before the lost one, and all that it names.
+    /// In place of the list in a lost directory: the newest intact object before the lost one, and all that it names.
     fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<Vec<Object>> {
         reached!("the objects before a lost one were found by listing");
         let names = bucket.list(&self.folder.of_stream(self.stream), &sortable(lost.first))?;
-        let Some((object, directory)) = self.first_intact(bucket, names.iter().rev(), &[*lost])? else {
+        let Some((object, directory)) = self.first_intact(bucket, names.iter().rev())? else {
             return Ok(Vec::new());
         };
         Ok(directory.earlier.into_iter().filter(|it| it.last() < object.first).chain([object]).collect())
     }
 
-    /// An intact object that has the record at which a search ended.
-    fn list_holder(&self, bucket: &dyn Bucket, place: &Place) -> io::Result<Option<Object>> {
-        let end = place.path.first().map_or(0, |root| root.last() + 1);
-        let (names, start) =
-            (bucket.list(&self.folder.of_stream(self.stream), &sortable(end))?, sortable(place.from));
-        let found = self.first_intact(bucket, names.iter().filter(|name| **name >= start), &place.path)?;
-        Ok(found.map(|(object, _)| object).filter(|object| object.first <= place.from))
+    /// The names of the stream's objects, as far as the archive goes.
+    fn list(&self, bucket: &dyn Bucket) -> io::Result<Vec<String>> {
+        bucket.list(&self.folder.of_stream(self.stream), &sortable(self.archive.index() + 1))
     }
 
-    /// The first of these objects that is intact, and is of the same log as one that is `known`.
-    ///
-    /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
-    /// head writes a generation's records (R2). So a record is of the same log as any later one of its generation.
+    /// An intact object that has this record, whether or not any directory names it.
+    fn stand_in(&self, bucket: &dyn Bucket, names: &[String], record: Index) -> io::Result<Option<Object>> {
+        let holders = names.iter().filter(|name| records_named(name).is_some_and(|it| it.contains(&record)));
+        Ok(self.first_intact(bucket, holders)?.map(|(object, _)| object))
+    }
+
+    /// The first of these objects that is intact, and is of the archive's log.
     fn first_intact<'a>(
         &self,
         bucket: &dyn Bucket,
         names: impl Iterator<Item = &'a String>,
-        known: &[Object],
     ) -> io::Result<Option<(Object, ObjectDirectory)>> {
-        let before = |it: &Object| Position { generation: it.previous, index: it.first - 1 };
-        let is_known = |end: Position| {
-            let mut records = known.iter().flat_map(|it| [before(it), it.end.position]);
-            records.any(|it| it.generation == end.generation && it.index >= end.index)
-        };
         for name in names.take(MAX_OBJECTS_AT_ONCE) {
             let path = format!("{}/{name}", self.folder.of_stream(self.stream));
             if let Some(bytes) = unless_lost(bucket.get(&path, None))?
-                && let Some(object) = read_trailer(&bytes).filter(|it| is_known(it.end.position))
+                && let Some(object) = read_trailer(&bytes).filter(|it| self.archive.is_of_its_log(it))
                 && let Some(directory) = object.directory.value::<ObjectDirectory>(0, &bytes)
                 && directory.blocks.iter().all(|(_, block)| block.open(0, &bytes).is_some())
             {
@@ -294,7 +288,7 @@ impl ArchiveReader {
             return error;
         }
         let (records, cause) = (place.from..=place.last(), error.to_string());
-        io::Error::new(error.kind(), Lost { stream: self.stream, records, cause })
+        io::Error::new(error.kind(), Lost { stream: self.stream, records, cause, has_stand_in: false })
     }
 
     fn gap_at(&self, place: &Place) -> io::Error {
@@ -350,6 +344,7 @@ impl ArchiveReader {
     pub fn verify(&self, bucket: &dyn Bucket, records: RangeInclusive<Index>) -> io::Result<Verified> {
         let reader = Self { cache: Arc::new(ObjectCache::new(SEQUENTIAL_CACHE_BYTES)), ..self.clone() };
         let mut found = Verified { next: *records.start(), ..Verified::default() };
+        let mut names = None;
         for _ in 0..MAX_OBJECTS_AT_ONCE {
             if found.next > self.archive.index().min(*records.end()) || found.read_bytes >= MAX_OBJECT_BYTES {
                 break;
@@ -358,9 +353,11 @@ impl ArchiveReader {
             found.has_listed |= place.has_listed;
             if let Err(error) = reader.verify_object(bucket, &place, *records.end(), &mut found) {
                 let Some(lost) = Lost::in_error(&error) else { return Err(error) };
-                let lost = Lost { records: found.next..=*lost.records.end(), ..lost.clone() };
-                found.next = lost.records.end() + 1;
-                found.lost.push(lost);
+                let names = match &mut names {
+                    Some(names) => names,
+                    unlisted => unlisted.insert(reader.list(bucket)?),
+                };
+                reader.verify_stand_in(bucket, names, lost, &mut found)?;
             }
         }
         Ok(found)
@@ -390,6 +387,25 @@ impl ArchiveReader {
                 break;
             }
         }
+        Ok(())
+    }
+
+    /// Adds the lost records from `found.next` on, as far as all of them have a stand-in or none has.
+    fn verify_stand_in(
+        &self,
+        bucket: &dyn Bucket,
+        names: &[String],
+        lost: &Lost,
+        found: &mut Verified,
+    ) -> io::Result<()> {
+        let (first, stand_in) = (found.next, self.stand_in(bucket, names, found.next)?);
+        let starts = names.iter().filter_map(|name| records_named(name)).map(|it| *it.start());
+        let before_next =
+            || starts.filter(|start| *start > first).min().map_or(Index::MAX, |start| start - 1);
+        let last = stand_in.as_ref().map_or_else(before_next, Object::last).min(*lost.records.end());
+        found.read_bytes += stand_in.map_or(0, |object| object.directory.offset);
+        found.lost.push(Lost { records: first..=last, has_stand_in: stand_in.is_some(), ..lost.clone() });
+        found.next = last + 1;
         Ok(())
     }
 

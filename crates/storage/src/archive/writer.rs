@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
+use sennit_wire::{Epoch, Generation, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
 use super::reader::unless_lost;
 use super::{
@@ -78,7 +78,6 @@ pub fn upload(
         subtree_size: 1 + children.iter().map(|child| child.subtree_size).sum::<u64>(),
         id,
         first,
-        previous: records[0].generation_at(first - 1).unwrap_or_default(),
         end: last.stream_state,
         total_bytes,
         directory: output.put(&directory.to_bytes()),
@@ -136,26 +135,60 @@ pub struct Publication {
     pub expired: Epoch,
     /// The streams with objects to delete, and each one's last trimmed record.
     pub trimmed: Vec<(Stream, Index)>,
+    /// Manifests and cutoffs of a history that the lane has gone on without. They are deleted.
+    pub abandoned: Vec<LaneFile>,
+    /// Whether to return the lane's files of cutoffs, besides its manifests.
+    pub lists_cutoffs: bool,
+}
+
+/// A manifest or a file of cutoffs.
+#[derive(Clone, Debug)]
+pub struct LaneFile {
+    path: String,
+    /// The record that it is as of.
+    pub as_of: Position,
+}
+
+impl LaneFile {
+    fn parse(folder: &str, name: &str) -> Option<Self> {
+        let mut numbers = name.rsplit('-').skip(1).map(|part| part.parse().ok());
+        let (index, generation) = (numbers.next()??, Generation(numbers.next()??));
+        Some(Self { path: format!("{folder}/{name}"), as_of: Position { generation, index } })
+    }
 }
 
 impl Publication {
-    pub(super) fn write(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<()> {
-        let name =
-            |first: u64| format!("{}-{}-{:016x}", sortable(first), sortable(self.as_of.index), self.id);
+    /// Returns the lane's files that are left.
+    pub(super) fn write(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Vec<LaneFile>> {
+        let Position { generation, index } = self.as_of;
+        let name = format!("{}-{}-{:016x}", sortable(generation.0), sortable(index), self.id);
+        let (manifests, cutoffs) = (folder.of_manifests(self.lane), folder.of_cutoffs(self.lane));
         if let Some((epoch, body)) = self.cutoffs {
-            let cutoffs = folder.of_cutoffs(self.lane);
-            put_twice(bucket, &format!("{cutoffs}/{}", name(epoch.0)), body)?;
+            put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body)?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
                 delete_before(bucket, &cutoffs, oldest_needed.trim_end_matches(SECOND_COPY))?;
             }
         }
-        let (manifests, name) = (folder.of_manifests(self.lane), name(self.as_of.generation.0));
         put_twice(bucket, &format!("{manifests}/{name}"), self.manifest)?;
-        delete_before(bucket, &manifests, &name)?;
+        self.abandoned.iter().try_for_each(|file| bucket.delete(&file.path))?;
+        let mut left = Vec::new();
+        for listed in bucket.list(&manifests, "~")? {
+            if listed < name {
+                bucket.delete(&format!("{manifests}/{listed}"))?;
+            } else {
+                left.extend(LaneFile::parse(&manifests, &listed));
+            }
+        }
+        if self.lists_cutoffs {
+            left.extend(
+                bucket.list(&cutoffs, "~")?.iter().filter_map(|name| LaneFile::parse(&cutoffs, name)),
+            );
+        }
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
-        (self.trimmed.iter()).try_for_each(|(stream, last)| {
-            delete_before(bucket, &folder.of_stream(*stream), &sortable(last + 1))
-        })
+        for (stream, last) in self.trimmed {
+            delete_before(bucket, &folder.of_stream(stream), &sortable(last + 1))?;
+        }
+        Ok(left)
     }
 }
 

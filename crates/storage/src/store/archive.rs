@@ -14,7 +14,7 @@ use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shar
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BucketDone, BucketJob, Lost, Marker, Object, ObjectCache, Publication,
+    Archive, ArchiveReader, BucketDone, BucketJob, LaneFile, Lost, Marker, Object, ObjectCache, Publication,
     RegionFolder, Upload, Verified,
 };
 use crate::job::read::ReadSnapshot;
@@ -57,6 +57,8 @@ struct Archived {
     sampled: (Index, Index),
     /// The records that this node has found to be lost, and has not found again.
     lost: RangeSet,
+    /// Those of them that it last found a stand-in for. It may also have records that are no longer lost.
+    stand_ins: RangeSet,
     /// The records of the last replacement. A job with an earlier ticket does not know of it, and may call them lost.
     replaced: Option<(Ticket, RangeInclusive<Index>)>,
     /// The records that it has read in order to evict them, and when it last read any.
@@ -87,7 +89,9 @@ pub enum BucketOutcome {
     Uploaded(Box<Upload>),
     /// Of [`Store::verify_archive`].
     Verified(Verified),
-    /// Of [`Store::check_upload`], [`Store::publish`] or [`Store::check_marker`].
+    /// Of [`Store::publish`], with the lane's files that it left.
+    Published(Vec<LaneFile>),
+    /// Of [`Store::check_upload`] or [`Store::check_marker`].
     Succeeded,
     /// Of any but the first.
     Failed,
@@ -167,7 +171,6 @@ impl Store {
             stream,
             archive: self.archives.streams.get(&stream).map(|it| it.archive.clone()).unwrap_or_default(),
             cache,
-            takes_any_holder: true,
         }
     }
 
@@ -232,10 +235,10 @@ impl Store {
         self.archives.marker
     }
 
-    /// Looks for the region's marker, after writing it if `is_to_be_written`. No job below may begin before it is found.
-    pub fn check_marker(&mut self, region_uuid: RegionUuid, is_to_be_written: bool) -> Ticket {
+    /// Looks for the region's marker, and writes one with `new_id` if there is none. No job below may begin before it is found.
+    pub fn check_marker(&mut self, region_uuid: RegionUuid, new_id: Option<u64>) -> Ticket {
         self.archives.folder = self.folder(region_uuid);
-        self.submit_for_caller(if is_to_be_written { Task::WriteMarker } else { Task::FindMarker })
+        self.submit_for_caller(new_id.map_or(Task::FindMarker, Task::WriteMarker))
     }
 
     /// Uploads consecutive records, from `first` on, to follow the archive or to replace some of it. `id` must be random.
@@ -267,6 +270,11 @@ impl Store {
         self.archives.streams.get(&stream).into_iter().flat_map(move |it| it.lost.within(untrimmed.clone()))
     }
 
+    /// The first of these lost records that can still be read from some other object.
+    pub fn first_with_stand_in(&self, stream: Stream, lost: RangeInclusive<Index>) -> Option<Index> {
+        Some(*self.archives.streams.get(&stream)?.stand_ins.within(lost).next()?.start())
+    }
+
     /// For a node that no longer hears of the stream's trims and replacements.
     pub fn forget_bucket_losses(&mut self, stream: Stream) {
         self.archives.streams.entry(stream).and_modify(|known| known.lost = RangeSet::default());
@@ -285,7 +293,7 @@ impl Store {
         let (seen, last) = (self.seen_through(stream, *records.start()), *records.end());
         let has_failed = |it: &Archived| self.wall_ms.abs_diff(it.failed_ms) < RETRY_MS;
         let is_due = !is_reading && !self.archives.streams.get(&stream).is_none_or(has_failed);
-        if seen < last && is_due && self.marker() == Marker::Present && self.may_submit() {
+        if seen < last && is_due && self.marker().is_present() && self.may_submit() {
             self.read_for_eviction(stream, seen + 1..=last);
         }
         seen.min(last)
@@ -382,9 +390,6 @@ impl Store {
             result = Err(std::io::Error::other("the region has moved to another bucket"));
         } else if marker != Marker::Unknown {
             self.handle_marker(marker);
-        } else if result.is_err() && self.marker() == Marker::Absent {
-            // It may have come back, and a bucket must not be marked on old news.
-            self.handle_marker(Marker::Unknown);
         }
         let outcome = match (purpose, result.map(|product| *product)) {
             // Its records were trimmed while it was out, and their object may be gone.
@@ -416,6 +421,7 @@ impl Store {
                 return None;
             }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
+            (_, Ok(Product::Published(files))) => BucketOutcome::Published(files),
             (_, Ok(_)) => BucketOutcome::Succeeded,
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);
@@ -480,6 +486,10 @@ impl Store {
             tracing::error!(%lost, "the bucket has lost an object");
         }
         known.lost.insert(lost.records.clone());
+        known.stand_ins.remove(lost.records.clone());
+        if lost.has_stand_in {
+            known.stand_ins.insert(lost.records.clone());
+        }
         if let Some((_, replaced)) = known.replaced.clone().filter(|(later, _)| ticket < *later) {
             known.lost.remove(replaced);
         }

@@ -226,7 +226,7 @@ pub fn unrepaired(world: &World, region: Origin) -> Option<String> {
         let mut next = store.trim(stream).index() + 1;
         while next <= store.archived(stream) {
             let verified = reader.verify(world.bucket(), next..=Index::MAX).expect("it does not fail");
-            if let Some(lost) = verified.lost.first() {
+            if let Some(lost) = verified.lost.iter().find(|lost| !lost.has_stand_in) {
                 return Some(format!("O6: a loss is not repaired: region {region} lacks {lost}"));
             }
             next = verified.next;

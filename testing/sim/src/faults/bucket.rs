@@ -1,8 +1,8 @@
 //! One seed in seven has a bucket. It fails on a schedule of its own, beside the seed's other faults, and the seed
 //! ends by restoring the cluster from it.
 //!
-//! In half of those the bucket also loses things: it is emptied, an object is lost or damaged, or a node sees another
-//! bucket. During the faults that may take the last copy, so the objects are put back when they end. Once the cluster
+//! In half of those the bucket also loses things: it is emptied, an object is lost or damaged, or one node or every
+//! node sees another bucket. During the faults that may take the last copy, so the objects are put back when they end. Once the cluster
 //! has settled, it loses some that can be repaired, and for good.
 
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub struct BucketFaults {
 
 struct Losses {
     random: Rng,
-    /// A seed has one or the other. With both, a node's other bucket could be taken for the one that was emptied.
+    /// A seed has one or the other, since an operator who marks a bucket must know that it is the right one.
     has_other_buckets: bool,
     counts: BTreeMap<&'static str, u64>,
 }
@@ -120,9 +120,13 @@ impl Losses {
             if world.nodes_of(region).len() > 2 && !self.random.one_in(3) {
                 world.give_other_bucket(self.random.pick(&world.nodes_of(region)));
                 self.count("nodes that saw another bucket");
+            } else if self.random.bool() {
+                world.nodes_of(region).into_iter().for_each(|node| world.give_other_bucket(node));
+                self.count("regions whose nodes all saw other buckets");
             }
         } else if self.random.one_in(3) {
             world.empty_bucket(region);
+            world.mark_bucket(region);
             self.count("buckets emptied during faults");
         } else {
             world.harm_object(
@@ -143,6 +147,7 @@ impl Losses {
             return;
         } else if others.is_empty() && self.random.bool() {
             world.empty_bucket(region);
+            world.mark_bucket(region);
             self.count("buckets emptied and filled again");
         } else if others.is_empty() {
             let paths: Vec<_> = repairable.iter().map(|(path, ..)| String::clone(path)).collect();

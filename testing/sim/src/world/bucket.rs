@@ -89,7 +89,12 @@ impl World {
         self.other_buckets.insert(node, MemoryBucket::default());
     }
 
-    /// Every node sees the shared bucket again. Returns how many files they had put in the others.
+    /// The node sees the shared bucket again. Returns how many files it had put in the other.
+    pub fn take_other_bucket(&mut self, node: NodeId) -> usize {
+        self.other_buckets.remove(&node).map_or(0, |bucket| bucket.objects().len())
+    }
+
+    /// The same, for every node.
     pub fn take_other_buckets(&mut self) -> usize {
         std::mem::take(&mut self.other_buckets).values().map(|bucket| bucket.objects().len()).sum()
     }

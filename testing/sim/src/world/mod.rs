@@ -120,6 +120,8 @@ enum Event {
     DiskTransfer(NodeId, u64),
     /// The bucket finishes the job that has this number.
     Bucket(NodeId, u64, BucketJob),
+    /// The operator looks whether the region has marked its bucket.
+    MarkBucket(Origin),
     /// A connection of limited bandwidth ends its turn.
     Turn(Flow),
     PeerDown {
@@ -272,6 +274,7 @@ impl World {
             Event::Arrival(envelope) => self.arrive(*envelope),
             Event::Disk(node, job) => self.finish_job(node, job),
             Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
+            Event::MarkBucket(region) => self.mark_bucket_unless_marked(region),
             Event::Bucket(node, number, job) => self.finish_bucket_job(node, number, job),
             Event::Turn(flow) => self.end_turn(flow),
             Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),

@@ -5,12 +5,15 @@ use std::time::Duration;
 use sennit_protocol::Input;
 use sennit_wire::{Origin, Principal, RegionSettings, Request, Response, SettingsRefusal, Time};
 
-use super::World;
 use super::inject::OPERATOR;
+use super::{Event, World};
 use crate::rng::ms;
 
 /// How often a new region is given its settings, until it has committed them.
 const REPEAT_INTERVAL: Duration = ms(20);
+
+/// How often an order to mark a bucket is repeated.
+const MARK_INTERVAL: Duration = ms(1000);
 
 impl World {
     /// As `sennit admin found` does, once the region can commit anything.
@@ -66,15 +69,31 @@ impl World {
         refusal.map_or(Ok(*settings), Err)
     }
 
+    /// Begins what `sennit admin mark-bucket` does, which is to repeat its order until the bucket has a marker.
+    pub fn mark_bucket(&mut self, region: Origin) {
+        trace!("region {region} is told to mark its bucket");
+        self.send_to_all(region, Request::MarkBucket { id: 0 });
+        self.schedule(MARK_INTERVAL, Event::MarkBucket(region));
+    }
+
+    pub(super) fn mark_bucket_unless_marked(&mut self, region: Origin) {
+        if !self.paths_of(region).iter().any(|path| path.ends_with("/identity")) {
+            self.mark_bucket(region);
+        }
+    }
+
     /// Returns the request's id.
     fn send_settings(&mut self, region: Origin, settings: RegionSettings, is_bucket_copied: bool) -> u64 {
         let id = self.now.0;
         self.checks.kept.wanted_settings.push((region, settings.clone()));
-        let request = Request::SetSettings { id, settings: Box::new(settings), is_bucket_copied };
+        self.send_to_all(region, Request::SetSettings { id, settings: Box::new(settings), is_bucket_copied });
+        id
+    }
+
+    fn send_to_all(&mut self, region: Origin, request: Request) {
         for node in self.nodes_of(region) {
             let request = request.clone();
             self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
         }
-        id
     }
 }
