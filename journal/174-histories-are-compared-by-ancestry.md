@@ -30,7 +30,7 @@ Any branch that is not an ancestor could have counted as diverged. But a power c
 by itself. So only a branch that has committed a record counts.
 
 A history can also fork inside one controller epoch, at the map that a new controller inherits. Numbers do order those, so each lane still finds that
-for itself. The node then asks for no lanes.
+for itself. The node then asks for no lanes. It has taken the serving map by then, so to read its own entries an operator must overrule its lanes on a copy.
 
 ## Between regions
 

@@ -676,3 +676,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   keeping up now takes over a wide window ([187](187-the-four-old-seeds.md#the-thin-link)). Test: `a_thin_link_is_not_filled_with_repeats`, and mutant 389.
 - **BUG-252, medium** (slow). **A reader waited behind all the large pages of its client's other readers** (seed 50102030). A client's reads now share its link by
   [fair queueing](188-a-clients-reads-share-its-link-fairly.md). Tests: `a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`, and mutant 390.
+- **BUG-216, critical** (loss, by the recipe). **A read in a stopped region could end at once, with the error that means it has everything.** An operator would then have retired the only copy.
+  Found by the independent audit. The shorter timeout for stopped regions is gone. Test: `a_read_in_a_stopped_region_gives_all_that_it_holds_however_slowly_admissions_come`.
+- **BUG-217, medium** (wrong refusal, never released). **A new client that first heard from a diverged node was told that the region had stopped.** Found by the independent audit.
+  Test: `a_new_client_that_first_hears_from_a_stopped_node_is_served_by_the_others`.
+- **BUG-218, high** (misleading). **`status` was healthy while a node had the only copy of records that its lane had gone on without,** so the next disk replacement would have wiped them. Found by the
+  independent audit. It is now a problem. Test: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`.
+- **BUG-219, medium** (misleading). **One old data folder among a restored cluster's nodes stopped another region, and nothing named it.** Found by the independent audit. A restored region's first
+  controller epoch now has no ancestors. Test: `only_a_branch_that_has_committed_records_is_another_history`, and the audit's script by hand.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use sennit::machine::{Start, Until};
-use sennit::{AppendError, BadConditions, Conditions, ContextError, ReadError, Refused};
+use sennit::{AppendError, BadConditions, Conditions, ContextError, Outage, ReadError, Refused};
 use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
-use sennit_wire::{AdminCommand, Bookmark, Lane, NodeId, Origin, Stream};
+use sennit_wire::{AdminCommand, Bookmark, Lane, NodeId, Origin, Request, Selection, Shard, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -127,6 +127,7 @@ fn an_excluded_node_that_returns_with_another_history_disturbs_nothing() {
             world.run_for(3 * SECOND);
             kept.extend(append(&mut world, session, 3));
             assert_eq!(visible(&mut world, EAST), kept, "after {controllers} controllers");
+            assert!(!world.status().healthy);
             let complaints = complaints(&mut world);
             assert!(!complaints.is_empty() && complaints.iter().all(|it| it.starts_with("east-2 ")));
             power_cut(&mut world, EAST);
@@ -137,6 +138,41 @@ fn an_excluded_node_that_returns_with_another_history_disturbs_nothing() {
         world.outwait(|world| world.status().problems.pop());
         assert_eq!(visible(&mut world, EAST), kept);
     }
+}
+
+#[test]
+fn a_new_client_that_first_hears_from_a_stopped_node_is_served_by_the_others() {
+    let Excluded { mut world, absent, .. } = exclude_the_only_copy(2);
+    world.start(absent);
+    world.run_for(3 * SECOND);
+    world.nodes_of(EAST).into_iter().filter(|it| *it != absent).for_each(|it| world.pause(it, SECOND / 20));
+    append_and_die(&mut world, EAST, 1);
+}
+
+#[test]
+fn a_read_in_a_stopped_region_gives_all_that_it_holds_however_slowly_admissions_come() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let mut held = append_and_die(&mut world, CENTRAL, 3);
+    world.run_for(SECOND);
+    held.extend(append_and_die(&mut world, EAST, 3));
+    world.run_for(SECOND);
+    let backups = world.back_up_region(EAST);
+    append_and_die(&mut world, EAST, 3);
+    world.run_for(SECOND);
+    world.roll_back(&backups);
+    world.run_for(3 * SECOND);
+
+    let admissions = Selection::Only(vec![Shard::ADMISSIONS]);
+    world.drop_messages(
+        move |it| matches!(it.request(), Some(Request::Read(read)) if read.selection == admissions),
+    );
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], Start::Beginning, Until::End);
+    world.run_for(2 * SECOND);
+    world.clear_filter();
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, held);
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Outage(Outage::Stopped))));
 }
 
 #[test]

@@ -179,7 +179,11 @@ impl View {
     /// A node that does not answer may have the region's data.
     pub fn update_outage(&mut self) -> bool {
         let all_say = |outage| self.offers.values().all(|routes| routes.outage == Some(outage));
-        let is_stopped = !self.offers.is_empty() && all_say(Outage::Stopped);
+        // A node that routes no lane has stopped by itself, and the region may be serving without it.
+        let has_heard_all =
+            self.nodes.iter().all(|(node, (_, reach))| reach.is_lost() || self.offers.contains_key(node));
+        let is_stopped = all_say(Outage::Stopped)
+            && self.offers.values().any(|routes| has_heard_all || !routes.lanes.is_empty());
         let is_unfounded = self.offers.len() >= self.nodes.len() && all_say(Outage::Unfounded);
         if !is_unfounded {
             self.empty_pongs.clear();

@@ -153,7 +153,7 @@ impl<'a> RegionReports<'a> {
             }
             for lane in report.iter().flat_map(|report| &report.history.diverged_lanes) {
                 let lane = self.lane_name(*lane);
-                status.warnings.push(format!(
+                problems.push(format!(
                     "{} holds records that {lane} has gone on without, and may have their only copy; {TWO_HISTORIES}",
                     node.name
                 ));

@@ -27,6 +27,11 @@ impl Ancestry {
         Self(vec![first])
     }
 
+    /// For a controller epoch that descends from none, so that any disk with older records is of another history.
+    pub fn without_ancestors(first: ControllerEpoch) -> Self {
+        Self(vec![ControllerEpoch::default(), first])
+    }
+
     pub fn with_child(mut self, child: ControllerEpoch) -> Self {
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED - 1));
         self.0.push(child);
@@ -87,5 +92,10 @@ mod tests {
         for other in [timeline(&[2, 3], 3), timeline(&[2, 4, 7], 7), timeline(&[2, 4, 7], 4)] {
             assert!(ours.has_diverged_from(&other) && other.has_diverged_from(&ours), "{other:?}");
         }
+        let restored = Timeline { ancestry: Ancestry::without_ancestors(ours.committed), ..ours };
+        assert!(
+            restored.has_diverged_from(&timeline(&[2, 4], 4))
+                && !restored.has_diverged_from(&timeline(&[], 0))
+        );
     }
 }

@@ -48,7 +48,7 @@ impl HardState {
     ) -> Bytes {
         let map = ClusterMap {
             version: MapVersion { controller_epoch: promised, number: 1 },
-            ancestry: Ancestry::beginning_at(promised),
+            ancestry: Ancestry::without_ancestors(promised),
             region_uuids,
             retired,
             ..ClusterMap::default()

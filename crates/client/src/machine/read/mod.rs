@@ -21,7 +21,6 @@ mod seek;
 
 use std::collections::VecDeque;
 use std::task::Poll;
-use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, PerOrigin, ReadAnswer, Selection,
@@ -44,9 +43,6 @@ use super::trim::{FindCutoffs, skip_cutoffs};
 use super::view::View;
 use super::{ClientCore, Mailbox, OpContext, PendingOp, SessionState};
 use crate::ReadError;
-
-/// In a stopped region, how long a reader that has fetched all there is waits for more to be merged.
-const STOPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Some shards, merged. One that is dropped before it ends must be [closed](ClientCore::close).
 pub struct ReaderCore {
@@ -491,16 +487,14 @@ impl ReaderCore {
             return Ok(());
         }
         let stalled_since = *self.stalled_since.get_or_insert(ctx.now);
-        if ctx.view.outage == Some(Outage::Stopped)
-            && self.merge.cursors().all(|cursor| cursor.first_end.is_some())
-            && ctx.has_come(stalled_since + STOPPED_TIMEOUT)
-        {
-            return Err(Outage::Stopped.into());
-        }
         if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
             return Ok(());
         } else if ctx.calls.is_barred(ctx.mailbox, ctx.view) {
             return Err(Outage::TokenUnknown.into());
+        }
+        // An operator takes this error to mean that the read has all that the region holds.
+        if ctx.view.outage == Some(Outage::Stopped) && self.merge.cursors().all(|it| it.first_end.is_some()) {
+            return Err(Outage::Stopped.into());
         }
         if let Some(search) = &self.end_search {
             return Err(ReadError::EndUnknown(search.awaited(ctx)));
