@@ -34,6 +34,15 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 ## Missed targets
 
+- The main job costs what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
+- With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
+- The pacer takes jitter for congestion, and a region on a slow link holds up the flow between the other two.
+- Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
+- Atomic appends, at 2% of the load, double or triple local delivery.
+- The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.
+- A rebuild gets a quarter of the spare bandwidth, and a replay 6.6 million entries a second ([140](140-the-targets-for-history-measured.md)).
+- On four cores, `dev` takes 3.5 minutes to build and the quick tests 7.
+
 ## Doubts
 
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
@@ -59,6 +68,11 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
+
+- The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
+- Nothing that changed since 3175872 has been benchmarked.
+- Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
+- The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
