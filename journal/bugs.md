@@ -684,3 +684,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   independent audit. It is now a problem. Test: `an_excluded_node_that_returns_with_another_history_disturbs_nothing`.
 - **BUG-219, medium** (misleading). **One old data folder among a restored cluster's nodes stopped another region, and nothing named it.** Found by the independent audit. A restored region's first
   controller epoch now has no ancestors. Test: `only_a_branch_that_has_committed_records_is_another_history`, and the audit's script by hand.
+- **BUG-290, high** (hang, never released). **A read of the last entries could spin for ever, holding its client's lock.** BUG-212's fix had a reader open itself again, which the reader inside a search
+  cannot do. Found by the independent audit, and by seeds that never ended. Only a reader's driver now reopens it. Test: the audit's `applications_retained`. It has no script.

@@ -56,8 +56,10 @@ pub struct ReaderCore {
     ready: VecDeque<Entry>,
     /// For the last entry that was merged from each origin, or else for where the reader began.
     anchors: PerOrigin<Anchor>,
-    /// For each origin whose copy here was short of the reader's place: the controller epoch that the copy was in.
+    /// For each origin of which the region has yet to admit the reader's start: the controller epoch that its copy is in.
     awaited: PerOrigin<u64>,
+    /// Such a copy has passed to another controller epoch, so the place must be verified again.
+    may_have_forked: bool,
     /// It moves only as entries are taken.
     bookmark: Bookmark,
     /// It wants the oldest entries that are left and has none ready, so it may still move its start.
@@ -107,6 +109,7 @@ impl ReaderCore {
             ready: VecDeque::new(),
             anchors: bookmark.anchors.0,
             awaited: PerOrigin::default(),
+            may_have_forked: false,
             bookmark,
             is_seeking: false,
             lead: None,
@@ -283,6 +286,9 @@ impl ReaderCore {
         self.end_lead_if_due(ctx);
         if self.ending.is_some() {
             client.close(self.mailbox);
+        } else if self.may_have_forked {
+            self.resume(self.until);
+            return true;
         }
         has_news
     }
@@ -345,7 +351,7 @@ impl ReaderCore {
         }
         let mut start = PerOrigin::default();
         has_news |= self.take_answers(ctx, &mut start)?;
-        if self.resume_search.is_some() || self.reopening.is_some() {
+        if self.resume_search.is_some() {
             return Ok(true);
         }
         if !self.merge.position.covers(&start) {
@@ -399,15 +405,10 @@ impl ReaderCore {
                         if origin == here {
                             keep_newer(newest, &page.through);
                         } else if page.through.position.index > 0 {
-                            // A history forks only with a controller epoch. Opening checks the bookmark again.
                             let controller_epoch = page.through.position.generation.controller_epoch();
-                            if (1..controller_epoch).contains(&self.awaited[origin]) {
-                                self.resume(self.until);
-                                return Ok(true);
-                            } else if page.at_end && page.through.closed < self.bookmark.began[origin].epoch()
-                            {
-                                self.awaited[origin] = controller_epoch;
-                            }
+                            self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
+                            let is_short = ctx.view.deps[origin] < self.bookmark.began[origin].epoch();
+                            self.awaited[origin] = if is_short { controller_epoch } else { 0 };
                         }
                         let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
                         // The way to the end of a reservation can be long, and is not the lane's silence.
