@@ -35,7 +35,7 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
 }
 
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
-fn attend(world: &mut World, faults: &Faults) {
+pub fn attend(world: &mut World, faults: &Faults) {
     world.all_nodes().for_each(|node| world.start(node));
     world.repeat_founding();
     faults.repeat_orders(world);

@@ -140,12 +140,12 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     workload.trims.inspect(|trims| trims.conclude(&mut world));
 
     (tally.simulated, tally.steps, tally.faults) =
-        (Duration::from_nanos(world.now().0), world.steps, faults.counts);
+        (Duration::from_nanos(world.now().0), world.steps, std::mem::take(&mut faults.counts));
     let status_check = world.status_check.take().unwrap_or_default();
     (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
     let releases = world.checks.holdings.releases_judged;
     let objects = world.checks.archives.objects_judged();
-    let losses = bucket.as_mut().map(|bucket| bucket.lose_for_good(&mut world)).unwrap_or_default();
+    let losses = bucket.as_mut().map(|bucket| bucket.lose_for_good(&mut world, &faults)).unwrap_or_default();
     let restored = bucket.map_or(0, |bucket| bucket.restore(&mut world));
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Durable, "copies released"), releases);

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sennit::{Start, Until};
@@ -27,6 +28,9 @@ use super::cutoffs;
 use super::holdings::streams;
 use super::kept::{Entry, Trim};
 use crate::{Restored, World};
+
+/// A node evicts on the strength of a read for this long.
+const JUST_READ: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Archives {
@@ -74,9 +78,17 @@ impl Archives {
 
     /// The records of the objects that the node's process has read.
     pub fn seen_by(world: &World, node: NodeId, stream: Stream) -> Vec<RangeInclusive<Index>> {
-        let paths = world.node(node).process.iter().flat_map(|process| &process.read_objects);
+        let paths = world.node(node).process.iter().flat_map(|process| process.read_objects.keys());
         let objects = paths.filter_map(|path| world.checks.archives.objects.get(path));
         objects.filter(|((_, of), _)| *of == stream).map(|(_, records)| records.clone()).collect()
+    }
+
+    /// Whether the node has read the record's object so lately that it may evict the record without reading it again.
+    pub fn has_just_read(world: &World, node: NodeId, stream: Stream, index: Index) -> bool {
+        let reads = world.node(node).process.iter().flat_map(|process| &process.read_objects);
+        let lately = reads.filter(|(_, at)| world.now() - **at <= JUST_READ);
+        let mut objects = lately.filter_map(|(path, _)| world.checks.archives.objects.get(path));
+        objects.any(|((_, of), records)| *of == stream && records.contains(&index))
     }
 
     /// The records up to this one need no copy on any of the region's disks.

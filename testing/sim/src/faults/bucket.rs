@@ -11,9 +11,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_wire::{Index, Origin, Stream, Time};
 
-use crate::check::archives::{self, Snapshot};
+use super::Faults;
+use crate::check::archives::{self, Archives, Snapshot};
 use crate::rng::{RngExt, ms};
-use crate::{BucketFault, ObjectHarm, Shape, World};
+use crate::{BucketFault, ObjectHarm, Shape, World, liveness};
 
 /// These found bugs before there were buckets, and must go on doing what they did then.
 const EARLIER_REGRESSIONS: &[u64] = &[210, 14938, 15281];
@@ -81,9 +82,9 @@ impl BucketFaults {
     }
 
     /// The cluster must be settled. Returns how often the seed's bucket has met each kind of loss.
-    pub fn lose_for_good(&mut self, world: &mut World) -> BTreeMap<&'static str, u64> {
+    pub fn lose_for_good(&mut self, world: &mut World, faults: &Faults) -> BTreeMap<&'static str, u64> {
         let Some(mut losses) = self.losses.take() else { return BTreeMap::new() };
-        losses.lose_for_good(world);
+        losses.lose_for_good(world, faults);
         losses.counts
     }
 
@@ -137,7 +138,7 @@ impl Losses {
         }
     }
 
-    fn lose_for_good(&mut self, world: &mut World) {
+    fn lose_for_good(&mut self, world: &mut World, faults: &Faults) {
         let region = self.random.pick(&world.regions());
         let (repairable, others): (Vec<_>, Vec<_>) =
             (world.checks.archives.objects_of(region)).partition(|(_, stream, records)| {
@@ -164,6 +165,8 @@ impl Losses {
         }
         world.outwait(|world| {
             world.run_for(ms(500));
+            // An idle node may meet an injected sync failure only now.
+            liveness::attend(world, faults);
             let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
             archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
         });
@@ -174,9 +177,14 @@ impl Losses {
     }
 }
 
-/// Whether one of the region's disks has the record, or another region that never trims has it somewhere.
+/// Whether one of the region's disks has the record, or another region that never trims has it somewhere. A node that
+/// has only just read it in the bucket may rightly be about to evict it (O2), and so does not count.
 fn has_other_copy(world: &World, region: Origin, stream: Stream, index: Index) -> bool {
-    let mut servers = world.nodes_of(region).into_iter().filter_map(|node| world.server(node));
+    let keepers = world
+        .nodes_of(region)
+        .into_iter()
+        .filter(|node| !Archives::has_just_read(world, *node, stream, index));
+    let mut servers = keepers.filter_map(|node| world.server(node));
     let has_it = |other: &Origin| *other != region && index <= world.checks.archives.archived(*other, stream);
     servers.any(|server| server.store().holds(stream, index..=index))
         || (!world.shape.may_trim() && world.regions().iter().any(has_it))

@@ -139,10 +139,10 @@ impl World {
     pub(super) fn finish_bucket_job(&mut self, id: NodeId, number: u64, job: BucketJob) {
         trace!("n{id} finishes {job:?}");
         self.excuse_reads(id, &job);
-        let (done, read) = self.run_bucket_job(id, job);
+        let ((done, read), now) = (self.run_bucket_job(id, job), self.now);
         let Some(process) = &mut self.node_mut(id).process else { return };
         if process.bucket_jobs.extract_if(.., |own| *own == number).next().is_some() {
-            process.read_objects.extend(read);
+            process.read_objects.extend(read.into_iter().map(|path| (path, now)));
             self.give(id, Input::Bucket(done));
         }
     }

@@ -1,6 +1,6 @@
 //! A machine: its disk, its clocks, and the server that may be running on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -65,8 +65,8 @@ pub struct Process {
     pub transfers: Vec<(u64, Done)>,
     /// The numbers of its jobs that the bucket has yet to finish.
     pub bucket_jobs: Vec<u64>,
-    /// The objects that it has read from the shared bucket while they were intact.
-    pub read_objects: BTreeSet<String>,
+    /// The objects that it has read from the shared bucket while they were intact, and when it last did.
+    pub read_objects: BTreeMap<String, Time>,
     pub connections: BTreeMap<ConnectionId, ClientId>,
     /// The nodes whose addresses it knows.
     pub met: Vec<NodeId>,
@@ -143,7 +143,7 @@ impl World {
             jobs: Vec::new(),
             transfers: Vec::new(),
             bucket_jobs: Vec::new(),
-            read_objects: BTreeSet::new(),
+            read_objects: BTreeMap::new(),
             connections: BTreeMap::new(),
             met,
             paused_until: self.now,
