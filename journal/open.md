@@ -31,6 +31,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - The order to mark a new bucket is not committed. If the epoch lane's head moves within a second of `admin set --bucket`, or the bucket is down then, `status` asks for `admin mark-bucket`.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - A bucket that is rolled back keeps its marker, so only the scrub or a read finds what it lacks, and its files of cutoffs are not written again until the next trim or change of head.
+- `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 ## Missed targets
 
