@@ -1,10 +1,10 @@
-//! What four seeds once found, as scripts that a change of schedule cannot make pass. See journal/187.
+//! What seeds once found, as scripts that a change of schedule cannot make pass. See journal/187 and 191.
 
 use std::time::Duration;
 
-use sennit::{Start, Until};
+use sennit::{AppendError, Start, Until};
 use sennit_sim::{Limits, Shape, Transcript, World};
-use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin};
+use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin, Refusal};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -132,5 +132,30 @@ fn a_clients_other_readers_wait_no_longer_when_more_of_its_readers_read_the_floo
     for flood_readers in [2, 4, 10] {
         let [_, delivery] = waits_beside_a_flood(flood_readers);
         assert!(delivery < SECOND / 2, "{delivery:?} beside {flood_readers} readers");
+    }
+}
+
+/// Seeds 71003965, 80601661 and 80604677. A region that has no retention yet keeps no room for the others. Central
+/// could never admit an entry as large as its disks, and so no retention could free them, or east's.
+#[test]
+fn an_entry_that_would_fill_an_empty_disk_is_refused_and_smaller_ones_go_on() {
+    for (bytes, fits) in [(1 << 20, false), (760 << 10, false), (380 << 10, true)] {
+        let mut shape = Shape::of(&[3, 3], 1, 1);
+        shape.storage.max_bytes = Some(1 << 20);
+        let mut world = World::healthy(shape);
+        let session = world.new_session(EAST);
+        // A world's first entry would compress.
+        world.append(session, &[0]);
+        let append = world.append_sized(session, &[0], bytes);
+        let outcome = world.await_append(append).map(|_| ());
+        for region in [EAST, CENTRAL] {
+            world.change_settings(region, false, |it| it.retain_bytes = Some(128 << 10)).unwrap();
+        }
+        world.await_health();
+        assert_eq!(outcome, if fits { Ok(()) } else { Err(AppendError::from(Refusal::DiskFull)) });
+        world.run_for(SECOND);
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        world.finish();
     }
 }

@@ -189,7 +189,8 @@ impl Head {
         };
         require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
         pending.check_rights(ctx, &self.builder)?;
-        let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store);
+        let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
+            && bytes as u64 <= ctx.store.max_append_bytes();
         if fits && !self.pipeline.is_disk_full(ctx) { Ok(count as u64) } else { Err(Refusal::DiskFull) }
     }
 

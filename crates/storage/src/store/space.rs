@@ -84,6 +84,16 @@ impl Store {
         disk_bytes.min(self.options.max_bytes.unwrap_or(u64::MAX)).saturating_sub(reserve)
     }
 
+    /// The largest append that the log takes: half of what the disk could hold if it had nothing else. An entry that
+    /// filled a disk could stay for ever: other regions could not admit it, and no later append could push it out.
+    ///
+    /// It does not depend on the free space. An append must be able to enter the reserve, which is what moves lanes away.
+    pub fn max_append_bytes(&self) -> u64 {
+        let total_bytes = self.space_tracker.capacity.total_bytes;
+        let disk_bytes = total_bytes.min(self.options.max_bytes.unwrap_or(u64::MAX));
+        disk_bytes.saturating_sub(self.options.reserve_on(total_bytes)) / 2
+    }
+
     /// Counts what is still waiting to be written as used.
     pub(super) fn free_bytes(&self) -> u64 {
         let used_bytes = self.used_bytes() + self.attachments.file_bytes();
