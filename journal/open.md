@@ -6,7 +6,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
-- `status` can call a node drained while it has one of a range's three copies. A holder released its copy and was cut off before it said so. Its peers counted that copy 0.8 s later, and `status` could still reach it. One seed in 1,000 showed it (7300569, whose schedule may since have moved), and it has no script.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 - Only the SDK checks that a topic's shard exists. A program that speaks the protocol itself can append to one that does not, within its grants.
 
@@ -46,6 +45,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Doubts
 
+- Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.

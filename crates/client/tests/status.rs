@@ -186,6 +186,18 @@ fn a_drain_is_complete_only_once_the_lanes_serve_without_the_node() {
 }
 
 #[test]
+fn a_drain_counts_only_copies_that_their_holders_confirm() {
+    fn count(report: &mut Report, holds_since: Option<InventoryVersion>) {
+        report.history.inventories = vec![(NodeId(1), (BootId(1), 5))];
+        report.history.holds_since = holds_since;
+    }
+    assert!(is_drained(|it| count(it, Some((BootId(1), 5)))));
+    assert!(!is_drained(|it| count(it, Some((BootId(1), 6)))), "it has released some since");
+    assert!(!is_drained(|it| count(it, Some((BootId(2), 0)))), "it may have come back with an empty disk");
+    assert!(!is_drained(|it| count(it, None)), "it is about to release some");
+}
+
+#[test]
 fn a_region_that_has_stopped_is_not_said_to_serve() {
     let status = with_each(|report| report.controller.regions_ahead = vec![Origin(1)]).to_string();
     assert!(status.starts_with("east: 0 of 2 lanes serving"), "{status}");

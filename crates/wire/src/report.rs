@@ -1,7 +1,7 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
 use crate::{
-    Damage, Epoch, Generation, Lane, NodeId, Origin, RegionSettings, Routes, Shard, StreamState, Wire,
+    BootId, Damage, Epoch, Generation, Lane, NodeId, Origin, RegionSettings, Routes, Shard, StreamState, Wire,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -223,7 +223,14 @@ pub struct HistoryReport {
     pub unheard: Vec<NodeId>,
     /// The lanes that have lost records which this node holds.
     pub diverged_lanes: Vec<Lane>,
+    /// The inventories that these counts were made from.
+    pub inventories: Vec<(NodeId, InventoryVersion)>,
+    /// This node still has the copies in its inventories from this one on. It is None while it may be about to release some.
+    pub holds_since: Option<InventoryVersion>,
 }
+
+/// The life of a process, and how many times its inventory has changed.
+pub type InventoryVersion = (BootId, u64);
 
 /// The rates that backlogs, repair and replays are held to, and the queues that set those rates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

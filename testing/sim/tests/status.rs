@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use sennit::status::Lag;
+use sennit_protocol::messages::{HistoryMessage, Message};
 use sennit_sim::{Death, Party, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -189,5 +190,48 @@ fn a_move_for_balance_leaves_no_range_looking_short() {
         looks_during_moves += usize::from(!status.healthy);
     }
     assert!(looks_during_moves > 0 && world.status().healthy);
+    world.finish();
+}
+
+/// A range has a fourth copy, and the node that releases it can tell nobody. `status` can still reach that node.
+#[test]
+fn a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off() {
+    let stream = Stream { lane: Lane(0), origin: EAST };
+    let holders = |world: &World| {
+        let holds = |node: &NodeId| world.server(*node).is_some_and(|it| it.store().holds(stream, 1..=1));
+        Vec::from_iter(world.nodes_of(EAST).into_iter().filter(holds))
+    };
+    let mut shape = Shape::of(&[9], 1, 1);
+    shape.tuning.repair_after = Duration::ZERO;
+    let mut world = watched(shape);
+    append(&mut world, 0);
+    let former = world.replicas(EAST, Lane(0));
+    former.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
+    world.run_until("new members", |it| !it.replicas(EAST, Lane(0)).iter().any(|it| former.contains(it)));
+    former.iter().for_each(|node| world.order(EAST, AdminCommand::Enlist(*node)));
+    world.await_health();
+
+    // Releases wait until every node has heard of the fourth copy.
+    world.drop_messages(|it| matches!(it.peer(), Some(Message::History(HistoryMessage::Vouch(..)))));
+    world.crash(former[0]);
+    world.run_until("a repair", |it| holders(it).len() == 3);
+    world.start(former[0]);
+    world.run_for(Duration::from_secs(3));
+    let before = holders(&world);
+    assert_eq!(before.len(), 4);
+    world.drop_messages(|it| matches!(it.peer(), Some(Message::History(HistoryMessage::Inventory(..)))));
+    world.run_until("a release", |it| holders(it).len() == 3);
+    let left = holders(&world);
+    let releaser = before.into_iter().find(|node| !left.contains(node)).unwrap();
+    world.drop_messages(move |it| it.peer().is_some() && [it.from, it.to].contains(&Party::Node(releaser)));
+
+    let needed = left.into_iter().find(|node| former.contains(node)).unwrap();
+    let name = world.status().nodes.remove(needed.0.into()).name;
+    world.order(EAST, AdminCommand::Drain(needed));
+    if !world.run_at_most(Duration::from_secs(4), |it| it.status().is_drained(&name)) {
+        world.clear_filter();
+        world.run_until("the drain", |it| it.status().is_drained(&name));
+    }
+    assert_eq!(holders(&world).into_iter().filter(|node| *node != needed).count(), 3);
     world.finish();
 }

@@ -87,9 +87,9 @@ pub struct RegionStatus {
     pub unavailable_ranges: u64,
     /// The ranges that would be short without the nodes that are draining.
     pub unkept_ranges: u64,
-    /// That count still rests on the last word of a node that does not answer, which may have released some since.
+    /// Some node's counts rest on an inventory that its owner does not confirm, so they may include copies that are gone.
     #[serde(skip)]
-    counts_on_a_silent_node: bool,
+    has_stale_counts: bool,
     /// None unless the head of its epoch lane answers.
     pub settings: Option<SettingsStatus>,
     /// None if it has no bucket.
@@ -308,7 +308,7 @@ impl Status {
             !lane.replicas.contains(&node.name) && lane.waiting.is_none() && lane.learners.is_empty()
         };
         let is_spare = |region: &RegionStatus| {
-            region.unkept_ranges == 0 && !region.counts_on_a_silent_node && node.needed_ranges == 0
+            region.unkept_ranges == 0 && !region.has_stale_counts && node.needed_ranges == 0
         };
         node.draining
             && self.regions.iter().any(|it| it.name == node.region && it.leader.is_some() && is_spare(it))

@@ -213,16 +213,19 @@ impl<'a> RegionReports<'a> {
             short_ranges: history.short_ranges,
             short_bytes: history.short_bytes,
             unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
-            counts_on_a_silent_node: self.reports().all(|report| self.counts_on_a_silent_node(report)),
+            has_stale_counts: self.reports().any(|report| self.has_stale_counts(report)),
             unavailable_ranges: history.unavailable_ranges,
             settings: self.settings().map(|settings| SettingsStatus::new(settings, &self.name)),
             bucket,
         });
     }
 
-    fn counts_on_a_silent_node(&self, report: &Report) -> bool {
-        let mut nodes = report.routes.nodes.iter().map(|node| node.id);
-        nodes.any(|node| self.report(node).is_none() && !report.history.unheard.contains(&node))
+    /// Whether the report counts some node's copies without that node's word that it still has them.
+    fn has_stale_counts(&self, report: &Report) -> bool {
+        report.history.inventories.iter().any(|(node, (boot_id, number))| {
+            let holds_since = self.report(*node).and_then(|holder| holder.history.holds_since);
+            holds_since.is_none_or(|since| since.0 != *boot_id || since.1 > *number)
+        })
     }
 
     /// A loss is a problem, as a disk's is. A bucket that only fails or lags has lost nothing, and appends go on.

@@ -8,11 +8,12 @@ use std::ops::RangeInclusive;
 
 use sennit_storage::{Archive, HeldRange};
 use sennit_wire::{
-    Damage, Epoch, EpochVector, Index, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState, Time,
+    Damage, Epoch, EpochVector, Index, InventoryVersion, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState,
+    Time,
 };
 
 use super::{NodeContext, RemoteRegions};
-use crate::state::{Holding, Inventory, InventoryVersion, RangeState};
+use crate::state::{Holding, Inventory, RangeState};
 
 #[derive(Default)]
 pub(crate) struct RangeMap {

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{HeldRange, Lsn};
-use sennit_wire::{HistoryReport, Index, NodeId, Stream, Time};
+use sennit_wire::{HistoryReport, Index, InventoryVersion, NodeId, Stream, Time};
 
 pub(crate) use self::inventory::doubtful_end;
 use self::plan::RepairPlan;
@@ -28,7 +28,7 @@ use crate::context::{NodeContext, NodeInventory, RangeMap};
 use crate::diagnostics::QueueSize;
 use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
 use crate::replica::Replica;
-use crate::state::{Inventory, InventoryVersion, RangeState};
+use crate::state::{Inventory, RangeState};
 use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT};
 
 pub(crate) struct HistoryKeeper {
@@ -49,6 +49,9 @@ pub(crate) struct HistoryKeeper {
     loss_count: u64,
     /// The version of this node's inventory that first showed its latest damage.
     damaged_version: Option<InventoryVersion>,
+    /// The version that first showed its latest damage or release. An older one claims copies that are gone.
+    holds_since: InventoryVersion,
+    has_released: bool,
 }
 
 impl HistoryKeeper {
@@ -67,6 +70,8 @@ impl HistoryKeeper {
             vouch_requests: VecDeque::new(),
             loss_count: 0,
             damaged_version: None,
+            holds_since: (ctx.me.boot_id, 0),
+            has_released: false,
         }
     }
 
@@ -87,9 +92,13 @@ impl HistoryKeeper {
         ]
     }
 
-    pub fn report(&self, replicas: &[Replica]) -> HistoryReport {
+    pub fn report(&self, now: Time, replicas: &[Replica]) -> HistoryReport {
         let diverged = replicas.iter().map(Replica::log).filter(|log| log.has_diverged());
-        HistoryReport { diverged_lanes: diverged.map(|log| log.lane).collect(), ..self.plan.report.clone() }
+        HistoryReport {
+            diverged_lanes: diverged.map(|log| log.lane).collect(),
+            holds_since: self.releaser.pending(now).is_none().then_some(self.holds_since),
+            ..self.plan.report.clone()
+        }
     }
 
     pub fn handle(&mut self, ctx: &mut NodeContext, from: NodeId, message: HistoryMessage) {
@@ -148,8 +157,12 @@ impl HistoryKeeper {
         let has_damage = std::mem::replace(&mut self.loss_count, loss_count) != loss_count;
         if std::mem::take(&mut ctx.ranges.is_stale) || has_damage {
             self.is_send_due |= self.take_inventory(ctx, replicas);
+            let version = ctx.ranges.nodes[&ctx.me.node].version;
             if has_damage {
-                self.damaged_version = Some(ctx.ranges.nodes[&ctx.me.node].version);
+                self.damaged_version = Some(version);
+            }
+            if std::mem::take(&mut self.has_released) || has_damage {
+                self.holds_since = version;
             }
             self.replan(ctx);
         }
@@ -303,7 +316,7 @@ impl HistoryKeeper {
             ctx.store.drop_tail(lane);
         }
         ctx.store.release(stream, first..=last);
-        ctx.ranges.is_stale = true;
+        (ctx.ranges.is_stale, self.has_released) = (true, true);
     }
 }
 

@@ -74,6 +74,7 @@ impl RepairPlan {
         plan.report.is_complete = !ctx.map.lanes.is_empty();
         let is_live = |node: &NodeId| RangeMap::live(ctx).any(|(live, _)| live == *node);
         plan.report.unheard = ctx.map.present_nodes().filter(|node| !is_live(node)).collect();
+        plan.report.inventories = RangeMap::live(ctx).map(|(node, holder)| (node, holder.version)).collect();
         let down_at = |node: NodeId| ctx.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
         let is_awaited = |node: &&NodeId| {
             ctx.map.is_serving(**node) && ctx.now - down_at(**node) < ctx.tuning.repair_after

@@ -1,8 +1,8 @@
 //! Between the nodes of a region, about who holds which old records.
 
-use sennit_wire::{Generation, Index, Stream, Wire};
+use sennit_wire::{Generation, Index, InventoryVersion, Stream, Wire};
 
-use crate::state::{Inventory, InventoryVersion};
+use crate::state::Inventory;
 
 #[derive(Clone, Debug, Wire)]
 pub enum HistoryMessage {

@@ -110,7 +110,7 @@ impl Server {
             bucket: self.archiver.report(ctx),
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
-            history: self.history.report(&self.replicas),
+            history: self.history.report(ctx.now, &self.replicas),
             scheduler: ctx.scheduler.report(&ctx.batching),
             totals: ctx.totals.clone(),
             ..Report::default()

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::{HeldRange, Marker};
-use sennit_wire::{BootId, Generation, Index, Stream, StreamState, Wire};
+use sennit_wire::{Generation, Index, Stream, StreamState, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Inventory {
@@ -70,6 +70,3 @@ impl RangeState {
         !matches!(self, Self::Unverified | Self::Suspect)
     }
 }
-
-/// The life of a process, and how many times its inventory has changed.
-pub(crate) type InventoryVersion = (BootId, u64);
