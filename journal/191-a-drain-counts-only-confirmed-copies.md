@@ -17,11 +17,12 @@ while a release awaits its vouchers, since the draining node may have been one o
 
 **The cost.** A drain does not end while some node that `status` can reach is cut off from the rest and has history of its own. That was so before, from 1.6 s after the cut.
 
-## Three full disks
+## Five full disks
 
-Seeds 71003965, 80601661 and 80604677 had one cause. Each sent an entry of 1 MiB to disks of 1 MiB in the region's first two epochs, before it had a retention. A head
-refused an append only if the disk was full already, or for the share that it keeps for other regions, which needs a retention. So it took the entry. With two regions, the
-other could never admit it, and so retention could never drop it. With one, it stayed among the newest `retain_bytes`, which are kept.
+Seeds 71003965, 80200235, 80200568, 80601661 and 80604677 had one cause. Each sent an entry of 1 MiB to disks of 1 MiB, in the region's first two epochs. A head
+refused an append only if the disk was full already, or for the share that it keeps for other regions, which needs a retention that had yet to be set. So it took the entry.
+With several regions, the others could never admit it, and so retention could never drop it. With one, it stayed among the newest `retain_bytes`, which are kept.
+With a bucket, it was a former member's newest extent, which is never evicted.
 
 A head now refuses an append that is over half of what its disk could hold if it were empty. Refusing whatever exceeds the *free* room looks simpler, and is wrong: the node would never
 enter its reserve, so its lanes would not move, and it would refuse large appends for ever while `status` called it healthy.

@@ -690,4 +690,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.
 - **BUG-281, medium** (stall). **A head took an entry that was larger than its whole disk's room,** if its region had no retention yet or was alone. The disks then stayed full for good. An append
-  may now take half of an empty disk at most ([191](191-a-drain-counts-only-confirmed-copies.md#three-full-disks)). Test: `an_entry_that_would_fill_an_empty_disk_is_refused_and_smaller_ones_go_on`, and mutant 411.
+  may now take half of an empty disk at most ([191](191-a-drain-counts-only-confirmed-copies.md#five-full-disks)). Test: `an_entry_that_would_fill_an_empty_disk_is_refused_and_smaller_ones_go_on`, and mutant 411.
