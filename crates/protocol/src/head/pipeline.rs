@@ -17,7 +17,8 @@ use crate::log::{Log, OnCommit, RecordBuilder};
 use crate::messages::{Ack, AckProbe, LogStatus, ReplicaMessage, Replicate, ReplicationMessage};
 use crate::state::Placement;
 use crate::timeouts::{
-    ACK_PROBE_DELAY, FOLLOWER_KEEP_ALIVE_INTERVAL, FULL_DISK_RECORD_INTERVAL, LANE_STALL_TIMEOUT,
+    ACK_PROBE_DELAY, FOLLOWER_KEEP_ALIVE_INTERVAL, FULL_DISK_HOLD_DOWN, FULL_DISK_RECORD_INTERVAL,
+    LANE_STALL_TIMEOUT,
 };
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
@@ -59,8 +60,9 @@ pub(super) struct Pipeline {
     barrier_sent: Time,
     barrier_wanted: bool,
     own_copies: EpochVector,
-    /// When every member last had room.
+    /// When every member last had room, and none had lately been full.
     had_room_at: Time,
+    was_full_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -127,6 +129,7 @@ impl Pipeline {
             barrier_wanted: false,
             own_copies: EpochVector::default(),
             had_room_at: ctx.now,
+            was_full_at: None,
         }
     }
 
@@ -186,6 +189,7 @@ impl Pipeline {
     /// Whether appends should wait, and not be refused, because a member that is full is about to be replaced.
     ///
     /// The controller may decide otherwise. The wait and two rounds of refusals must then fit in promise 8's half second.
+    /// So a member that hovers at full is waited for once, and not each time that it fills.
     pub fn awaits_disk(&self, ctx: &NodeContext) -> bool {
         self.is_disk_full(ctx)
             && ctx.now - self.had_room_at < ctx.tuning.failure_timeout / 2
@@ -377,7 +381,9 @@ impl Pipeline {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
-        if !self.is_disk_full(ctx) {
+        if self.is_disk_full(ctx) {
+            self.was_full_at = Some(ctx.now);
+        } else if self.was_full_at.is_none_or(|at| ctx.now - at >= FULL_DISK_HOLD_DOWN) {
             self.had_room_at = ctx.now;
         }
         let acked = self.followers.iter().map(|peer| peer.ack.index).max().unwrap_or(0);
