@@ -691,3 +691,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.
 - **BUG-281, medium** (stall). **A head took an entry that was larger than its whole disk's room,** if its region had no retention yet or was alone. The disks then stayed full for good. An append
   may now take half of an empty disk at most ([191](191-a-drain-counts-only-confirmed-copies.md#five-full-disks)). Test: `an_entry_that_would_fill_an_empty_disk_is_refused_and_smaller_ones_go_on`, and mutant 411.
+- **BUG-253, medium** (slow). **When a lane got a new gateway, its other two members could pull from each other for 350 ms.** The second now asks the gateway again
+  ([187](187-the-four-old-seeds.md#moves-in-a-heal)). Test: `a_backlog_flows_within_a_second_of_a_heal_while_lanes_move`, and mutant 391.
+- **BUG-254, high** (stall). **A member that hovered at full held atomic appends for over a second** (seed 80000087). Each time that it filled, its heads again dropped proposals to wait for its replacement,
+  which never came. A head now waits once, until the lane has had room for 3 s. Test: `a_member_that_hovers_at_full_holds_no_append_for_half_a_second`, and mutant 392.

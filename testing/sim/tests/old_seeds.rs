@@ -20,15 +20,19 @@ fn replace(world: &mut World, region: Origin, nodes: &[NodeId]) {
 }
 
 /// How long after a heal central first gets any of a backlog that lies on east's former members. Central's gateway
-/// is replaced at each of these times after the heal.
+/// is replaced at each of these times after the heal. East's lane has moved twice, back to where the backlog begins.
 fn time_to_flow(moves_ms: &[u64]) -> Duration {
+    time_to_flow_after(2, moves_ms)
+}
+
+fn time_to_flow_after(east_moves: usize, moves_ms: &[u64]) -> Duration {
     let mut world = World::new(Shape::of(&[9, 6], 1, 1), 1);
     // The regions have yet to compare their histories when they first meet.
     world.isolate(EAST);
     world.run_for(2 * SECOND);
     let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
     let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
-    for _ in 0..2 {
+    for _ in 0..east_moves {
         for _ in 0..50 {
             world.append(writer, &[0]);
             world.run_for(SECOND / 50);
@@ -57,12 +61,20 @@ fn a_backlog_on_former_members_flows_within_a_second_of_a_heal() {
     assert!(took <= SECOND, "{took:?}");
 }
 
-/// Seeds 43003378 and 50200210.
 #[test]
-#[ignore = "known: a lane's new gateway begins its pull again, so each move in a heal costs a round trip or two"]
-fn open_bug_a_backlog_flows_within_a_second_of_a_heal_while_lanes_move() {
+fn a_backlog_flows_within_a_second_of_a_heal_while_lanes_move() {
     for first_ms in [100, 200, 300] {
         let took = time_to_flow(&[0, 1, 2, 3].map(|count| first_ms + 160 * count));
+        assert!(took <= SECOND, "{took:?}, with moves from {first_ms} ms after the heal");
+    }
+}
+
+/// Seeds 43003378 and 50200210. No present member has the start of the backlog.
+#[test]
+#[ignore = "known: a lane's new gateway begins again, and takes a round trip to learn who holds the backlog"]
+fn open_bug_a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move() {
+    for first_ms in [100, 200, 300] {
+        let took = time_to_flow_after(1, &[0, 1, 2, 3].map(|count| first_ms + 160 * count));
         assert!(took <= SECOND, "{took:?}, with moves from {first_ms} ms after the heal");
     }
 }

@@ -188,6 +188,9 @@ impl Mirror {
                 reached!("a source probe found another node that was ahead");
                 reason = "it is ahead of the last source";
                 self.turn = turn;
+            } else if Some(receiver.source) == best && awaits_gateway(ctx, stream, placement, receiver) {
+                reached!("a copy asked again a gateway that was not serving");
+                reason = "the gateway was not serving yet";
             } else if receiver.fault.is_some() || is_stale || is_behind(ctx, stream, receiver) {
                 reason =
                     receiver.fault.as_ref().map_or("the last source had nothing new", SourceFault::describe);
@@ -301,6 +304,19 @@ fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
 /// Whether the source has not supplied what some other replica here must have.
 fn is_behind(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bool {
     lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= SOURCE_STALE_TIMEOUT / 4
+}
+
+/// Whether the source is the gateway, and cannot serve yet, as when it has just joined the lane. The other members
+/// get what is not admitted from this one, so to turn to them would leave each waiting for the other.
+fn awaits_gateway(
+    ctx: &NodeContext,
+    stream: Stream,
+    placement: &Placement,
+    receiver: &MirrorReceiver,
+) -> bool {
+    matches!(receiver.fault, Some(SourceFault::Missing))
+        && receiver.source.1 == gateway(ctx.origin, stream, placement)
+        && !lacks_admitted(ctx, stream)
 }
 
 fn gateway(origin: Origin, stream: Stream, placement: &Placement) -> NodeId {
