@@ -1,4 +1,4 @@
-# Of twelve more changes to fault tests, three had made a test weaker
+# Of thirteen more changes to fault tests, three had made a test weaker
 
 2027-01-02. Status: a review, by someone who wrote none of the changes. It follows [188](188-changed-fault-tests-reviewed.md). Code: the tests below.
 
@@ -16,3 +16,4 @@
 | 7ac8260 | The simulator's link does not hold a small message for a large one behind it. | Yes. A real link does not, and the limits are the same. | Nothing |
 | 7ac8260 | `a_large_entry_on_slow_links_…` has four seeds, and two of its eight cases moved to an ignored test. | **No.** Both had passed with their seed. | One lane at 1 MB/s is back. Four lanes at 2 MB/s now **fails** with that seed, so it stays in [open.md](open.md). |
 | d5a1a36 | `a_thin_link_is_not_filled_with_repeats` also bounds each pull. | Stricter, with the same seed. Other seeds are an open bug. | Nothing |
+| 4806073 | The audit's `bucket_losses` marks the bucket that it has emptied. | Yes. It follows the new recipe, and the checks are the same. | Nothing |

@@ -194,7 +194,7 @@ Older entries use earlier words:
 | 187 | [Three of the four old seeds failed because lanes moved](187-the-four-old-seeds.md) | Open |
 | 188 | [A client's reads share its link by fair queueing](188-a-clients-reads-share-its-link-fairly.md) | In use |
 | 188 | [Of ten changes to fault tests, four had made a test weaker](188-changed-fault-tests-reviewed.md) | A review |
-| 190 | [Of twelve more changes to fault tests, three had made a test weaker](190-a-second-review-of-changed-fault-tests.md) | A review |
+| 190 | [Of thirteen more changes to fault tests, three had made a test weaker](190-a-second-review-of-changed-fault-tests.md) | A review |
 | 140 | [The targets for history, measured: rebuilds and replays are still short](140-the-targets-for-history-measured.md) |
 | 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) | In use |
 | 81 | [Proxies and a disk layer reproduce full links and disks on one machine](81-limits-on-one-machine.md) | In use |

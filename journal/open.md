@@ -48,6 +48,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
 - Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
+- In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. The cause is not known.
+- At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
+- `status` is healthy, with no upload lag, until the scrub finds a lost object. A restore was refused for up to 25 s meanwhile, with a small bucket.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.
@@ -72,6 +75,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 ## Not checked
 
+- [The audit](../testing/audit/README.md#results) has passed one seed and one scenario of 0.3.0, and none since its last fixes. The other runs were on an overloaded machine, or were not made.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Nothing that changed since 3175872 has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
