@@ -13,8 +13,8 @@ suspect out of that commit at a time, and then wrote a script of what was left.
 | 50701420 | Without the balancer | It gives a lane to a node that has room. Merging that lane's history fills the node, which loses its lanes, and has room again. | An idle region moves lanes five times in every 30 s. |
 | 50102030 | Its appends do, once answers overtake pages as in a real node (e91fce7) | A reader's small page still waits behind 1 MiB pages for the same client's other readers. | That reader waited 0.6 s, and now waits 0.4 s. |
 
-The first and third need the balancer's successor, and moves that start the new member's feeds before they end the old one's. The second needs [more](#moves-in-a-heal). So their scripts assert the right behaviour, fail, and are
-listed in [open.md](open.md). Fresh seeds still find the first: 1 of 2,400 seeds with limited links did.
+The first and third need the balancer's successor, and moves that start the new member's feeds before they end the old one's. The second needed [a shorter way to the backlog](#moves-in-a-heal), which
+makes the script of the first two pass. The third's script still fails, and is listed in [open.md](open.md). Before that fix, 1 of 2,400 fresh seeds with limited links found the first.
 
 **The fourth is not the balancer's,** and [188](188-a-clients-reads-share-its-link-fairly.md) fixes it.
 
@@ -22,7 +22,7 @@ listed in [open.md](open.md). Fresh seeds still find the first: 1 of 2,400 seeds
 
 ## Moves in a heal
 
-**Seed 50200210 is not the balancer's, and is still open.** This is its trace at e9d52bf, for the lane that was last. A round trip takes 150 ms.
+**Seed 50200210 is not the balancer's** (BUG-255). This is its trace at e9d52bf, for the lane that was last. A round trip takes 150 ms.
 
 | After the heal | What happens |
 |--:|---|
@@ -32,12 +32,15 @@ listed in [open.md](open.md). Fresh seeds still find the first: 1 of 2,400 seeds
 | 0.77 s | The records reach it, and it drops them. |
 | 0.95 s | The new gateway learns who holds the backlog, and pulls again. Its records would come at 1.1 s. |
 
-Make before break would not help, since a full gateway can store nothing. The second round trip is what could go.
+Make before break would not help, since a full gateway can store nothing. So the second round trip had to go.
 
 | Option | Outcome |
 |---|---|
 | The origin's member fetches the first epoch from the holder, and sends it | Tried: 0.52 s falls to 0.37 s with no moves, and 1.10 s to 0.96 s with four. Not kept. By our reckoning it adds up to 0.4 s where the first epoch is too large to fetch in 200 ms. |
-| The member forwards the pull to the holder | Not tried. It needs a new message, and looks right. |
+| The member forwards the pull to the holder | Kept. The holder answers the gateway directly, and no record takes an extra hop. A pull now names its receiver. |
+
+The member still answers `HeldBy`, with that holder first. The gateway turns to it as before, but keeps the feed's id, since a new one would have the holder send everything again.
+If the forwarded pull is lost, the gateway's own opens the feed. Only a member forwards, and only a pull that came straight from another region, so none can go round in a circle.
 
 **Our first script failed for another reason** (BUG-253). Its lane had moved back to the nodes that held the backlog. It lost 240 ms because the second member of the receiving lane asked the new gateway
 a moment before that could serve. It then turned to the third member, which was pulling from it, and only a probe ended that. It now asks the gateway again, and that script takes 0.96 s, where it took 1.2 s.

@@ -695,3 +695,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   ([187](187-the-four-old-seeds.md#moves-in-a-heal)). Test: `a_backlog_flows_within_a_second_of_a_heal_while_lanes_move`, and mutant 391.
 - **BUG-254, high** (stall). **A member that hovered at full held atomic appends for over a second** (seed 80000087). Each time that it filled, its heads again dropped proposals to wait for its replacement,
   which never came. A head now waits once, until the lane has had room for 3 s. Test: `a_member_that_hovers_at_full_holds_no_append_for_half_a_second`, and mutant 392.
+- **BUG-255, medium** (slow). **If a lane's gateway was replaced in a heal, a backlog on former members could take over a second to flow** (seed 50200210). Each new gateway spent a round trip learning who held it.
+  A member now forwards the pull to a holder ([187](187-the-four-old-seeds.md#moves-in-a-heal)). Tests: `a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move`,
+  `a_holder_that_was_forwarded_a_pull_sends_the_backlog_once`, and mutants 393 and 394.

@@ -11,7 +11,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Stalls and other bugs
 
-- Each move of a lane in a heal makes its new gateway begin again, so remote entries can take over 1 s to flow. Fresh seeds find this. Make before break will not cure it for a move off a full disk ([187](187-the-four-old-seeds.md#moves-in-a-heal); `open_bug_a_backlog_that_must_be_found_*`).
+- Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
 - A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).

@@ -1,9 +1,11 @@
 //! What seeds once found, as scripts that a change of schedule cannot make pass. See journal/187 and 191.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{AppendError, Start, Until};
-use sennit_sim::{Limits, Shape, Transcript, World};
+use sennit_sim::{Fate, Limits, Party, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin, Refusal};
 
 const EAST: Origin = Origin(0);
@@ -71,12 +73,44 @@ fn a_backlog_flows_within_a_second_of_a_heal_while_lanes_move() {
 
 /// Seeds 43003378 and 50200210. No present member has the start of the backlog.
 #[test]
-#[ignore = "known: a lane's new gateway begins again, and takes a round trip to learn who holds the backlog"]
-fn open_bug_a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move() {
+fn a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move() {
     for first_ms in [100, 200, 300] {
         let took = time_to_flow_after(1, &[0, 1, 2, 3].map(|count| first_ms + 160 * count));
         assert!(took <= SECOND, "{took:?}, with moves from {first_ms} ms after the heal");
     }
+}
+
+#[test]
+fn a_holder_that_was_forwarded_a_pull_sends_the_backlog_once() {
+    Transcript::begin(false);
+    let mut world = World::healthy(Shape::of(&[6, 3], 1, 1));
+    let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
+    world.isolate(EAST);
+    world.run_for(2 * SECOND);
+    (0..64).for_each(|_| _ = world.append_sized(writer, &[0], 16 << 10));
+    world.run_for(SECOND);
+    let members = world.replicas(EAST, LANE);
+    replace(&mut world, EAST, &members);
+    world.run_for(SECOND);
+
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    let sent_bytes = Rc::new(Cell::new(0));
+    let total = sent_bytes.clone();
+    // The records are still on their way when the gateway turns to the holder.
+    world.filter(move |it| match it.shipment() {
+        Some(shipment) if east.contains(&it.from) && !east.contains(&it.to) => {
+            total.set(total.get() + shipment.records.iter().map(|it| it.bytes().len()).sum::<usize>());
+            Fate::Delay(SECOND / 20)
+        }
+        _ => Fate::Deliver,
+    });
+    world.mend_all();
+    let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
+    world.run_until("the backlog", |it| it.reading(reader).delivered.len() == 64);
+    world.run_for(SECOND);
+    assert!(Transcript::times_reached("a pull was forwarded to a node that holds a backlog") > 0);
+    assert!(sent_bytes.get() < 65 * (16 << 10), "64 entries took {} bytes", sent_bytes.get());
+    world.finish();
 }
 
 /// Seed 50701420.

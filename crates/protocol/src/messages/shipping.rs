@@ -85,6 +85,8 @@ pub struct FeedKey {
 
 #[derive(Clone, Debug, Wire)]
 pub struct Pull {
+    /// Who wants the records. It is not the sender if a member has forwarded the pull to a holder.
+    pub receiver: NodeId,
     pub feed: FeedKey,
     /// A new token starts the feed afresh from `from`.
     pub feed_id: u64,
@@ -114,7 +116,7 @@ pub(crate) enum FeedStatus {
         tip: StreamState,
     },
     Missing,
-    /// The next records are on these nodes of the source's region.
+    /// The next records are on these nodes of the source's region. The pull may have been forwarded to the first.
     HeldBy(Vec<NodeId>),
     /// For history: the source has none of these records, as opposed to being unable to send them now.
     Lacks {

@@ -254,7 +254,7 @@ impl Mirror {
     fn choose(&mut self, ctx: &mut NodeContext, stream: Stream, sources: &[Source]) {
         let best = sources.first().copied();
         self.chosen = (best, ctx.now);
-        let earlier = self.receiver.take();
+        let mut earlier = self.receiver.take();
         self.receiver = best.filter(|_| ctx.map.region_uuids.is_known(stream.origin)).map(|_| {
             let source = sources[self.turn % sources.len()];
             let is_preferred = |best: &Source| best.0 == stream.origin && *best != source;
@@ -267,7 +267,7 @@ impl Mirror {
             let range = (ctx.store.tip(stream).position.index + 1, Index::MAX);
             let mut receiver =
                 MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
-                    .succeeding(ctx, earlier.as_ref());
+                    .succeeding(ctx, earlier.as_mut());
             receiver.extend_credit(ctx);
             if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
                 pull_nothing(ctx, stream, earlier.source);

@@ -138,16 +138,29 @@ impl MirrorReceiver {
 
     /// Also takes the records that are still on their way to the receiver that this one replaces.
     /// Sources change most just after a heal, when to ask again would cost another round trip.
-    pub fn succeeding(mut self, ctx: &NodeContext, earlier: Option<&Self>) -> Self {
+    pub fn succeeding(mut self, ctx: &NodeContext, earlier: Option<&mut Self>) -> Self {
         let age = Duration::from_millis(ctx.wall_ms.saturating_sub(ctx.store.tip(self.feed.stream).wall_ms));
         let was_keeping_up = ctx.regions.is_stable(ctx.now, self.source.0) && age < MAX_LIVE_COPY_AGE;
-        match earlier.filter(|it| it.source.0 != ctx.origin) {
+        match earlier.as_ref().filter(|it| it.source.0 != ctx.origin) {
             None if was_keeping_up => self.window.take_over(),
             _ => earlier.iter().for_each(|earlier| self.window.carry_from(&earlier.window)),
         }
         let Some(earlier) = earlier else { return self };
         self.is_foreign |= earlier.is_foreign;
-        Self { first_feed_id: earlier.first_feed_id, feed_id: earlier.feed_id + 1, ..self }
+        (self.first_feed_id, self.feed_id) = (earlier.first_feed_id, earlier.feed_id + 1);
+        // The holder may be answering a forwarded pull already, and a new feed would have it send all that again.
+        if earlier.named_holder() == Some(self.source.1) {
+            (self.feed_id, self.taken) = (earlier.feed_id, earlier.taken);
+            (self.arrived, self.arrived_bytes) =
+                (std::mem::take(&mut earlier.arrived), earlier.arrived_bytes);
+        }
+        self
+    }
+
+    /// The first of the nodes that the source has said hold the next records.
+    fn named_holder(&self) -> Option<NodeId> {
+        let Some(SourceFault::HeldBy(nodes)) = &self.fault else { return None };
+        nodes.first().copied()
     }
 
     pub fn is_answered(&self) -> bool {
@@ -198,6 +211,7 @@ impl MirrorReceiver {
         (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), ctx.now);
         self.granted_bytes_per_s = self.grant(ctx);
         let pull = Pull {
+            receiver: ctx.me.node,
             feed: self.feed,
             feed_id: self.feed_id,
             from: self.next,

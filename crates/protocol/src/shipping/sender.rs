@@ -55,6 +55,8 @@ struct MirrorSender {
     is_blocked: bool,
     /// Whether this node will get the stream's later records.
     is_member: bool,
+    /// The last pull, if it came straight from another region. So a pull is forwarded at most once.
+    remote_pull: Option<Pull>,
     /// The records from `next` up to `seek`, which are read and not yet sent.
     fetched: VecDeque<Record>,
     fetched_bytes: u64,
@@ -155,7 +157,7 @@ impl Drained {
 
 impl MirrorSenders {
     pub fn handle_pull(&mut self, ctx: &mut NodeContext, from: NodeId, pull: &Pull, replica: &Replica) {
-        let (key, feed_id) = ((from, pull.feed), pull.feed_id);
+        let (key, feed_id) = ((pull.receiver, pull.feed), pull.feed_id);
         if pull.region_uuids.conflicts_with(&ctx.map.region_uuids) || ctx.map.retired.contains(&pull.region) {
             return;
         }
@@ -182,6 +184,7 @@ impl MirrorSenders {
             sender.granted_bytes_per_s = pull.backlog_bytes_per_s;
             (sender.received, sender.is_blocked, sender.is_member) =
                 (pull.from, false, replica.serves_reads());
+            sender.remote_pull = (from == pull.receiver && pull.region != ctx.origin).then(|| pull.clone());
             // Records that were given up for lost have arrived after all.
             if pull.from > sender.next {
                 sender.skip_to(pull.from);
@@ -196,7 +199,7 @@ impl MirrorSenders {
             if pull.from < sender.next {
                 let (next, bytes, serial) = (sender.next, sender.sent, ctx.totals.shipped_bytes);
                 let sent = ShippingMessage::Sent { feed: pull.feed, feed_id, next, bytes, serial };
-                ctx.send(from, Message::Shipping(sent));
+                ctx.send(pull.receiver, Message::Shipping(sent));
             }
         }
     }
@@ -274,6 +277,7 @@ impl MirrorSender {
             received: pull.from,
             is_blocked: false,
             is_member: false,
+            remote_pull: None,
             until: pull.until,
             sent: pull.received,
             allowed: 0,
@@ -388,7 +392,9 @@ impl MirrorSender {
                     false if answer == Answer::Trimmed => FeedStatus::Missing,
                     false => {
                         let index = RangeMap::first_lacking(ctx, feed.stream, self.seek);
-                        FeedStatus::HeldBy(RangeMap::holders(ctx, feed.stream, index))
+                        let mut holders = RangeMap::holders(ctx, feed.stream, index);
+                        self.forward_pull(ctx, &mut holders);
+                        FeedStatus::HeldBy(holders)
                     }
                 };
                 let is_archived = trimmed < first && first <= ctx.store.archived(feed.stream);
@@ -400,6 +406,19 @@ impl MirrorSender {
                 false
             }
         }
+    }
+
+    /// Passes the pull to one of the holders, and puts that one first. It answers the receiver directly, which saves a
+    /// long round trip. A former member does not, since its receiver goes back to a member of its own choice.
+    fn forward_pull(&mut self, ctx: &mut NodeContext, holders: &mut [NodeId]) {
+        let Some(pull) = self.remote_pull.take().filter(|_| self.is_member && !holders.is_empty()) else {
+            return;
+        };
+        reached!("a pull was forwarded to a node that holds a backlog");
+        // Repeats of the pull must go to the same holder, or each holder would send the records.
+        holders.sort();
+        holders.rotate_left((self.feed_id % holders.len() as u64) as usize);
+        ctx.send(holders[0], Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
     }
 
     /// Asks for the few records that were written just before this node joined the lane. Returns whether to wait for them.

@@ -72,6 +72,7 @@ impl SourceProbe {
 /// A pull without credit is answered with a status and no records. It ends any feed that the node had for this one.
 pub(super) fn pull_nothing(ctx: &mut NodeContext, stream: Stream, (region, node): Source) {
     let pull = Pull {
+        receiver: ctx.me.node,
         feed: FeedKey { stream, is_backfill: false },
         feed_id: FEED_ID,
         from: ctx.store.tip(stream).position.index + 1,
