@@ -24,8 +24,7 @@ order for nothing, and a record is never trimmed before it is admitted. The stat
 A lookup is a read barrier and a read of memory. A region that joins after a trim would miss the old definitions, so each region
 logs all of them again when the cluster grows.
 
-Lanes do not check that a topic exists. That would put the catalogue in every lane, to stop a client that makes ids up and has
-a token for them.
+At first, lanes did not check that a topic exists. [Now they do](192-lanes-know-which-topics-exist.md).
 
 ## Two counts for one name
 

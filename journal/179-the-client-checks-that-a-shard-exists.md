@@ -9,7 +9,7 @@ It was acknowledged, and no reader of the topic got it. Only the epoch lane has 
 never behind any client's, or would have to ask, and a failover of the epoch lane would then hold up appends.
 
 So the SDK checks, and HTTP, Python and the command line go through it. A `Topic` is its own proof, and a numbered shard needs none. A topic's shard that is given by
-its id costs one lookup in a map, under the lock that the append takes anyway. On a miss the client asks the catalogue. A program that speaks the protocol itself is not checked.
+its id costs one lookup in a map, under the lock that the append takes anyway. On a miss the client asks the catalogue. Heads now check too ([192](192-lanes-know-which-topics-exist.md)), but only the SDK can say why.
 
 ## Two counts of shards in one region
 

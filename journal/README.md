@@ -44,6 +44,7 @@ Older entries use earlier words:
 | 53 | [The failure timeout stays at 400 ms](53-how-long-to-wait.md) | In use |
 | 67 | [A slow lane was mistaken for a failed one](67-slow-is-not-dead.md) | In part: see [88](88-one-scheduler.md) |
 | 191 | [A drain counts only the copies that their holders confirm](191-a-drain-counts-only-confirmed-copies.md) | In use |
+| 192 | [Each lane knows which topics exist](192-lanes-know-which-topics-exist.md) | In use |
 | 186 | [A node that is receiving a large record is not silent](186-a-node-that-is-receiving-is-not-silent.md) | In use |
 | 86 | [A region can go on without an excluded node](86-going-on-without-a-node.md) | In use |
 | 87 | [A region detects that it has started on empty disks, or on old ones](87-restored-regions.md) | In use |

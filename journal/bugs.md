@@ -698,3 +698,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-255, medium** (slow). **If a lane's gateway was replaced in a heal, a backlog on former members could take over a second to flow** (seed 50200210). Each new gateway spent a round trip learning who held it.
   A member now forwards the pull to a holder ([187](187-the-four-old-seeds.md#moves-in-a-heal)). Tests: `a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move`,
   `a_holder_that_was_forwarded_a_pull_sends_the_backlog_once`, and mutants 393 and 394.
+- **BUG-282, high** (memory). **A head acknowledged appends to shards that no topic has,** from a program that spoke the protocol itself, and kept cutoffs for them. Each cost memory, without bound
+  ([192](192-lanes-know-which-topics-exist.md)). Tests: `nothing_is_appended_to_a_shard_that_no_topic_has`, `no_cutoff_is_kept_for_a_topic_that_does_not_exist`, and mutants 412 and 413.

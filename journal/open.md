@@ -7,7 +7,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
-- Only the SDK checks that a topic's shard exists. A program that speaks the protocol itself can append to one that does not, within its grants.
 
 ## Stalls and other bugs
 
@@ -21,7 +20,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
 - A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
-- A node spends over 100 bytes of memory on each shard that has entries. With `--append all`, a program that speaks the protocol can name shards that no topic has: 10.8 million took a node to 1.5 GB. `--trim all` can grow a lane's cutoffs likewise, by reading.
+- A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
+- An append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why. The SDK refuses such an append before it is sent ([192](192-lanes-know-which-topics-exist.md)).
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
@@ -46,6 +46,8 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 ## Doubts
 
+- Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
+- A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
 - Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
 - In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. The cause is not known.

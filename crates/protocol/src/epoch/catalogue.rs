@@ -16,7 +16,7 @@ use sennit_wire::{
 };
 
 use crate::context::{NodeContext, RemoteRegions};
-use crate::log::RecordBuilder;
+use crate::log::{OnCommit, RecordBuilder};
 use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
@@ -111,6 +111,8 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
     if builder.state.catalogue.topics.is_empty() {
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
     }
+    let topic = definition.validate().expect("only valid definitions are logged");
+    builder.on_commit(OnCommit::SendShardCount(topic, definition.shards));
     builder.write_definition(ctx.now, &definition);
     change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
 }

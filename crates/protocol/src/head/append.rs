@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Stamp, Time, WRITER_WINDOW,
-    batch_entries,
+    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Stamp, Time, TopicId,
+    WRITER_WINDOW, batch_entries,
 };
 
 use super::Head;
@@ -140,7 +140,13 @@ impl Head {
         }
         match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
             (Err(refusal), _) => pending.refuse(ctx, &mut self.builder, refusal),
-            (Ok(count), Body::Batch(batch)) => self.write_batch(ctx, &pending, count, batch),
+            (Ok(Validated { unknown_topic: Some(topic), .. }), _) => {
+                self.query_topic(ctx, topic);
+                return Err((BlockedOn::Lane, pending));
+            }
+            (Ok(Validated { count, .. }), Body::Batch(batch)) => {
+                self.write_batch(ctx, &pending, count, batch)
+            }
             (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
                 return Err((BlockedOn::Lane, pending));
             }
@@ -155,13 +161,12 @@ impl Head {
         Ok(())
     }
 
-    /// Checks an append against the limits, its writer's fence and the space on disk. Returns how many entries it
-    /// has.
-    fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<u64, Refusal> {
+    /// Checks an append against the limits, its writer's fence and the space on disk.
+    fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<Validated, Refusal> {
         let append = &pending.append;
         let (layout, require) =
             (ctx.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
-        let mut count = 0;
+        let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
         let bytes = match &append.body {
             Body::Batch(batch) => {
                 for entry in batch_entries(batch) {
@@ -170,6 +175,9 @@ impl Head {
                     require(layout.lane_of(shard) == self.lane)?;
                     // The node may have checked the token's grants against the first entry alone.
                     require(count == 0 || !shard.holds_snapshots())?;
+                    if known.lacks(shard) {
+                        unknown_shard = Some(shard);
+                    }
                     count += 1;
                 }
                 batch.len()
@@ -183,6 +191,7 @@ impl Head {
                 // An append that is bound to conflict should trouble no other lane.
                 tagging.map_or(Ok(()), |tagging| self.builder.check_guards(tagging))?;
                 require(key.is_none_or(|key| key.since <= append.after))?;
+                unknown_shard = shards.iter().copied().find(|shard| known.lacks(*shard));
                 count = 1;
                 data.len() * shards.len()
             }
@@ -191,7 +200,9 @@ impl Head {
         pending.check_rights(ctx, &self.builder)?;
         let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
             && bytes as u64 <= ctx.store.max_append_bytes();
-        if fits && !self.pipeline.is_disk_full(ctx) { Ok(count as u64) } else { Err(Refusal::DiskFull) }
+        let validated =
+            Validated { count: count as u64, unknown_topic: unknown_shard.and_then(|it| it.topic()) };
+        if fits && !self.pipeline.is_disk_full(ctx) { Ok(validated) } else { Err(Refusal::DiskFull) }
     }
 
     /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
@@ -209,6 +220,13 @@ impl Head {
     }
 }
 
+/// An append that breaks no rule.
+struct Validated {
+    count: u64,
+    /// One that is not known to have a shard that the append names.
+    unknown_topic: Option<TopicId>,
+}
+
 /// What an append is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum BlockedOn {
@@ -218,8 +236,8 @@ pub(super) enum BlockedOn {
     Agreement,
     /// For an earlier batch, or for another lane's clock. This is rare.
     Clock,
-    /// For a silent lane to come back, or for this lane's keys to be fetched. Thousands may wait for this, so they
-    /// are tried again only when it happens.
+    /// For a silent lane to come back, for this lane's keys to be fetched, or for news of a topic. Thousands may wait
+    /// for this, so they are tried again only when it happens.
     Lane,
 }
 

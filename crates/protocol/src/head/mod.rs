@@ -13,6 +13,7 @@ mod append;
 mod key_clock;
 mod pipeline;
 mod read_index;
+mod topics;
 
 use std::collections::VecDeque;
 
@@ -169,6 +170,12 @@ impl Head {
                 self.answer_on_commit(from, id, Ok(answer))
             }
             Request::Trim { id, cutoffs, .. } => {
+                // Any number will do, since a trim of a topic that is not settled names every shard that it could have.
+                let mut topics = cutoffs.iter().flat_map(|it| &it.shards).filter_map(|shard| shard.topic());
+                if let Some(topic) = topics.find(|topic| self.builder.state.shard_counts.of(*topic) == 0) {
+                    self.query_topic(ctx, topic);
+                    return ctx.respond(from, Response::Retry { lane: self.lane });
+                }
                 let answer = trim_shards(ctx, &mut self.builder, &cutoffs).map(|()| Response::Trimmed { id });
                 self.answer_on_commit(from, id, answer)
             }
@@ -257,7 +264,12 @@ impl Head {
             HeadMessage::ClockUpdate { from, clock_update, steps } => {
                 self.handle_clock_update(ctx, from, &clock_update, &steps)
             }
-            HeadMessage::Opened(lane) => self.handle_new_head(ctx, lane),
+            HeadMessage::Opened(lane) => {
+                self.handle_new_head(ctx, lane);
+                topics::send_shard_counts(ctx, log, lane, ..);
+            }
+            HeadMessage::TopicQuery(lane, topic) => topics::send_shard_counts(ctx, log, lane, topic..=topic),
+            HeadMessage::ShardCounts(counts) => self.handle_shard_counts(ctx, counts),
             HeadMessage::Progress(lane, progress) => {
                 if self
                     .epoch_advancer
@@ -474,6 +486,11 @@ impl Head {
                 ctx.respond(to, response)
             }
             OnCommit::SendSteps(to, steps) => self.outbox.add_encoded(to, steps),
+            OnCommit::SendShardCount(topic, shards) => {
+                for lane in (0..ctx.layout.lanes).map(Lane) {
+                    ctx.send_to_head(lane, HeadMessage::ShardCounts(vec![(topic, shards)]));
+                }
+            }
             OnCommit::SendStampUnknown(lane, stamp) => {
                 ctx.send_to_head(lane, HeadMessage::StampUnknown(stamp))
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use sennit_wire::{
     AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout, Position,
     Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
-    TopicDefinition, Trailing, Wire, watermark,
+    TopicDefinition, TopicId, Trailing, Wire, watermark,
 };
 
 use super::Log;
@@ -33,6 +33,8 @@ pub(crate) enum OnCommit {
     SendSteps(Lane, Bytes),
     /// Tell a lane that this one never issued the stamp.
     SendStampUnknown(Lane, Stamp),
+    /// Tell every lane how many shards a topic has.
+    SendShardCount(TopicId, u32),
 }
 
 impl OnCommit {

@@ -1,6 +1,6 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
-use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, Wire};
+use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, TopicId, Wire};
 
 use super::atomic::AtomicMessages;
 use super::retention::{Horizons, Usage};
@@ -25,6 +25,10 @@ pub enum HeadMessage {
     Usage(Lane, Box<Usage>),
     /// From the epoch lane: what retention lets go of.
     Horizons(Box<Horizons>),
+    /// To the epoch lane: a client has named a shard of this topic that the sender does not know.
+    TopicQuery(Lane, TopicId),
+    /// From the epoch lane: topics that it has committed, with their counts of shards.
+    ShardCounts(Vec<(TopicId, u32)>),
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

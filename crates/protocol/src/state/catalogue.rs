@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Origin, Principal, Retain, TopicDefinition, TopicId, Wire};
+use sennit_wire::{Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
@@ -60,6 +60,27 @@ pub(crate) enum CatalogueChange {
     Logged(Origin, TopicDefinition),
     LoggedFor(u8),
     CreatedBy(Principal),
+}
+
+/// The topics that one lane has heard of. It may be behind the catalogue, so it can only prove that a shard exists.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct ShardCounts(BTreeMap<TopicId, u32>);
+
+impl ShardCounts {
+    /// Zero for a topic that the lane has not heard of.
+    pub fn of(&self, topic: TopicId) -> u32 {
+        self.0.get(&topic).copied().unwrap_or(0)
+    }
+
+    /// Whether the shard is a topic's by its id, and that topic is not known to have it.
+    #[inline]
+    pub fn lacks(&self, shard: Shard) -> bool {
+        shard.topic().is_some_and(|topic| shard.number() >= self.of(topic))
+    }
+
+    pub fn raise(&mut self, topic: TopicId, shards: u32) {
+        self.0.insert(topic, shards.max(self.of(topic)));
+    }
 }
 
 pub(crate) fn bit(origin: Origin) -> u16 {

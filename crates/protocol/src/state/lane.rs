@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use sennit_storage::{Archive, Upload};
 use sennit_wire::{
     Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings, RegionUuid,
-    Stamp, Wire,
+    Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
 use super::agreements::{AgreementBatch, AgreementLog};
-use super::catalogue::{Catalogue, CatalogueChange};
+use super::catalogue::{Catalogue, CatalogueChange, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
@@ -41,6 +41,7 @@ pub(crate) struct LaneState {
     pub archives: Archives,
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
+    pub shard_counts: ShardCounts,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -64,6 +65,8 @@ pub(crate) enum Change {
     /// The next object of this origin's stream is in the bucket.
     Archive(Origin, Box<Upload>),
     Settings(Box<RegionSettings>),
+    /// The topic has at least this many shards.
+    ShardCount(TopicId, u32),
 }
 
 impl Change {
@@ -112,6 +115,7 @@ impl LaneState {
                 }
                 self.settings = *settings;
             }
+            Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Epoch, Generation, Key, Lane, Origin, Position, ReadAnswer, Receipt,
-    Refusal, Request, Response, Selection, Sequence, Shard, Stamp, WRITER_WINDOW, WriterId, put_batch_entry,
+    Anchor, Append, AppendId, Body, Epoch, Generation, Key, Lane, NewTopic, Origin, Position, ReadAnswer,
+    Receipt, Refusal, Request, Response, Retain, Selection, Sequence, Shard, SharedCutoff, Stamp, TopicId,
+    WRITER_WINDOW, WriterId, put_batch_entry,
 };
 
 use super::process::Event;
 use super::region::Region;
-use super::requests::{WRITER, atomic, batch, read};
+use super::requests::{WRITER, atomic, batch, payload, read};
 use crate::messages::{ClockUpdate, HeadMessage, Message};
 
 fn region() -> Region {
@@ -166,4 +167,63 @@ fn the_answers_to_fences_count_against_a_stalled_lane_s_room() {
     region.run();
     region.paused.insert(1);
     assert!((0..1100).any(|_| region.ask(0, fence.clone()) == Some(Response::Retry { lane: Lane(0) })));
+}
+
+fn batch_to(shard: Shard) -> Append {
+    let mut bytes = Vec::new();
+    put_batch_entry(&mut bytes, shard, &payload(batch(0, 0).id));
+    Append { body: Body::Batch(bytes.into()), ..batch(0, 0) }
+}
+
+fn assert_is_appended(region: &mut Region, shard: Shard) {
+    let answer = region.ask(0, Request::Append(batch_to(shard)));
+    assert!(matches!(answer, Some(Response::Receipt { receipt: Receipt::Stamped(_), .. })), "{answer:?}");
+}
+
+/// Creates `orders`, with one shard, in a region of one lane. Node 2 leads the epoch lane.
+fn create_orders(region: &mut Region) -> TopicId {
+    region.place(1, &[2, 1]);
+    region.run();
+    let topic = NewTopic { name: "orders".into(), shards: 1, retain: Retain::Default };
+    assert!(matches!(region.ask(1, Request::CreateTopic { id: 0, topic }), Some(Response::Topics { .. })));
+    TopicId::of("orders").unwrap()
+}
+
+#[test]
+fn nothing_is_appended_to_a_shard_that_no_topic_has() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let (orders, other) = (create_orders(&mut region), TopicId::of("other").unwrap());
+    for shard in [orders.shard(1), other.shard(0)] {
+        let shards = [Shard(0), shard].into_iter().collect();
+        let body = Body::Atomic { tagging: None, shards, key: None, data: Default::default() };
+        for append in [batch_to(shard), Append { body, ..atomic(WRITER, 0, &[0]) }] {
+            assert_eq!(region.ask(0, Request::Append(append)), None);
+        }
+    }
+    region.wait(Duration::from_secs(3));
+    assert_eq!(region.truth.log(Lane(0)).last().unwrap().stream_state().entries, 0);
+    assert_is_appended(&mut region, orders.shard(0));
+}
+
+#[test]
+fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let (orders, other) = (create_orders(&mut region), TopicId::of("other").unwrap());
+    let mut trim = |shard| {
+        let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
+        region.ask(0, Request::Trim { id: 0, lane: Lane(0), cutoffs })
+    };
+    assert_eq!(trim(other.shard(0)), Some(Response::Retry { lane: Lane(0) }));
+    assert_eq!(trim(orders.shard(7)), Some(Response::Trimmed { id: 0 }));
+}
+
+#[test]
+fn a_new_head_takes_appends_to_a_topic_while_the_epoch_lane_is_silent() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let orders = create_orders(&mut region);
+    region.wait(Duration::from_millis(100));
+    region.paused.insert(2);
+    region.place(0, &[1, 0]);
+    region.run();
+    assert_is_appended(&mut region, orders.shard(0));
 }
