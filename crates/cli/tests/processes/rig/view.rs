@@ -62,8 +62,9 @@ impl View {
                 && history.short_ranges == 0
                 && silent.iter().all(|node| history.unheard.contains(node))
         };
+        let revision = self.reports().map(|report| report.settings.revision).max();
         let mut joined = self.reports().filter(|report| members().any(|node| node == report.node));
-        joined.all(|report| has_copies(&report.history))
+        joined.all(|report| has_copies(&report.history) && Some(report.settings.revision) == revision)
             && self.leader().is_some()
             && self.lanes().count() > 0
             && self.lanes().all(is_whole)
