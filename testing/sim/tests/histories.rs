@@ -128,6 +128,7 @@ fn an_excluded_node_that_returns_with_another_history_disturbs_nothing() {
             kept.extend(append(&mut world, session, 3));
             assert_eq!(visible(&mut world, EAST), kept, "after {controllers} controllers");
             assert!(!world.status().healthy);
+            assert!(!world.run_at_most(20 * SECOND, |world| world.replicas(EAST, LANE).contains(&absent)));
             let complaints = complaints(&mut world);
             assert!(!complaints.is_empty() && complaints.iter().all(|it| it.starts_with("east-2 ")));
             power_cut(&mut world, EAST);

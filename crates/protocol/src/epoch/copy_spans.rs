@@ -43,3 +43,19 @@ impl Successions {
         admitted.map(|it| it.succession).filter(is_new).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::CopySpan;
+
+    #[test]
+    fn a_lane_that_missed_a_succession_is_trusted_as_far_as_another_region_has_admitted() {
+        let (origin, first) = (Origin(1), ControllerEpoch::default().next(0));
+        let lane_in = |controller_epoch| {
+            let span = CopySpan { origin, controller_epoch, closed: Epoch(u64::MAX), is_final: false };
+            LaneProgress { spans: vec![span], ..LaneProgress::default() }
+        };
+        assert_eq!(agreed(&[lane_in(first), lane_in(first.next(0))], origin, Epoch(7)), Epoch(7));
+    }
+}
