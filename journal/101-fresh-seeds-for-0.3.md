@@ -21,6 +21,9 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | Open |
 | 8f15ef4, with S36 to S39 fixed | from 44,000,000 and 60,000,000 | 87,632 | 2 | S40 |
 | 8c87c14 | from 45,000,000 | 8,082 | 1 | BUG-192 |
+| Just before 8f8a804 | from 71,000,000 | 6,821 | 1 | BUG-281 |
+| 8f8a804 | from 80,000,000 | 54,000 | 9 | BUG-208, 254, 281 and 290, and one fault of the simulator. BUG-290 hung seven of sixteen machines, whose seeds are not counted. |
+| 2b08fa1 | from 90,000,000 | 9,700 | 0 | |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.
@@ -51,7 +54,9 @@ So the node keeps it, and `RangeMap::is_loss` decides whether readers and `statu
 
 ## The mutants
 
-We ran all 173 once, at d758038. `testing/mutants/run` repeats that. Most that the simulator catches fall within 100 seeds.
+All 260 are now caught. One run at b87788c left four, which were then fixed and run again, with the four that are newer.
+
+Before that, we ran all 173 once, at d758038. `testing/mutants/run` repeats that. Most that the simulator catches fall within 100 seeds.
 
 | Mutants | Outcome |
 |---|---|

@@ -16,7 +16,7 @@ suspect out of that commit at a time, and then wrote a script of what was left.
 The first and third need the balancer's successor, and moves that start the new member's feeds before they end the old one's. The second needed [a shorter way to the backlog](#moves-in-a-heal), which
 makes the script of the first two pass. The third's script still fails, and is listed in [open.md](open.md). Before that fix, 1 of 2,400 fresh seeds with limited links found the first.
 
-**The fourth is not the balancer's,** and [188](188-a-clients-reads-share-its-link-fairly.md) fixes it.
+**The fourth is not the balancer's,** and [189](189-a-clients-reads-share-its-link-fairly.md) fixes it.
 
 **A wrong guess** was that a backlog on several former members made heals slow by itself. Only its first epoch is needed for entries to flow, and that costs one more round trip.
 

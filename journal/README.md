@@ -193,8 +193,9 @@ Older entries use earlier words:
 | 80 | [The operator's recipes run as faults, and a history says what must be kept](80-recipes-are-faults.md) | In use |
 | 101 | [What each run of fresh simulator seeds found in 0.3](101-fresh-seeds-for-0.3.md) | A measurement |
 | 187 | [Three of the four old seeds failed because lanes moved](187-the-four-old-seeds.md) | Open |
-| 188 | [A client's reads share its link by fair queueing](188-a-clients-reads-share-its-link-fairly.md) | In use |
+| 189 | [A client's reads share its link by fair queueing](189-a-clients-reads-share-its-link-fairly.md) | In use |
 | 188 | [Of ten changes to fault tests, four had made a test weaker](188-changed-fault-tests-reviewed.md) | A review |
+| 175 | [CI runs fixed seeds, in three stages](175-ci-runs-fixed-seeds-in-three-stages.md) | In use |
 | 190 | [Of thirteen more changes to fault tests, three had made a test weaker](190-a-second-review-of-changed-fault-tests.md) | A review |
 | 140 | [The targets for history, measured: rebuilds and replays are still short](140-the-targets-for-history-measured.md) |
 | 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) | In use |

@@ -675,7 +675,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-251, medium** (slow, never released). **A new gateway asked for 4 MiB of each lane's backlog at once,** however thin the link, and a restart wasted all that was queued. Only a copy that is
   keeping up now takes over a wide window ([187](187-the-four-old-seeds.md#the-thin-link)). Test: `a_thin_link_is_not_filled_with_repeats`, and mutant 389.
 - **BUG-252, medium** (slow). **A reader waited behind all the large pages of its client's other readers** (seed 50102030). A client's reads now share its link by
-  [fair queueing](188-a-clients-reads-share-its-link-fairly.md). Tests: `a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`, and mutant 390.
+  [fair queueing](189-a-clients-reads-share-its-link-fairly.md). Tests: `a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading`, and mutant 390.
 - **BUG-216, critical** (loss, by the recipe). **A read in a stopped region could end at once, with the error that means it has everything.** An operator would then have retired the only copy.
   Found by the independent audit. The shorter timeout for stopped regions is gone. Test: `a_read_in_a_stopped_region_gives_all_that_it_holds_however_slowly_admissions_come`.
 - **BUG-217, medium** (wrong refusal, never released). **A new client that first heard from a diverged node was told that the region had stopped.** Found by the independent audit.

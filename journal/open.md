@@ -2,7 +2,17 @@
 
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) has what was fixed.
 
+## Before 0.3.0 is released
+
+- 100,000 new seeds have yet to run on the final code ([101](101-fresh-seeds-for-0.3.md)).
+- [The audit](../testing/audit/README.md#results) must pass on a quiet machine. It has passed one seed and one scenario, and none since the last fixes. It has yet to recheck BUG-290, and the recipe that reads a diverged node.
+- These changes to tests have no independent review: those to the simulator's bucket checks and link model in 4806073, c04eb36 and 7b067a4, the auditor's own three, and the rig's wait for settings.
+- BUG-290, which was high, has no script.
+- The formats must be recorded again, and the changelog given its heading and the commit.
+
 ## Losses and wrong answers
+
+None is known that breaks a promise. These can surprise:
 
 - A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
@@ -14,6 +24,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
 - A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).
+- A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
@@ -33,6 +44,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - A bucket that is rolled back keeps its marker, so only the scrub or a read finds what it lacks, and its files of cutoffs are not written again until the next trim or change of head.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
+
 ## Missed targets
 
 - The main job costs what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
@@ -68,21 +80,19 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 - Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
+- A former member's suspect end (`doubtful_end`) may be needless now that successions are saved. No script fails without it alone.
 - Replays pick a replica at random, so twelve of them can take twice as long as an even spread would.
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
-
 - Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
 - Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
 - A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
+
 ## Not checked
 
-- [The audit](../testing/audit/README.md#results) has passed one seed and one scenario of 0.3.0, and none since its last fixes. The other runs were on an overloaded machine, or were not made.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Nothing that changed since 3175872 has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
-
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
-- Random seeds give each region its settings once. Only scripts change them later.
