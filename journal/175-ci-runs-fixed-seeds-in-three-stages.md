@@ -14,6 +14,8 @@ A run took 39 minutes on 32 cores, one step after another. It tried 2,000 new se
 | Run everything at once | Real clusters then share the CPU with compilers. At a load average of 150, two of their tests failed. |
 | **Builds and simulations first, and then real clusters in two groups** | Nothing that depends on time runs beside a large build. |
 
+A run now takes 11 minutes.
+
 Cargo runs test programs one at a time, and each ends with one slow test on one core. So the script asks cargo for the programs, and runs several at once.
 
 New seeds moved to `.ci/nightly`. A fixed seed still does something else after any change to the code, so a change can uncover an old bug. But the same commit always gives the same result.
@@ -24,7 +26,7 @@ Real processes cannot be made to repeat. We looked for the cause of each failure
 
 | Test | Cause |
 |---|---|
-| The operator's recipes | The stand-in for systemd started a node before the last one had closed its port. |
+| The operator's recipes | The stand-in for systemd started a node before the last one had closed its port. Our first fix waited in a pipeline, which failed when a thread vanished, and so started no node. |
 | A topic that fills its disk | Its limit lay inside the range of honest results. One run in six failed. |
 | Restoring from a bucket | It began before the nodes had learned of the bucket. |
 | An S3 server that fails | Probably, the test's own reader was still among evicted entries. |

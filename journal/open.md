@@ -6,7 +6,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - 100,000 new seeds have yet to run on the final code ([101](101-fresh-seeds-for-0.3.md)).
 - [The audit](../testing/audit/README.md#results) must pass on a quiet machine. It has passed one seed and one scenario, and none since the last fixes. It has yet to recheck BUG-290, and the recipe that reads a diverged node.
-- These changes to tests have no independent review: those to the simulator's bucket checks and link model in 4806073, c04eb36 and 7b067a4, the auditor's own three, and the rig's wait for settings.
+- These changes to tests have no independent review: those to the simulator's bucket checks and link model in 4806073, c04eb36 and 7b067a4, the auditor's own three, the rig's wait for settings, and the stand-in for systemd.
 - BUG-290, which was high, has no script.
 - The formats must be recorded again, and the changelog given its heading and the commit.
 
