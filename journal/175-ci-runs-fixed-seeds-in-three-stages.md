@@ -30,4 +30,5 @@ Real processes cannot be made to repeat. We looked for the cause of each failure
 | A topic that fills its disk | Its limit lay inside the range of honest results. One run in six failed. |
 | Restoring from a bucket | It began before the nodes had learned of the bucket. |
 | An S3 server that fails | Probably, the test's own reader was still among evicted entries. |
+| The check of dependencies | `cargo-deny` died of SIGBUS once, probably because another cargo rewrote a file that it had mapped. It now runs alone. |
 | Twelve replays on one link | Its limit assumed that a random choice of replicas comes out even. |
