@@ -399,3 +399,24 @@ fn a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write() {
     world.set_bucket_fault(EAST, BucketFault::default());
     world.finish();
 }
+
+/// BUG-291.
+#[test]
+fn status_never_says_that_a_bucket_has_everything_while_nobody_is_looking() {
+    let mut world = World::healthy(Shape::of(&[4], 1, 1));
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    append(&mut world, EAST, 1);
+    let watch = |world: &mut World| {
+        for _ in 0..5000 {
+            let status = world.status();
+            assert!(status.regions[0].bucket.as_ref().is_none_or(|it| it.lag_ms > 0), "{status}");
+            world.run_for(Duration::from_micros(200));
+        }
+    };
+    world.change_settings(EAST, false, |settings| settings.bucket = Some("s3://simulated".into())).unwrap();
+    watch(&mut world);
+    // Then no head is left to say what is waiting.
+    let heads = BTreeSet::from([0, 1].map(|lane| world.replicas(EAST, Lane(lane))[0]));
+    heads.into_iter().for_each(|head| world.crash(head));
+    watch(&mut world);
+}

@@ -98,7 +98,7 @@ pub struct RegionStatus {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct BucketStatus {
-    /// The longest that anything has been waiting to be in the backup. It is zero if the backup has everything.
+    /// The longest that anything has been waiting to be in the backup. It is zero only if the backup is known to have everything.
     pub lag_ms: u64,
     /// Since its nodes started.
     pub errors: u64,

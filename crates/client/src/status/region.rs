@@ -264,6 +264,10 @@ impl<'a> RegionReports<'a> {
                 ));
             }
         }
+        // Only a lane's head knows what it has yet to upload, and only once it has heard of the bucket.
+        let is_known = buckets().all(|it| it.is_set)
+            && self.cluster.layout().all_lanes().all(|lane| self.waiting(lane).is_none());
+        let lag_ms = if is_known { lag_ms } else { lag_ms.max(1) };
         is_used.then(|| BucketStatus { lag_ms, errors: buckets().map(|it| it.errors).sum() })
     }
 

@@ -32,7 +32,7 @@ use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
 use crate::messages::{ArchiveMessage, Message};
 use crate::replica::Replica;
-use crate::state::{Archives, Catalogue, LaneState, RegionUuids, RetentionState};
+use crate::state::{Archives, Catalogue, LaneState, Placement, RegionUuids, RetentionState};
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
 /// All that a restore needs to know of one lane, besides its objects.
@@ -136,7 +136,12 @@ impl Archiver {
     }
 
     pub fn report(&self, ctx: &NodeContext) -> BucketReport {
-        let oldest = self.archivists.values().filter_map(|it| it.waiting_since(ctx)).min();
+        // A head that has yet to look at its lane cannot say that nothing waits.
+        let waiting_since = |(lane, placement): (Lane, &Placement)| match self.archivists.get(&lane) {
+            Some(archivist) => archivist.waiting_since(ctx),
+            None => (ctx.store.options().has_bucket && placement.head() == ctx.me).then_some(ctx.now),
+        };
+        let oldest = ctx.map.placements().filter_map(waiting_since).min();
         let lag = oldest.map(|since| ctx.now - since);
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
