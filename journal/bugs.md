@@ -685,7 +685,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-219, medium** (misleading). **One old data folder among a restored cluster's nodes stopped another region, and nothing named it.** Found by the independent audit. A restored region's first
   controller epoch now has no ancestors. Test: `only_a_branch_that_has_committed_records_is_another_history`, and the audit's script by hand.
 - **BUG-290, high** (hang, never released). **A read of the last entries could spin for ever, holding its client's lock.** BUG-212's fix had a reader open itself again, which the reader inside a search
-  cannot do. Found by the independent audit, and by seeds that never ended. Only a reader's driver now reopens it. Test: the audit's `applications_retained`. It has no script.
+  cannot do. Found by the independent audit, and by seeds that never ended. Only a reader's driver now reopens it.
+  Tests: `a_read_of_the_last_entries_ends_though_a_short_copy_passes_to_a_new_controller`, and mutant 420.
 - **BUG-291, medium** (wrong answer, never released). **`status` could say that a bucket had everything when no head had looked:** for a tick after the bucket was set or a lane moved, and while a head was down.
   Found by a test of real processes, which then found the bucket empty. Test: `status_never_says_that_a_bucket_has_everything_while_nobody_is_looking`.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
