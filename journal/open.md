@@ -6,8 +6,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 - 100,000 new seeds have yet to run on the final code ([101](101-fresh-seeds-for-0.3.md)).
 - [The audit](../testing/audit/README.md#results) must pass on a quiet machine. It has passed one seed and one scenario, and none since the last fixes. It has yet to recheck BUG-290, and the recipe that reads a diverged node.
-- These changes to tests have no independent review: those to the simulator's bucket checks and link model in 4806073, c04eb36 and 7b067a4, the auditor's own three, the rig's wait for settings, and the stand-in for systemd.
-- BUG-290, which was high, has no script.
 - The formats must be recorded again, and the changelog given its heading and the commit.
 
 ## Losses and wrong answers
@@ -95,4 +93,6 @@ None is known that breaks a promise. These can surprise:
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
+- The three checks that [the last review](190-a-second-review-of-changed-fault-tests.md#the-last-changes-before-030) made stricter have had no reviewer of their own.
+- A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.

@@ -57,12 +57,12 @@ impl Archives {
         self.harmed.keys().any(|path| path.starts_with(&format!("{}-", region.0)))
     }
 
-    /// What the harmed objects held, but for those that are trimmed. Other files are left out.
-    pub fn take_harmed(&mut self) -> Vec<(String, Bytes)> {
+    /// What the selected harmed objects held, but for those that are trimmed. Other files are left out.
+    pub fn take_harmed(&mut self, select: impl Fn(&str) -> bool) -> Vec<(String, Bytes)> {
         let is_needed = |(path, _): &(String, Bytes)| {
             parse(path).is_some_and(|(key, last)| self.trimmed.get(&key).is_none_or(|it| last > *it))
         };
-        std::mem::take(&mut self.harmed).into_iter().filter(is_needed).collect()
+        self.harmed.extract_if(.., |path, _| select(path)).filter(is_needed).collect()
     }
 
     /// The region's committed objects that have untrimmed records, each with those.
@@ -238,7 +238,7 @@ pub fn unrepaired(world: &World, region: Origin) -> Option<String> {
         let mut next = store.trim(stream).index() + 1;
         while next <= store.archived(stream) {
             let verified = reader.verify(world.bucket(), next..=Index::MAX).expect("it does not fail");
-            if let Some(lost) = verified.lost.iter().find(|lost| !lost.has_stand_in) {
+            if let Some(lost) = verified.lost.first() {
                 return Some(format!("O6: a loss is not repaired: region {region} lacks {lost}"));
             }
             next = verified.next;

@@ -134,7 +134,10 @@ impl Kept {
             let definition =
                 TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");
             let (topic, retain) = (definition.validate().expect("it is sound"), definition.retain());
-            let is_wanted = |choice| choice == Retain::Default || self.wanted.contains(&(topic, choice));
+            // A program on the real SDK tells the world nothing, and its topics have the default.
+            let is_untold = self.wanted.iter().all(|(of, _)| *of != topic);
+            let is_wanted =
+                |choice| self.wanted.contains(&(topic, choice)) || (is_untold && choice == Retain::Default);
             let choices = || definition.retention.choices();
             assert!(
                 choices().all(is_wanted) && choices().reduce(Retain::longer) == Some(retain),

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_wire::{Index, Origin, Stream, Time};
+use sennit_wire::{Index, NodeId, Origin, Stream, Time};
 
 use super::Faults;
 use crate::check::archives::{self, Archives, Snapshot};
@@ -142,8 +142,17 @@ impl Losses {
         let region = self.random.pick(&world.regions());
         let (repairable, others): (Vec<_>, Vec<_>) =
             (world.checks.archives.objects_of(region)).partition(|(_, stream, records)| {
-                records.clone().all(|it| has_other_copy(world, region, *stream, it))
+                records.clone().all(|it| has_other_copy(world, region, *stream, it, |_| true))
             });
+        // A node may rightly evict a record that it read just before the harm (O2). No system can repair that loss.
+        let is_safe = |stream, index| {
+            let is_keeper = |node| !Archives::has_just_read(world, node, stream, index);
+            has_other_copy(world, region, stream, index, is_keeper)
+        };
+        let mut at_risk: Vec<_> = (repairable.iter())
+            .filter(|(_, stream, records)| !records.clone().all(|it| is_safe(*stream, it)))
+            .map(|(path, stream, records)| (String::clone(path), *stream, records.clone()))
+            .collect();
         if repairable.is_empty() {
             return;
         } else if others.is_empty() && self.random.bool() {
@@ -167,6 +176,13 @@ impl Losses {
             world.run_for(ms(500));
             // An idle node may meet an injected sync failure only now.
             liveness::attend(world, faults);
+            at_risk.retain(|(path, stream, records)| {
+                let has_copy = records.clone().all(|it| has_other_copy(world, region, *stream, it, |_| true));
+                if !has_copy && world.put_back_object(path) {
+                    self.count("objects put back because their last copy was being evicted");
+                }
+                has_copy
+            });
             let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
             archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
         });
@@ -177,14 +193,16 @@ impl Losses {
     }
 }
 
-/// Whether one of the region's disks has the record, or another region that never trims has it somewhere. A node that
-/// has only just read it in the bucket may rightly be about to evict it (O2), and so does not count.
-fn has_other_copy(world: &World, region: Origin, stream: Stream, index: Index) -> bool {
-    let keepers = world
-        .nodes_of(region)
-        .into_iter()
-        .filter(|node| !Archives::has_just_read(world, *node, stream, index));
-    let mut servers = keepers.filter_map(|node| world.server(node));
+/// Whether one of the region's disks that `counts` has the record, or another region that never trims has it somewhere.
+fn has_other_copy(
+    world: &World,
+    region: Origin,
+    stream: Stream,
+    index: Index,
+    counts: impl Fn(NodeId) -> bool,
+) -> bool {
+    let nodes = world.nodes_of(region).into_iter().filter(|node| counts(*node));
+    let mut servers = nodes.filter_map(|node| world.server(node));
     let has_it = |other: &Origin| *other != region && index <= world.checks.archives.archived(*other, stream);
     servers.any(|server| server.store().holds(stream, index..=index))
         || (!world.shape.may_trim() && world.regions().iter().any(has_it))

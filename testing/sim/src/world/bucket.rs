@@ -119,7 +119,17 @@ impl World {
     /// An operator finds copies of the objects that were harmed, and puts back those that are not trimmed.
     pub fn put_back_objects(&mut self) {
         trace!("the harmed objects are put back");
-        self.bucket.objects().extend(self.checks.archives.take_harmed());
+        self.bucket.objects().extend(self.checks.archives.take_harmed(|_| true));
+    }
+
+    /// The same, for one object. Returns whether it was put back.
+    pub(crate) fn put_back_object(&mut self, path: &str) -> bool {
+        let Some((path, bytes)) = self.checks.archives.take_harmed(|it| it == path).pop() else {
+            return false;
+        };
+        trace!("{path} is put back");
+        self.bucket.objects().insert(path, bytes);
+        true
     }
 
     fn bucket_fault(&self, id: NodeId) -> BucketFault {
