@@ -403,9 +403,6 @@ fn a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write() {
 /// BUG-291.
 #[test]
 fn status_never_says_that_a_bucket_has_everything_while_nobody_is_looking() {
-    let mut world = World::healthy(Shape::of(&[4], 1, 1));
-    world.set_bucket_fault(EAST, BucketFault::DOWN);
-    append(&mut world, EAST, 1);
     let watch = |world: &mut World| {
         for _ in 0..5000 {
             let status = world.status();
@@ -413,10 +410,16 @@ fn status_never_says_that_a_bucket_has_everything_while_nobody_is_looking() {
             world.run_for(Duration::from_micros(200));
         }
     };
-    world.change_settings(EAST, false, |settings| settings.bucket = Some("s3://simulated".into())).unwrap();
-    watch(&mut world);
-    // Then no head is left to say what is waiting.
-    let heads = BTreeSet::from([0, 1].map(|lane| world.replicas(EAST, Lane(lane))[0]));
-    heads.into_iter().for_each(|head| world.crash(head));
-    watch(&mut world);
+    for (nodes, phase_ms) in [(1, 0), (1, 10), (4, 0), (4, 10)] {
+        let mut world = World::healthy(Shape::of(&[nodes], 1, 1));
+        world.set_bucket_fault(EAST, BucketFault::DOWN);
+        append(&mut world, EAST, 1);
+        world.run_for(Duration::from_millis(phase_ms));
+        world.change_settings(EAST, false, |it| it.bucket = Some("s3://simulated".into())).unwrap();
+        watch(&mut world);
+        // Then no head is left to say what is waiting.
+        let heads = BTreeSet::from([0, 1].map(|lane| world.replicas(EAST, Lane(lane))[0]));
+        heads.into_iter().for_each(|head| world.crash(head));
+        watch(&mut world);
+    }
 }
