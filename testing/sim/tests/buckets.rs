@@ -419,7 +419,9 @@ fn status_never_says_that_a_bucket_has_everything_while_nobody_is_looking() {
         watch(&mut world);
         // Then no head is left to say what is waiting.
         let heads = BTreeSet::from([0, 1].map(|lane| world.replicas(EAST, Lane(lane))[0]));
-        heads.into_iter().for_each(|head| world.crash(head));
+        heads.iter().for_each(|head| world.crash(*head));
+        watch(&mut world);
+        heads.iter().for_each(|head| world.start(*head));
         watch(&mut world);
     }
 }
