@@ -689,6 +689,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Tests: `a_read_of_the_last_entries_ends_though_a_short_copy_passes_to_a_new_controller`, and mutant 420.
 - **BUG-291, medium** (wrong answer, never released). **`status` could say that a bucket had everything when no head had looked:** for a tick after the bucket was set or a lane moved, and while a head was down.
   Found by a test of real processes, which then found the bucket empty. Test: `status_never_says_that_a_bucket_has_everything_while_nobody_is_looking`.
+- **BUG-292, low** (misleading). **`sennit fault` said that no `dev` was running, just after `status` had called its cluster healthy.** It now waits while the folder is locked. Found by the
+  independent audit. Test: `a_fault_waits_for_a_dev_that_is_still_starting`.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.

@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Weak;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Context, anyhow};
@@ -16,6 +16,8 @@ use sennit_lab::cluster::{Fault, LocalCluster};
 pub const NAME: &str = "control.sock";
 const MAX_REQUEST_BYTES: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 
 type Answer = Result<(), String>;
 
@@ -57,11 +59,23 @@ fn obey(caller: &UnixStream, cluster: &LocalCluster) -> anyhow::Result<()> {
 
 /// Returns once the fault has taken effect.
 pub fn send(dir: &Path, fault: &Fault) -> anyhow::Result<()> {
-    let mut dev = inside(dir, || UnixStream::connect(NAME))
+    let mut dev = connect(dir)
         .map_err(|_| anyhow!("faults need `sennit dev`, and none is running in {}", dir.display()))?;
     writeln!(dev, "{}", serde_json::to_string(fault)?)?;
     let answer: Answer = serde_json::from_reader(dev).context("`sennit dev` stopped before it answered")?;
     answer.map_err(|error| anyhow!(error))
+}
+
+/// The nodes can be healthy a moment before the socket is there, but `dev` has locked the folder by then.
+fn connect(dir: &Path) -> io::Result<UnixStream> {
+    let began = Instant::now();
+    loop {
+        let is_running = fs::File::open(dir)?.try_lock_shared().is_err();
+        match inside(dir, || UnixStream::connect(NAME)) {
+            Err(_) if is_running && began.elapsed() < START_TIMEOUT => thread::sleep(CONNECT_INTERVAL),
+            connected => return connected,
+        }
+    }
 }
 
 /// A socket's path may be only about 100 bytes long, so it is named from inside its folder.

@@ -216,3 +216,21 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     assert_eq!(read.stdout.lines().map(data).collect::<Vec<_>>(), ["open", "unshipped"]);
     assert_eq!(until_read(shell, "far", 3).await, ["open", "deposit", "spend"]);
 }
+
+/// BUG-292. The test stands where `dev` does between starting its nodes and listening for faults.
+#[tokio::test]
+async fn a_fault_waits_for_a_dev_that_is_still_starting() {
+    let folder = Scratch::new();
+    let shell = folder.shell();
+    shell.run("init --dir .sennit east=127.0.0.1:1").await.succeeds();
+    let dir = std::fs::File::open(shell.path(".sennit")).unwrap();
+    dir.lock().unwrap();
+    let mut fault = shell.spawn("fault heal");
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let listener = tokio::net::UnixListener::bind(shell.path(".sennit/control.sock")).unwrap();
+    tokio::select! {
+        biased;
+        caller = listener.accept() => drop(caller.unwrap()),
+        status = fault.status() => panic!("it gave up, with {status:?}"),
+    }
+}
