@@ -251,6 +251,11 @@ def groups_process_once(record):
             yield wrong and f"on {shard}, the group {region} committed {wrong[0]} when {wrong[1]} was due"
             skipped = set(names) - set(done["roving", shard])
             yield skipped and f"the group that moves skipped {min(skipped)}"
+        # Another region's group may have committed more since, but what has arrived must begin that region's order.
+        for home in record.marks["stock"]:
+            for shard, names in home["work"].items():
+                got = done[home["region"], shard]
+                yield got != names[:len(got)] and f"on {shard}, {region} has results of the group {home['region']} that repeat or skip"
         copies = Counter(name for name, _, _ in stock["results"])
         for commit in record.marks["commit"]:
             # Taking stock makes commits too, which need not have reached the other regions.
