@@ -3,7 +3,7 @@
 Times are as a client saw them, so they include this harness's own delays.
 """
 
-from itertools import permutations
+from itertools import pairwise, permutations
 from math import inf
 from statistics import median
 
@@ -16,6 +16,14 @@ def limit(seconds):
         check.limit_s = seconds
         return check
     return mark
+
+
+def longest_silence(leg, ended):
+    """A witness follows a busy region for 3 s at a time, so it waits for entries and not for an end. To stop sooner is to fail."""
+    if leg.ended < min(ended, leg.at + 2.9):
+        return inf
+    times = [leg.at, *(got.at for got in leg.deliveries), leg.ended]
+    return max(later - earlier for earlier, later in pairwise(times) if earlier < ended)
 
 
 def local_waits(record, began, ended, adapters=("python", "http", "cli")):
@@ -33,7 +41,10 @@ def local_waits(record, began, ended, adapters=("python", "http", "cli")):
         if any(leg.reached_end for leg in legs):
             for leg in legs:
                 if began < leg.at < ended and leg.adapter in adapters and not leg.travels:
-                    yield (leg.ended - leg.at if leg.reached_end else inf), leg.at, f"a read by {reader}"
+                    if reader.startswith("last-") and leg is not legs[-1]:
+                        yield longest_silence(leg, ended), leg.at, f"a delivery to {reader}"
+                    else:
+                        yield (leg.ended - leg.at if leg.reached_end else inf), leg.at, f"a read by {reader}"
 
 
 def acknowledged_between(record, region, began, ended):
