@@ -5,7 +5,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 ## Before 0.3.0 is released
 
 - 100,000 new seeds have yet to run on the final code ([101](101-fresh-seeds-for-0.3.md)).
-- [The audit](../testing/audit/README.md#results) must pass on a quiet machine. It has passed one seed and one scenario, and none since the last fixes. It has yet to recheck BUG-290, and the recipe that reads a diverged node.
+- Two checks of [the audit](../testing/audit/README.md#results) were mended by the auditor, and have no independent review: `groups_process_once`, and the timing of witnesses in `local_waits`.
 - The formats must be recorded again, and the changelog given its heading and the commit.
 
 ## Losses and wrong answers
@@ -60,7 +60,7 @@ None is known that breaks a promise. These can surprise:
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
 - Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
-- In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. The cause is not known.
+- In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. The cause is not known. In seven at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
 - `status` is healthy, with no upload lag, until the scrub finds a lost object. A restore was refused for up to 25 s meanwhile, with a small bucket.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
@@ -88,6 +88,7 @@ None is known that breaks a promise. These can surprise:
 
 ## Not checked
 
+- After BUG-291 and BUG-292 were fixed, the audit repeated only its probes, `bucket` and `bucket_losses`. Its three scenarios with mended checks were judged again, and not run again.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Nothing that changed since 3175872 has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
