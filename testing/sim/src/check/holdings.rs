@@ -101,10 +101,11 @@ impl Holdings {
         }
         disk.held.resize(streams(world).count(), Ranges::new());
         for (stream, before) in streams(world).zip(&mut disk.held) {
+            // A head commits a trim even if it holds none of those records.
+            let trimmed = self.trimmed.entry((region, stream)).or_default();
+            *trimmed = store.trim(stream).index().max(*trimmed);
             if !store.held(stream).eq(before.iter().cloned()) {
                 judge_truth(world, node, store, stream);
-                let trimmed = self.trimmed.entry((region, stream)).or_default();
-                *trimmed = store.trim(stream).index().max(*trimmed);
                 let before = std::mem::replace(before, store.held(stream).collect());
                 let (kept_from, seen) =
                     (*trimmed + 1, LazyCell::new(|| Archives::seen_by(world, node, stream)));
@@ -134,7 +135,12 @@ impl Holdings {
         for other in world.all_nodes().filter(|other| *other != node && world.region_of(*other) == region) {
             let is_excused = self.has_lost_within(world.now(), other, VOUCH_TIMEOUT);
             let store = world.server(other).map(Server::store);
-            let believes = |index| store.is_none_or(|store| has_or_trimmed(store, *stream, index));
+            // A voucher that has restarted since may find the records in its tail again.
+            let believes = |index| {
+                store.is_none_or(|it| {
+                    has_or_trimmed(it, *stream, index) || has_record(world, it, *stream, index)
+                })
+            };
             let is_present = world.nodes_of(region).contains(&other);
             let durable = match is_present && !is_excused && indexes.iter().copied().any(believes) {
                 true if self.is_flipped(other) && store.is_some() => vec![true; last as usize],
