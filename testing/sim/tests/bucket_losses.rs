@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_protocol::restore::Backup;
-use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Shape, World};
+use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Party, Shape, World};
 use sennit_wire::{Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -474,4 +474,25 @@ fn a_lost_replacement_does_not_hide_its_originals() {
         assert!(objects(&world).len() > count, "{harm:?} was not repaired");
         assert_eq!(restored(&mut world), appends, "{harm:?}");
     }
+}
+
+/// BUG-293.
+#[test]
+fn a_head_that_was_cut_off_before_the_first_object_marks_no_other_bucket() {
+    let mut world = World::healthy(Shape::of(&[4], 1, 1));
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://simulated".into())).unwrap();
+    world.run_for(11 * SECOND);
+    let deposed = world.replicas(EAST, Lane(1))[0];
+    for other in world.nodes_of(EAST).into_iter().filter(|it| *it != deposed) {
+        world.cut(Party::Node(deposed), Party::Node(other));
+        world.cut(Party::Node(other), Party::Node(deposed));
+    }
+    world.give_other_bucket(deposed);
+    world.run_for(2 * SECOND);
+    world.set_bucket_fault(EAST, BucketFault::default());
+    append(&mut world, 10);
+    world.run_for(15 * SECOND);
+    assert!(world.paths_of(EAST).len() > 1, "the others uploaded nothing");
+    assert_eq!(world.take_other_bucket(deposed), 0);
 }

@@ -4,7 +4,7 @@
 //! every node a wrong one at once. So nodes wait for a marker that has gone missing, for as long as it takes. Only the
 //! epoch lane's head writes one, once most nodes miss it and none finds it, and only in two cases:
 //!
-//! - The region has never committed an object, so it has no true bucket to be mistaken about.
+//! - Most of the region's nodes know of no committed object, so it has no true bucket to be mistaken about.
 //! - An operator has just named a new bucket, or said that this one was emptied.
 //!
 //! Even then the head may mark a folder that only it sees. So each marker is random, and a lane commits an object only
@@ -38,6 +38,11 @@ fn is_majority(ctx: &NodeContext) -> bool {
     2 * markers(ctx).filter(|it| *it == ctx.store.marker()).count() > markers(ctx).count()
 }
 
+/// A node that is cut off has not heard of what the others have uploaded since.
+fn is_new_to_buckets(ctx: &NodeContext) -> bool {
+    2 * markers(ctx).count() > ctx.map.present_nodes().count() && !RangeMap::has_archives(ctx)
+}
+
 /// What each node that is up last found.
 fn markers(ctx: &NodeContext) -> impl Iterator<Item = Marker> {
     let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
@@ -59,7 +64,7 @@ impl MarkerWatch {
             && ctx.store.marker() == Marker::Absent
             && is_majority(ctx)
             && !markers(ctx).any(Marker::is_present)
-            && (is_ordered || !RangeMap::has_archives(ctx));
+            && (is_ordered || is_new_to_buckets(ctx));
         let id = is_to_be_written.then(|| ctx.random.u64(..));
         self.running = Some(ctx.store.check_marker(ctx.region_uuid(), id));
     }

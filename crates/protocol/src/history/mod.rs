@@ -285,7 +285,7 @@ impl HistoryKeeper {
             |it: &Replica| it.is_verified(ctx) && it.log().verified_generation(ctx) >= request.verified;
         let (stream, id) = (request.stream, request.id);
         let replica = replicas.get(usize::from(stream.lane.0)).filter(|it| is_verified(it))?;
-        if !ctx.map.is_serving(ctx.me.node) || !self.releaser.may_vouch(ctx.now, request) {
+        if !ctx.map.is_serving(ctx.me.node) {
             return None;
         }
         assert!(!replica.log().has_diverged(), "H1: a log that has diverged vouched for {stream:?}");
@@ -295,7 +295,10 @@ impl HistoryKeeper {
         );
         let trimmed = (0, replica.log().trimmed_through(stream.origin));
         let end = doubtful_end(ctx, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
-        let held = ctx.store.held(stream).map(|it| (request.first.max(*it.start()), end.min(*it.end())));
+        let held = self.releaser.vouchable(ctx.now, request).into_iter().flat_map(|part| {
+            let (first, last) = (*part.start(), end.min(*part.end()));
+            ctx.store.held(stream).map(move |it| (first.max(*it.start()), last.min(*it.end())))
+        });
         let is_durable = |&(first, last): &(Index, Index)| ctx.store.holds_durably(stream, first..=last);
         let parts = held.filter(|(first, last)| first <= last).filter(is_durable).chain([trimmed]).collect();
         Some(Vouch { id, parts })

@@ -3,13 +3,13 @@
 //! ```text
 //! releaser: stops vouching for the range ──VouchRequest──▶ each other holder
 //!           deletes it, if each record ◀─────Vouch──────── names the parts that it has on disk,
-//!           has `replicas` vouchers                        unless it is releasing some of them
+//!           has `replicas` vouchers                        but for those that it is releasing
 //! ```
 //!
 //! The records need not all have the same vouchers. A node releases whole extents, and other nodes' ranges end anywhere.
 //!
-//! H2: `replicas` copies remain, however many nodes release at once. Of those that succeed, take the one
-//! that began last. Its vouchers had not begun when they answered, so they are not among them.
+//! H2: `replicas` copies of a record remain, however many nodes release it at once. Of those that succeed, take
+//! the one that began last. Its vouchers had not begun when they answered, so they are not among them.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -50,11 +50,17 @@ impl Releaser {
             Some(PendingRelease { request, deadline: now + VOUCH_TIMEOUT, vouched: BTreeMap::new() });
     }
 
-    /// Whether a node that holds the range may say so.
-    pub fn may_vouch(&self, now: Time, request: &VouchRequest) -> bool {
-        self.pending(now).is_none_or(|own| {
-            own.stream != request.stream || own.last < request.first || request.last < own.first
-        })
+    /// The parts of the request that this node is not releasing, and so may vouch for. Some may be empty.
+    ///
+    /// To refuse a whole request that overlaps its own would have two nodes wait for each other for ever.
+    pub fn vouchable(&self, now: Time, request: &VouchRequest) -> Vec<RangeInclusive<Index>> {
+        match self.pending(now).filter(|own| own.stream == request.stream) {
+            None => vec![request.indexes()],
+            Some(own) => vec![
+                request.first..=request.last.min(own.first - 1),
+                request.first.max(own.last + 1)..=request.last,
+            ],
+        }
     }
 
     /// Returns the range once it may be deleted.
@@ -82,5 +88,27 @@ impl PendingRelease {
         let first = self.request.first.max(self.request.seen + 1);
         let later = after_ends.filter(|index| (first..=self.request.last).contains(index));
         later.map(vouchers).fold(vouchers(first), usize::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{Generation, Lane, Origin, Stream};
+
+    use super::*;
+
+    /// BUG-294. Two more nodes have every record, so each of these needs the other for what it is not releasing.
+    #[test]
+    fn nodes_whose_releases_overlap_still_vouch_for_the_rest() {
+        let (now, stream) = (Time(0), Stream { lane: Lane(0), origin: Origin(0) });
+        let request =
+            |first, last| VouchRequest { id: first, stream, first, last, seen: 0, verified: Generation(0) };
+        for (own, other, rest) in
+            [(request(1, 11), request(4, 82), 12..=82), (request(4, 82), request(1, 11), 1..=3)]
+        {
+            let mut releaser = Releaser::default();
+            releaser.begin(now, own);
+            assert!(releaser.vouchable(now, &other).into_iter().flatten().eq(rest));
+        }
     }
 }

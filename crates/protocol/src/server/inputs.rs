@@ -2,7 +2,8 @@
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
-    Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp,
+    Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request, Response, Routes,
+    Stamp,
 };
 
 use super::{Lifecycle, Server, led_epoch_lane};
@@ -274,7 +275,9 @@ impl Server {
         let is_current = self.controller.has_met_controller && !self.controller.divergence.is_stopped();
         let verified = self.replicas.iter().filter(|replica| is_current && replica.is_verified(ctx));
         let clock = verified.map(|replica| ctx.tip(replica.log().lane).clock).fold(Stamp::ZERO, Stamp::max);
-        let region_uuid = ctx.region_uuid();
+        // A disk with no history may be from a founding that came to nothing, and the region has another UUID since.
+        let is_known = self.controller.has_met_controller || ctx.map.has_history();
+        let region_uuid = if is_known { ctx.region_uuid() } else { RegionUuid::default() };
         self.ctx.respond(to, Response::Pong { clock, region_uuid });
     }
 

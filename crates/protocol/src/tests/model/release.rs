@@ -94,8 +94,9 @@ impl World {
             Action::Answer { node, id } => {
                 let (Node { releaser, now, held }, (_, request)) =
                     (&self.nodes[node], self.requests[id as usize]);
-                let held: Vec<_> = held.range(request.indexes()).copied().collect();
-                if releaser.may_vouch(*now, &request) && !held.is_empty() {
+                let vouchable = releaser.vouchable(*now, &request).into_iter().flatten();
+                let held: Vec<_> = vouchable.filter(|index| held.contains(index)).collect();
+                if !held.is_empty() {
                     self.vouches.insert((node, id, held));
                 }
             }
