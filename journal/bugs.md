@@ -696,7 +696,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-294, medium** (wasted space, never released). **Two nodes whose surplus ranges overlapped each refused to vouch for the other, for ever.** A node now vouches for the records that it is not releasing.
   Found by seed 111003353. Test: `nodes_whose_releases_overlap_still_vouch_for_the_rest`.
 - **BUG-295, medium** (wrong error, never released). **A disk from a founding that never committed a record made clients say that the region had been made anew.** A node now gives its UUID only with a
-  history or a controller. Found by seed 102025015. Test: `a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_a_new_region`.
+  history or a controller. Found by seed 102025015. Test: `a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region`.
+- **BUG-296, high** (stranded entries, never released). **Such a disk could win a lane's recovery,** if its founding had the higher controller epoch, and the nodes with the true log were then called diverged.
+  A founding now has no ancestors, as a restore has none. Found by that same test.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.

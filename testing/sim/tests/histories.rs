@@ -414,30 +414,37 @@ fn a_restore_gives_the_history_that_went_on() {
     assert_eq!(world.replay(EAST, &[0]), kept);
 }
 
-/// BUG-295.
+/// BUG-295 and 296. The first founding may have the higher controller epoch, and a record that it never committed.
 #[test]
-fn a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_a_new_region() {
-    let mut world = World::new(Shape::of(&[3], 1, 1), 1);
-    let nodes = world.nodes_of(EAST);
-    world.drop_messages(|it| it.replication().is_some());
-    world.run_for(Duration::from_secs(1));
-    let abandoned = world.disk(nodes[0]).clone();
-    world.clear_filter();
-    nodes.iter().for_each(|node| world.wipe(*node));
-    nodes.iter().for_each(|node| world.start(*node));
-    world.await_health();
-    let session = world.new_session(EAST);
-    let append = world.append(session, &[0]);
-    world.await_append(append).unwrap();
+fn a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region() {
+    for seed in 1..=8 {
+        let mut world = World::new(Shape::of(&[3], 1, 1), seed);
+        let nodes = world.nodes_of(EAST);
+        world.drop_messages(|it| it.replication().is_some());
+        world.run_for(SECOND);
+        let abandoned = world.disk(nodes[0]).clone();
+        world.clear_filter();
+        nodes.iter().for_each(|node| world.wipe(*node));
+        nodes.iter().for_each(|node| world.start(*node));
+        world.await_health();
+        let session = world.new_session(EAST);
+        let written = append(&mut world, session, 3);
+        let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
+        world.run_for(SECOND);
 
-    nodes.iter().for_each(|node| world.crash(*node));
-    world.restore(nodes[0], &abandoned);
-    world.start(nodes[0]);
-    let reader = world.read(session, &[0], Start::Beginning, Until::End);
-    world.run_for(Duration::from_secs(3));
-    assert_ne!(world.reading(reader).ending, Some(Err(ReadError::MadeAnew)));
-    nodes.iter().for_each(|node| world.start(*node));
-    world.await_health();
-    assert_eq!(world.replay(EAST, &[0]), [append]);
-    world.finish();
+        nodes.iter().for_each(|node| world.crash(*node));
+        world.restore(nodes[0], &abandoned);
+        world.start(nodes[0]);
+        world.run_for(3 * SECOND);
+        assert_eq!(world.reading(reader).ending, None, "seed {seed}");
+        nodes.iter().for_each(|node| world.start(*node));
+        world.run_for(3 * SECOND);
+        if !world.status().healthy {
+            world.wipe(nodes[0]);
+            world.start(nodes[0]);
+        }
+        world.await_health();
+        assert_eq!(world.replay(EAST, &[0]), written);
+        world.finish();
+    }
 }

@@ -33,7 +33,7 @@ use super::{Controller, send};
 use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::messages::{ControlMessage, Promise};
-use crate::state::{ClusterMap, Exclusion, MapVersion, Member, NodeState, Timeline};
+use crate::state::{Ancestry, ClusterMap, Exclusion, MapVersion, Member, NodeState, Timeline};
 
 pub(super) struct Bootstrap {
     promised_by: BTreeSet<Member>,
@@ -165,6 +165,7 @@ impl Controller {
 
     fn finish_bootstrap(&mut self, ctx: &mut NodeContext, bootstrap: Bootstrap) {
         let (promised_by, mut map) = (&bootstrap.nodes(), bootstrap.newest);
+        let mut ancestry = bootstrap.timeline.ancestry.with_child(self.promised);
         if !map.region_uuids.is_known(ctx.origin) {
             // The one node that knew the region may have lost its disk since its heartbeat.
             if !self.pending.found {
@@ -172,6 +173,8 @@ impl Controller {
             }
             tracing::info!("founding the region");
             map.region_uuids.0[ctx.origin] = RegionUuid(ctx.random.u64(1..));
+            // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.
+            ancestry = Ancestry::without_ancestors(self.promised);
         }
         tracing::info!(incarnation = ?self.promised, "forming the controller");
         if map.has_history() {
@@ -183,7 +186,7 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
-        map.ancestry = bootstrap.timeline.ancestry.with_child(self.promised);
+        map.ancestry = ancestry;
         map.controllers = vec![ctx.me];
         for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {
             map.nodes.entry(info.id).or_insert_with(|| (info.clone(), NodeState::Serving));
