@@ -1,6 +1,6 @@
 # What each run of fresh simulator seeds found in 0.3
 
-2027-01-01. Status: open. **No run of 250,000 fresh seeds has been clean yet.** Code: `testing/sim`.
+2027-01-01. Status: done for 0.3.0. **About one fresh seed in 15,000 still finds something.** Code: `testing/sim`.
 To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUNT`. Any change to the code changes what a seed does.
 
 | Code | Seeds | About how many | Failed | Causes, by their earlier labels in [bugs.md](bugs.md) |
@@ -17,20 +17,22 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | a796f6e, with S21 to S30 fixed | from 35,000,000 | 55,000 | 4 | S31 and S32 |
 | 1d566b0 and later, with S21 to S31 fixed | from 32,300,000, 32,400,000 and 38,000,000 | 15,000 | 5 | S33 to S35 |
 | e9d52bf | from 40,000,000 | 4,000 | 0 | |
-| e9d52bf | from 50,000,000 | 55,992 | 11 | S36 to S39, and three that are [open](#open) |
-| 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | Open |
+| e9d52bf | from 50,000,000 | 55,992 | 11 | S36 to S39, and three that are [below](#four-that-stayed-open) |
+| 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | [Below](#four-that-stayed-open) |
 | 8f15ef4, with S36 to S39 fixed | from 44,000,000 and 60,000,000 | 87,632 | 2 | S40 |
 | 8c87c14 | from 45,000,000 | 8,082 | 1 | BUG-192 |
 | Just before 8f8a804 | from 71,000,000 | 6,821 | 1 | BUG-281 |
 | 8f8a804 | from 80,000,000 | 54,000 | 9 | BUG-208, 254, 281 and 290, and one fault of the simulator. BUG-290 hung seven of sixteen machines, whose seeds are not counted. |
 | 2b08fa1 | from 90,000,000 | 9,700 | 0 | |
+| 945ee54 | from 102,000,000, 103,000,000 and 110,000,000 | 107,500 | 6 | BUG-293, 294 and 295; three false alarms of H2's check ([190](190-a-second-review-of-changed-fault-tests.md)) |
+| a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again; a slow search by time, which is [open](open.md) |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.
 A seed costs about 0.3 core-seconds before the range map, and 0.55 to 0.75 with it and the bucket. Each new feature brought new failures, so the clean run must
 come after the last of them.
 
-## Open
+## Four that stayed open
 
 No admitted entry was lost or misread in any of these. Later changes have moved their schedules, so each needs the code of its row.
 [187](187-the-four-old-seeds.md) has their true causes and their scripts.

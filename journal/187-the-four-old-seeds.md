@@ -3,7 +3,7 @@
 2027-01-02. Status: open. Code: `controller/balance.rs`, `shipping/mirror.rs`, and the node's `transport/outbox.rs`.
 Repeat with `cargo test -p sennit-sim --test old_seeds -- --include-ignored`.
 
-**The problem.** The [four open seeds](101-fresh-seeds-for-0.3.md#open) passed only because later changes had moved their schedules. All four still fail at e9d52bf. We took one
+**The problem.** The [four open seeds](101-fresh-seeds-for-0.3.md#four-that-stayed-open) passed only because later changes had moved their schedules. All four still fail at e9d52bf. We took one
 suspect out of that commit at a time, and then wrote a script of what was left.
 
 | Seed | It passes at e9d52bf | Cause | On the present code |

@@ -691,8 +691,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Found by a test of real processes, which then found the bucket empty. Test: `status_never_says_that_a_bucket_has_everything_while_nobody_is_looking`.
 - **BUG-292, low** (misleading). **`sennit fault` said that no `dev` was running, just after `status` had called its cluster healthy.** It now waits while the folder is locked. Found by the
   independent audit. Test: `a_fault_waits_for_a_dev_that_is_still_starting`.
-- **BUG-293, low** (never released). **A head that was cut off before the region's first object could mark another bucket,** since it knew of none. It now needs to hear most of the nodes.
-  Found by seed 110501055. Test: `a_head_that_was_cut_off_before_the_first_object_marks_no_other_bucket`.
+- **BUG-293, low** (never released). **A head that was cut off before the region's first object could mark another bucket,** since it knew of none. It now needs to hear most of the nodes, and every lane.
+  Found by seeds 110501055 and 104018887. Test: `a_head_that_was_cut_off_before_the_first_object_marks_no_other_bucket`.
 - **BUG-294, medium** (wasted space, never released). **Two nodes whose surplus ranges overlapped each refused to vouch for the other, for ever.** A node now vouches for the records that it is not releasing.
   Found by seed 111003353. Test: `nodes_whose_releases_overlap_still_vouch_for_the_rest`.
 - **BUG-295, medium** (wrong error, never released). **A disk from a founding that never committed a record made clients say that the region had been made anew.** A node now gives its UUID only with a

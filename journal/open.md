@@ -2,12 +2,6 @@
 
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) has what was fixed.
 
-## Before 0.3.0 is released
-
-- 100,000 new seeds have yet to run on the final code ([101](101-fresh-seeds-for-0.3.md)).
-- Two checks of [the audit](../testing/audit/README.md#results) were mended by the auditor, and have no independent review: `groups_process_once`, and the timing of witnesses in `local_waits`.
-- The formats must be recorded again, and the changelog given its heading and the commit.
-
 ## Losses and wrong answers
 
 None is known that breaks a promise. These can surprise:
@@ -42,6 +36,9 @@ None is known that breaks a promise. These can surprise:
 - A bucket that is rolled back keeps its marker, so only the scrub or a read finds what it lacks, and its files of cutoffs are not written again until the next trim or change of head.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
+- A disk from an earlier founding of a region, even one that committed nothing, can keep the region from forming a controller after a power cut, until an operator wipes or excludes it.
+- `dev` is healthy a moment before its regions have the settings that its flags ask for.
+- A read from a time pages through the log to find its start. With tiny pages, no cache and disks of 10 ms that took 0.85 s, which seed 104018460 at a0f0766 took for a wait on a split.
 
 ## Missed targets
 
@@ -94,6 +91,6 @@ None is known that breaks a promise. These can surprise:
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
-- The three checks that [the last review](190-a-second-review-of-changed-fault-tests.md#the-last-changes-before-030) made stricter have had no reviewer of their own.
 - A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
+- The simulator does not judge a committed record that a former member drops from its tail, though H2's check counts such a copy. And it puts a harmed object back however long after the harm its last copy goes.

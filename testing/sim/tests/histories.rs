@@ -439,7 +439,8 @@ fn a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region() {
         assert_eq!(world.reading(reader).ending, None, "seed {seed}");
         nodes.iter().for_each(|node| world.start(*node));
         world.run_for(3 * SECOND);
-        if !world.status().healthy {
+        // If its founding has the higher number, an operator must choose between the two.
+        if world.server(nodes[1]).unwrap().report().controller.diverged == [nodes[0]] {
             world.wipe(nodes[0]);
             world.start(nodes[0]);
         }

@@ -38,9 +38,11 @@ fn is_majority(ctx: &NodeContext) -> bool {
     2 * markers(ctx).filter(|it| *it == ctx.store.marker()).count() > markers(ctx).count()
 }
 
-/// A node that is cut off has not heard of what the others have uploaded since.
+/// A node that is cut off has not heard of what the others have uploaded since. Nor does a lane that is not serving say.
 fn is_new_to_buckets(ctx: &NodeContext) -> bool {
-    2 * markers(ctx).count() > ctx.map.present_nodes().count() && !RangeMap::has_archives(ctx)
+    2 * markers(ctx).count() > ctx.map.present_nodes().count()
+        && ctx.layout.all_lanes().all(|lane| RangeMap::is_serving(ctx, lane))
+        && !RangeMap::has_archives(ctx)
 }
 
 /// What each node that is up last found.

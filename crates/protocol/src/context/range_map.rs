@@ -13,7 +13,7 @@ use sennit_wire::{
 };
 
 use super::{NodeContext, RemoteRegions};
-use crate::state::{Holding, Inventory, RangeState};
+use crate::state::{Holding, Inventory, Placement, RangeState};
 
 #[derive(Default)]
 pub(crate) struct RangeMap {
@@ -85,6 +85,13 @@ impl RangeMap {
     /// How far any node knows the stream to be in the bucket.
     pub fn archived(ctx: &NodeContext, stream: Stream) -> Index {
         Self::current_holdings(ctx, stream).map(|holding| holding.archived).max().unwrap_or(0)
+    }
+
+    /// Whether some node that is up has seen the lane's present generation commit.
+    pub fn is_serving(ctx: &NodeContext, lane: Lane) -> bool {
+        let mut ranges = Self::current_holdings(ctx, ctx.local(lane)).flat_map(|holding| &holding.ranges);
+        ctx.map.placement(lane).is_some_and(Placement::is_active)
+            && ranges.any(|(_, state)| *state == RangeState::Growing)
     }
 
     /// Whether any lane is known to have committed an object.

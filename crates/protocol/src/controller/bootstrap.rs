@@ -33,7 +33,9 @@ use super::{Controller, send};
 use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::messages::{ControlMessage, Promise};
-use crate::state::{Ancestry, ClusterMap, Exclusion, MapVersion, Member, NodeState, Timeline};
+use crate::state::{
+    Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Timeline,
+};
 
 pub(super) struct Bootstrap {
     promised_by: BTreeSet<Member>,
@@ -174,7 +176,9 @@ impl Controller {
             tracing::info!("founding the region");
             map.region_uuids.0[ctx.origin] = RegionUuid(ctx.random.u64(1..));
             // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.
-            ancestry = Ancestry::without_ancestors(self.promised);
+            if bootstrap.timeline.committed == ControllerEpoch::default() {
+                ancestry = Ancestry::without_ancestors(self.promised);
+            }
         }
         tracing::info!(incarnation = ?self.promised, "forming the controller");
         if map.has_history() {

@@ -136,11 +136,10 @@ impl Holdings {
             let is_excused = self.has_lost_within(world.now(), other, VOUCH_TIMEOUT);
             let store = world.server(other).map(Server::store);
             // A voucher that has restarted since may find the records in its tail again.
-            let believes = |index| {
-                store.is_none_or(|it| {
-                    has_or_trimmed(it, *stream, index) || has_record(world, it, *stream, index)
-                })
-            };
+            let is_in_tail =
+                |store, index| !self.is_flipped(other) && has_record(world, store, *stream, index);
+            let believes =
+                |index| store.is_none_or(|it| has_or_trimmed(it, *stream, index) || is_in_tail(it, index));
             let is_present = world.nodes_of(region).contains(&other);
             let durable = match is_present && !is_excused && indexes.iter().copied().any(believes) {
                 true if self.is_flipped(other) && store.is_some() => vec![true; last as usize],
