@@ -25,7 +25,7 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 8f8a804 | from 80,000,000 | 54,000 | 9 | BUG-208, 254, 281 and 290, and one fault of the simulator. BUG-290 hung seven of sixteen machines, whose seeds are not counted. |
 | 2b08fa1 | from 90,000,000 | 9,700 | 0 | |
 | 945ee54 | from 102,000,000, 103,000,000 and 110,000,000 | 107,500 | 6 | BUG-293, 294 and 295; three false alarms of H2's check ([190](190-a-second-review-of-changed-fault-tests.md)) |
-| a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again; a slow search by time, which is [open](open.md) |
+| a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again, and BUG-297 |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.

@@ -699,6 +699,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   history or a controller. Found by seed 102025015. Test: `a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region`.
 - **BUG-296, high** (stranded entries, never released). **Such a disk could win a lane's recovery,** if its founding had the higher controller epoch, and the nodes with the true log were then called diverged.
   A founding now has no ancestors, as a restore has none. Found by that same test.
+- **BUG-297, low** (slow). **A read of the disk stopped wherever a segment met a pack,** so a replay over many small files took a round trip for every few records. Found by seeds 38009964 and 104018460,
+  whose readers then waited over half a second in a split. One job now joins those pages. Test: the store's model, and those seeds.
+- **BUG-298, low** (slow). **A reader's cursors that met a queue could leave one replica with three times another's share.** Each now goes where its reader has fewest.
+  Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.

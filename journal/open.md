@@ -38,7 +38,6 @@ None is known that breaks a promise. These can surprise:
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 - A disk from an earlier founding of a region, even one that committed nothing, can keep the region from forming a controller after a power cut, until an operator wipes or excludes it.
 - `dev` is healthy a moment before its regions have the settings that its flags ask for.
-- A read from a time pages through the log to find its start. With tiny pages, no cache and disks of 10 ms that took 0.85 s, which seed 104018460 at a0f0766 took for a wait on a split.
 
 ## Missed targets
 
@@ -76,7 +75,7 @@ None is known that breaks a promise. These can surprise:
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - A former member's suspect end (`doubtful_end`) may be needless now that successions are saved. No script fails without it alone.
-- Replays pick a replica at random, so twelve of them can take twice as long as an even spread would.
+- Replays of one lane pick a replica at random, so twelve of them can take twice as long as an even spread would.
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
 - Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
 - Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.

@@ -317,11 +317,12 @@ impl Calls {
 
     /// A replica's disk has a queue. A reader's cursors then share out the replicas among them, and each waits at its own.
     pub fn spread_or_wait(&mut self, now: Time, id: ReadId, view: &mut View) {
-        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial);
+        let call = self.calls.get(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial);
         if let Some(call) = call.filter(|call| {
             call.request.is_some() && call.turn == 0 && !call.is_spread && call.holders.is_empty()
         }) && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
-            && let turn @ 1.. = id.cursor as usize % view.replicas(lane).len().max(1)
+            && let turn @ 1.. = self.quietest_turn(CallId(id.cursor), view.replicas(lane), node)
+            && let Some(call) = self.calls.get_mut(&CallId(id.cursor))
         {
             view.outbox.push_back((node, Request::Cancel { cursor: id.cursor, lane }));
             call.turn = turn;
@@ -330,6 +331,23 @@ impl Calls {
         } else {
             self.wait_longer(now, id);
         }
+    }
+
+    /// How many places after `present` is the replica with the fewest of the same reader's other cursors. Ties go by the
+    /// cursor's number, so that readers of one lane spread too.
+    fn quietest_turn(&self, id: CallId, replicas: &[NodeId], present: NodeId) -> usize {
+        let siblings = self.owners.get(&self.calls[&id].mailbox).into_iter().flat_map(|owner| &owner.calls);
+        let others = siblings.filter(|it| **it != id).map(|it| &self.calls[it]);
+        let reads = others.filter(|it| it.read_stream.serial > 0);
+        let nodes: Vec<_> = reads.filter_map(|it| it.sent_to).collect();
+        let start = replicas.iter().position(|node| *node == present).unwrap_or(0);
+        let cursors = |turn: &usize| {
+            nodes.iter().filter(|it| **it == replicas[(start + turn) % replicas.len()]).count()
+        };
+        (0..replicas.len())
+            .map(|step| (id.0 as usize + step) % replicas.len())
+            .min_by_key(cursors)
+            .unwrap_or(0)
     }
 
     /// The node has turned a read away, and may have named the nodes that hold its records.

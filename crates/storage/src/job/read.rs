@@ -1,6 +1,6 @@
 //! Answers a query from disk.
 
-use sennit_wire::{Index, Record, Selection, bundle};
+use sennit_wire::{Index, Page, Record, Selection, Shard, bundle, chunks};
 
 use super::read_packed::read_packed;
 use crate::format::BLOCK_BYTES;
@@ -16,7 +16,7 @@ const MAX_PARTS: usize = 8192;
 pub struct DiskRead {
     pub ticket: Ticket,
     pub query: Query,
-    /// Consecutive, and all of packs or none. The seek is not before the first, unless it is in a gap. Only the first may be a
+    /// Consecutive. Unless the query wants a page, all are of packs or none. The seek is not before the first, unless it is in a gap. Only the first may be a
     /// bundle that begins before its span, and only the last one that ends after it.
     pub spans: Vec<Span>,
     /// In place of any spans: records from memory, which are too many to bundle on the protocol's thread.
@@ -58,6 +58,9 @@ impl DiskRead {
         if self.spans.is_empty() {
             return Ok(Answer::Records(bundle(&self.cached)));
         }
+        if self.spans.iter().any(|span| span.segment.is_pack != self.spans[0].segment.is_pack) {
+            return self.run_in_parts(disk, scratch);
+        }
         if self.spans[0].segment.is_pack {
             return read_packed(self, disk);
         }
@@ -82,6 +85,37 @@ impl DiskRead {
             (None, _) => Err(ReadFault::Short(end.index)),
         }
     }
+
+    /// Only some segments are worth compacting, so they alternate with packs. This joins the pages that a reader would
+    /// otherwise ask for one at a time. A fault after the first of them is left for the next read to meet.
+    fn run_in_parts(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, ReadFault> {
+        let (mut query, mut joined) = (self.query.clone(), None::<Box<Page>>);
+        for spans in self.spans.chunk_by(|left, right| left.segment.is_pack == right.segment.is_pack) {
+            let (after_gap, last) = (self.after_gap && joined.is_none(), spans[spans.len() - 1].last);
+            let part =
+                Self { query: query.clone(), spans: spans.to_vec(), cached: Vec::new(), after_gap, ..*self };
+            let mut page = match part.run(disk, scratch) {
+                Ok(Answer::Page(page)) if joined.as_ref().is_none_or(|it| !repeats(it, &page)) => page,
+                other => return joined.map(Answer::Page).map_or(other, Ok),
+            };
+            query.seek.from = last + 1;
+            query.max_bytes = query.max_bytes.saturating_sub(page.bytes() as u32);
+            page.fragments.splice(..0, joined.take().into_iter().flat_map(|earlier| earlier.fragments));
+            let through = joined.insert(page).through;
+            if through.position.index != last || query.max_bytes == 0 || query.ends_at(through.closed) {
+                break;
+            }
+        }
+        Ok(Answer::Page(joined.expect("a read has a span")))
+    }
+}
+
+/// Whether the next page has an admission that this one has. A page that begins inside a bundle has all of the bundle's.
+fn repeats(page: &Page, next: &Page) -> bool {
+    let chunks = next.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
+    let mut admissions =
+        chunks.filter(|it| it.shard == Shard::ADMISSIONS).flat_map(|it| it.entries()).flatten();
+    admissions.any(|entry| entry.stamp <= page.through.clock)
 }
 
 impl SpanReader<'_> {

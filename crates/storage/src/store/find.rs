@@ -202,7 +202,7 @@ impl Store {
         for piece in log.extent_map.overlapping(range.clone()).take(MAX_SPANS) {
             let next = self.catalog.span(piece, &range);
             let adjoins = |span: &Span| {
-                span.segment.is_pack == next.segment.is_pack
+                (span.segment.is_pack == next.segment.is_pack || matches!(query.want, Want::Chunks(_)))
                     && span.last + 1 == next.first
                     && !span.straddles(next.first)
                     && !next.straddles(next.first)
