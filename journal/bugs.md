@@ -703,6 +703,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   whose readers then waited over half a second in a split. One job now joins those pages. Test: the store's model, and those seeds.
 - **BUG-298, low** (slow). **A reader's cursors that met a queue could leave one replica with three times another's share.** Each now goes where its reader has fewest.
   Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
+- **BUG-299, low** (misleading). **`status --wait` could end while a disk hovered at full, and the next append was refused.** A disk is now reported as full until it has had room for 3 s.
+  Found by the test of the operator's recipes. Test: `a_disk_that_hovers_at_full_is_never_called_healthy`.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.

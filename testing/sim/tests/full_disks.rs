@@ -55,3 +55,19 @@ fn a_member_that_hovers_at_full_holds_no_append_for_half_a_second() {
         }
     }
 }
+
+/// BUG-299.
+#[test]
+fn a_disk_that_hovers_at_full_is_never_called_healthy() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (node, free_bytes) = (world.nodes_of(EAST)[0], world.shape().storage.reserve_bytes * 3 / 4);
+    let session = world.new_session(EAST);
+    for _ in 0..3 {
+        world.fill_disk(node, Some(free_bytes));
+        world.append(session, &[0]);
+        world.run_until("a full disk", |world| is_full(world, node));
+        world.fill_disk(node, None);
+        assert!(!world.run_at_most(Duration::from_secs(2), |world| world.status().healthy));
+    }
+    world.finish();
+}

@@ -30,8 +30,8 @@ use crate::settings::SettingsLearner;
 use crate::shipping::{MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member, Placement};
 use crate::timeouts::{
-    COMMIT_MARK_INTERVAL, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL, OPENING_HEARTBEAT_DELAY,
-    STALL_CHECK_INTERVAL, TICK, VERIFICATION_TIMEOUT,
+    COMMIT_MARK_INTERVAL, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL,
+    OPENING_HEARTBEAT_DELAY, STALL_CHECK_INTERVAL, TICK, VERIFICATION_TIMEOUT,
 };
 
 /// One node's whole protocol.
@@ -66,6 +66,8 @@ pub struct Server {
     /// Until then, appends wait for the other regions to be verified.
     verify_until: Time,
     was_disk_full: bool,
+    /// Until then it is reported as full, since a disk that hovers there will refuse appends again.
+    full_until: Time,
     lifecycle: Lifecycle,
     stalls: StallLog,
 }
@@ -158,6 +160,7 @@ impl Server {
             announced_outage: None,
             verify_until: now.time,
             was_disk_full: false,
+            full_until: Time(0),
             lifecycle: Lifecycle::Serving,
             stalls: StallLog::default(),
         };
@@ -326,6 +329,7 @@ impl Server {
         }
         if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
             self.controller.send_heartbeat_by(self.ctx.now);
+            self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
         }
         if self.controller.is_heartbeat_due(self.ctx.now) {
             let health = self.health();

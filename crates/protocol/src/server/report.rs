@@ -106,7 +106,11 @@ impl Server {
             settings: ctx.store.settings().clone(),
             routes: self.routes(),
             controller: self.controller.report(ctx),
-            disk: DiskReport { busy_ms: self.disk_busy_ms(), full: ctx.is_disk_full(), ..ctx.store.report() },
+            disk: DiskReport {
+                busy_ms: self.disk_busy_ms(),
+                full: ctx.is_disk_full() || ctx.now < self.full_until,
+                ..ctx.store.report()
+            },
             bucket: self.archiver.report(ctx),
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
