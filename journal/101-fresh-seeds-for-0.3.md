@@ -26,6 +26,7 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 2b08fa1 | from 90,000,000 | 9,700 | 0 | |
 | 945ee54 | from 102,000,000, 103,000,000 and 110,000,000 | 107,500 | 6 | BUG-293, 294 and 295; three false alarms of H2's check ([190](190-a-second-review-of-changed-fault-tests.md)) |
 | a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again, and BUG-297 |
+| 17a5203, which is 0.3.0 | from 105,000,000 | 20,000 | 0 | |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.
@@ -56,7 +57,7 @@ So the node keeps it, and `RangeMap::is_loss` decides whether readers and `statu
 
 ## The mutants
 
-All 260 are now caught. One run at b87788c left four, which were then fixed and run again, with the four that are newer.
+All 261 are caught, in one run on 0.3.0.
 
 Before that, we ran all 173 once, at d758038. `testing/mutants/run` repeats that. Most that the simulator catches fall within 100 seeds.
 
