@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit_protocol::messages::{HeadMessage, ReplicationMessage};
-use sennit_sim::{AppendId, Envelope, Party, SessionId, Shape, Transcript, World};
+use sennit_sim::{Envelope, Party, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -13,16 +13,6 @@ const CENTRAL: Origin = Origin(1);
 const LANE: Lane = Lane(0);
 const STREAM: Stream = Stream { lane: LANE, origin: EAST };
 const SECOND: Duration = Duration::from_secs(1);
-
-fn append(world: &mut World, session: SessionId, shard: u32, count: usize) -> Vec<AppendId> {
-    let one = |_| {
-        let append = world.append(session, &[shard]);
-        world.await_append(append).unwrap();
-        world.run_for(SECOND / 30);
-        append
-    };
-    (0..count).map(one).collect()
-}
 
 /// Moves the lane off these nodes. They are enlisted again before a drain would copy anything.
 fn replace(world: &mut World, region: Origin, nodes: &[NodeId]) {
@@ -46,11 +36,11 @@ fn a_search_that_found_nothing_before_a_gap_can_be_made_again() {
     let mut world = World::healthy(Shape::of(&[6], 1, 2));
     let (session, first_members) = (world.new_session(EAST), world.replicas(EAST, LANE));
     for _ in 0..2 {
-        append(&mut world, session, 0, 10);
+        world.append_in_turn(session, 0, 10);
         let members = world.replicas(EAST, LANE);
         replace(&mut world, EAST, &members);
     }
-    let entries = append(&mut world, session, 1, 3);
+    let entries = world.append_in_turn(session, 1, 3);
     let has_gap = |node: &NodeId| world.server(*node).unwrap().store().gaps(STREAM).next().is_some();
     assert!(first_members.iter().all(has_gap));
     for _ in 0..12 {
@@ -73,7 +63,7 @@ fn a_new_gateway_comes_back_to_its_own_region_for_what_the_origin_has_trimmed() 
     };
     world.drop_messages(is_horizon.clone());
     let session = world.new_session(EAST);
-    let entries = append(&mut world, session, 0, 10);
+    let entries = world.append_in_turn(session, 0, 10);
     world.run_for(4 * SECOND);
     assert_eq!([EAST, CENTRAL].map(|region| world.replay(region, &[0])), [vec![], entries]);
 
@@ -104,11 +94,11 @@ fn a_drain_does_not_wait_for_a_merge() {
     shape.tuning.max_ranges = 3;
     let mut world = World::healthy(shape);
     let (session, members) = (world.new_session(EAST), world.replicas(EAST, LANE));
-    append(&mut world, session, 0, 10);
+    world.append_in_turn(session, 0, 10);
     // The merge that this move begins cannot copy anything.
     world.drop_messages(|it| it.is_backfill());
     replace(&mut world, EAST, &members[2..]);
-    append(&mut world, session, 0, 10);
+    world.append_in_turn(session, 0, 10);
     world.run_for(3 * SECOND);
     assert!(Transcript::times_reached("a small range was merged into its neighbours") > 0);
 
@@ -129,7 +119,7 @@ fn a_surplus_copy_is_kept_until_it_is_admitted() {
     let (session, leaver) = (world.new_session(EAST), world.replicas(CENTRAL, LANE)[2]);
     // Nothing is admitted while the epoch lane has no copy.
     world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != LANE));
-    let mut entries = append(&mut world, session, 0, 10);
+    let mut entries = world.append_in_turn(session, 0, 10);
     world.run_for(SECOND);
     let held = |world: &World| Vec::from_iter(world.server(leaver).unwrap().store().held(STREAM));
     let copy = held(&world);
@@ -141,7 +131,7 @@ fn a_surplus_copy_is_kept_until_it_is_admitted() {
     assert!(world.nodes_of(CENTRAL).iter().all(has_all), "the leaver has {:?} of {copy:?}", held(&world));
 
     world.clear_filter();
-    entries.extend(append(&mut world, session, 0, 3));
+    entries.extend(world.append_in_turn(session, 0, 3));
     world.run_until("the release", |world| held(world).is_empty());
     assert_eq!(world.replay(CENTRAL, &[0]), entries);
     world.finish();
@@ -161,7 +151,7 @@ fn a_node_repairs_beyond_a_gap_only_what_it_knows_to_be_admitted() {
         replace(&mut world, CENTRAL, &members);
         members.iter().for_each(|node| world.fill_disk(*node, Some(0)));
     }
-    entries.extend(append(&mut world, session, 0, 10));
+    entries.extend(world.append_in_turn(session, 0, 10));
 
     // The second range loses two holders. Only nodes that were never in the lane have room for it.
     world.replicas(CENTRAL, LANE).into_iter().for_each(|node| world.fill_disk(node, Some(400 << 10)));
@@ -201,7 +191,7 @@ fn a_member_with_an_empty_disk_does_not_take_a_state_as_if_for_repair() {
             let is_fetch = matches!(it.replication(), Some((LANE, ReplicationMessage::Fetch(..))));
             seen.borrow_mut().extend((is_fetch && it.from == Party::Node(behind)).then(|| it.clone()));
         });
-        append(&mut world, session, 0, 1);
+        world.append_in_turn(session, 0, 1);
         // It is the only node that is not draining, so it is made the head.
         let others = Vec::from_iter(members.iter().copied().filter(|node| *node != behind));
         others.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
@@ -209,7 +199,7 @@ fn a_member_with_an_empty_disk_does_not_take_a_state_as_if_for_repair() {
         members.iter().for_each(|node| world.crash(*node));
         world.wipe(behind);
         members.iter().for_each(|node| world.start(*node));
-        append(&mut world, session, 0, 5);
+        world.append_in_turn(session, 0, 5);
         let Some(fetch) = fetches.borrow().first().cloned() else { continue };
         fetchers += 1;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::machine::{Start, Until};
 use sennit::{AppendError, BadConditions, Conditions, ContextError, Outage, ReadError, Refused};
-use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
+use sennit_sim::{AppendId, Death, Party, Shape, World};
 use sennit_wire::{AdminCommand, Bookmark, Lane, NodeId, Origin, Request, Selection, Shard, Stream};
 
 const EAST: Origin = Origin(0);
@@ -13,21 +13,10 @@ const FAR: Origin = Origin(2);
 const LANE: Lane = Lane(0);
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Each in an epoch of its own.
-fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> {
-    let one = |_| {
-        let append = world.append(session, &[0]);
-        world.await_append(append).unwrap();
-        world.run_for(SECOND / 30);
-        append
-    };
-    (0..count).map(one).collect()
-}
-
 /// By a client that then dies, so that it is no witness to these entries.
 fn append_and_die(world: &mut World, region: Origin, count: usize) -> Vec<AppendId> {
     let session = world.new_session(region);
-    let appended = append(world, session, count);
+    let appended = world.append_in_turn(session, 0, count);
     world.kill_client(world.client_of(session));
     appended
 }
@@ -121,11 +110,11 @@ fn an_excluded_node_that_returns_with_another_history_disturbs_nothing() {
     for controllers in 0..4 {
         let Excluded { mut world, absent, mut kept, .. } = exclude_the_only_copy(controllers);
         let session = world.new_session(EAST);
-        kept.extend(append(&mut world, session, 1));
+        kept.extend(world.append_in_turn(session, 0, 1));
         world.start(absent);
         for _ in 0..2 {
             world.run_for(3 * SECOND);
-            kept.extend(append(&mut world, session, 3));
+            kept.extend(world.append_in_turn(session, 0, 3));
             assert_eq!(visible(&mut world, EAST), kept, "after {controllers} controllers");
             assert!(!world.status().healthy);
             assert!(!world.run_at_most(20 * SECOND, |world| world.replicas(EAST, LANE).contains(&absent)));
@@ -331,7 +320,7 @@ fn a_bookmark_that_has_delivered_nothing_is_refused_in_another_history() {
     let (session, tagged) = (world.new_session(EAST), || Conditions::new().tag("account"));
     let change = world.append_if(session, None, &[0], tagged());
     world.await_append(change).unwrap();
-    append(&mut world, session, 90);
+    world.append_in_turn(session, 0, 90);
     let all = visible(&mut world, EAST);
     kept.iter().for_each(|bookmark| assert_eq!(ending_of_read(&mut world, EAST, bookmark), Ok(())));
     for bookmark in &lost {
@@ -428,7 +417,7 @@ fn a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region() {
         nodes.iter().for_each(|node| world.start(*node));
         world.await_health();
         let session = world.new_session(EAST);
-        let written = append(&mut world, session, 3);
+        let written = world.append_in_turn(session, 0, 3);
         let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
         world.run_for(SECOND);
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::machine::{Start, Until};
 use sennit_protocol::messages::{HeadMessage, ShippingMessage};
-use sennit_sim::{AppendId, Death, Envelope, Party, SessionId, Shape, World};
+use sennit_sim::{AppendId, Death, Envelope, Party, Shape, World};
 use sennit_wire::{AdminCommand, Generation, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -12,16 +12,6 @@ const CENTRAL: Origin = Origin(1);
 const LANE: Lane = Lane(0);
 const STREAM: Stream = Stream { lane: LANE, origin: EAST };
 const SECOND: Duration = Duration::from_secs(1);
-
-fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> {
-    let one = |_| {
-        let append = world.append(session, &[0]);
-        world.await_append(append).unwrap();
-        world.run_for(SECOND / 30);
-        append
-    };
-    (0..count).map(one).collect()
-}
 
 fn give(world: &mut World, region: Origin, order: AdminCommand) {
     for _ in 0..10 {
@@ -64,7 +54,7 @@ fn visible(world: &mut World, region: Origin) -> Vec<AppendId> {
 fn a_draining_node_that_misses_one_report_is_not_called_drained() {
     let mut world = World::healthy(Shape::of(&[7], 1, 1));
     let session = world.new_session(EAST);
-    append(&mut world, session, 10);
+    world.append_in_turn(session, 0, 10);
     let holders = world.replicas(EAST, LANE);
     // The copy is slow.
     world.drop_messages(|it| it.is_backfill());
@@ -85,7 +75,7 @@ fn a_draining_node_that_misses_one_report_is_not_called_drained() {
 fn return_with_a_tail_after(generations: usize) -> (World, NodeId) {
     let mut world = World::healthy(Shape::of(&[6], 1, 1));
     let session = world.new_session(EAST);
-    append(&mut world, session, 5);
+    world.append_in_turn(session, 0, 5);
     let away = world.replicas(EAST, LANE)[1];
     let last = world.append(session, &[0]);
     world.await_append(last).unwrap();
@@ -123,17 +113,17 @@ fn an_old_tail_does_not_stop_the_repair_of_its_records() {
 fn return_with_lost_records_after(generations: usize) {
     let mut world = World::healthy(Shape::of(&[6], 1, 1));
     let session = world.new_session(EAST);
-    let mut history = append(&mut world, session, 3);
+    let mut history = world.append_in_turn(session, 0, 3);
     world.run_for(2 * SECOND);
     let (backups, members) = (world.back_up_region(EAST), world.replicas(EAST, LANE));
-    let lost = append(&mut world, session, 10);
+    let lost = world.append_in_turn(session, 0, 10);
     world.run_for(2 * SECOND);
     let (stray, disk) = (members[1], world.disk(members[1]).clone());
     world.kill_client(world.client_of(session));
     world.roll_back(&backups);
     world.run_for(5 * SECOND);
     let session = world.new_session(EAST);
-    history.extend(append(&mut world, session, 20));
+    history.extend(world.append_in_turn(session, 0, 20));
     world.crash(stray);
     world.run_for(3 * SECOND);
     churn(&mut world, generations);
@@ -170,7 +160,7 @@ fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
         shape.tuning.repair_after = Duration::ZERO;
         let mut world = World::healthy(shape);
         let session = world.new_session(EAST);
-        let mut history = append(&mut world, session, 3);
+        let mut history = world.append_in_turn(session, 0, 3);
         world.crash(NodeId(victim));
         world.run_for(5 * SECOND);
         world.start(NodeId(victim));
@@ -182,7 +172,7 @@ fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
             continue;
         }
         tried += 1;
-        history.extend(append(&mut world, session, 3));
+        history.extend(world.append_in_turn(session, 0, 3));
         world.kill_client(world.client_of(session));
         // The members come up without their disks mounted.
         let blank = sennit_storage::MemoryDisk::new();
@@ -209,7 +199,7 @@ fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
 fn strand_a_lost_copy(central_nodes: u16) -> (World, Vec<AppendId>, NodeId, Vec<NodeId>) {
     let mut world = World::healthy(Shape::of(&[3, central_nodes], 1, 1));
     let session = world.new_session(EAST);
-    let mut history = append(&mut world, session, 3);
+    let mut history = world.append_in_turn(session, 0, 3);
     world.run_for(3 * SECOND);
     let (backups, members) = (world.back_up_region(EAST), world.replicas(CENTRAL, LANE));
     // Only central's gateway gets these, so they are not admitted.
@@ -218,7 +208,7 @@ fn strand_a_lost_copy(central_nodes: u16) -> (World, Vec<AppendId>, NodeId, Vec<
         let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
         it.shipment().is_some_and(|it| it.stream.origin == EAST && !(is_from_east && it.stream == STREAM))
     });
-    append(&mut world, session, 3);
+    world.append_in_turn(session, 0, 3);
     world.run_for(SECOND / 5);
     let has_them = |it: &&NodeId| world.server(**it).unwrap().store().tip(STREAM).entries == 6;
     let holders: Vec<_> = members.iter().filter(has_them).copied().collect();
@@ -232,7 +222,7 @@ fn strand_a_lost_copy(central_nodes: u16) -> (World, Vec<AppendId>, NodeId, Vec<
     world.clear_filter();
     world.run_for(5 * SECOND);
     let session = world.new_session(EAST);
-    history.extend(append(&mut world, session, 20));
+    history.extend(world.append_in_turn(session, 0, 20));
     assert_eq!(visible(&mut world, CENTRAL), history);
     (world, history, gateway, members)
 }
@@ -271,11 +261,11 @@ fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_an
 fn another_region_does_not_repair_from_a_disk_that_is_known_to_have_diverged() {
     let mut world = World::healthy(Shape::of(&[5, 3], 1, 1));
     let session = world.new_session(EAST);
-    let mut history = append(&mut world, session, 3);
+    let mut history = world.append_in_turn(session, 0, 3);
     world.run_for(3 * SECOND);
     let (backups, members) = (world.back_up_region(EAST), world.replicas(EAST, LANE));
     world.drop_messages(|it| it.shipment().is_some());
-    let lost = append(&mut world, session, 5);
+    let lost = world.append_in_turn(session, 0, 5);
     world.run_for(2 * SECOND);
     let stray = *members.iter().min().unwrap();
     let disk = world.disk(stray).clone();
@@ -285,7 +275,7 @@ fn another_region_does_not_repair_from_a_disk_that_is_known_to_have_diverged() {
     world.clear_filter();
     world.run_for(5 * SECOND);
     let session = world.new_session(EAST);
-    history.extend(append(&mut world, session, 20));
+    history.extend(world.append_in_turn(session, 0, 20));
     give(&mut world, EAST, AdminCommand::Drain(stray));
     world.restore(stray, &disk);
     world.start(stray);
@@ -317,7 +307,7 @@ fn a_full_node_in_the_best_zone_does_not_hold_up_repair() {
     }
     let mut world = World::healthy(shape);
     let session = world.new_session(EAST);
-    append(&mut world, session, 10);
+    world.append_in_turn(session, 0, 10);
     let dead = world.replicas(EAST, LANE)[1];
     world.fill_disk(NodeId((dead.0 + 3) % 6), Some(0));
     world.run_for(5 * SECOND);
@@ -332,13 +322,13 @@ fn a_full_node_in_the_best_zone_does_not_hold_up_repair() {
 fn admission_does_not_wait_for_the_repair_of_an_empty_disk() {
     let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
     let (east, central) = (world.new_session(EAST), world.new_session(CENTRAL));
-    let mut expected = append(&mut world, central, 10);
+    let mut expected = world.append_in_turn(central, 0, 10);
     world.await_health();
     let is_from_east = |it: &Envelope| it.shipment().is_some_and(|it| it.stream.origin == EAST);
     world.drop_messages(is_from_east);
-    expected.extend(append(&mut world, central, 10));
+    expected.extend(world.append_in_turn(central, 0, 10));
     world.run_for(SECOND);
-    expected.extend(append(&mut world, east, 1));
+    expected.extend(world.append_in_turn(east, 0, 1));
 
     // The repair's source answers, but the history is so long that it never ends.
     let is_repair = |it: &Envelope| {
@@ -414,7 +404,7 @@ fn a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt() {
             && matches!(it.to_head(), Some((LANE, HeadMessage::ClockUpdate { .. })))
     };
     world.drop_messages(is_news.clone());
-    let history = append(&mut world, session, 3);
+    let history = world.append_in_turn(session, 0, 3);
     world.run_for(SECOND / 2);
     let admitted = |world: &World, lane| {
         let head = world.server(world.replicas(CENTRAL, lane)[0]).unwrap();
@@ -440,7 +430,7 @@ fn a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt() {
 fn admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane() {
     let mut world = World::healthy(Shape::of(&[3, 4], 1, 1));
     let session = world.new_session(EAST);
-    let mut expected = append(&mut world, session, 10);
+    let mut expected = world.append_in_turn(session, 0, 10);
     let swap_out = |world: &mut World, node| {
         give(world, CENTRAL, AdminCommand::Drain(node));
         give(world, CENTRAL, AdminCommand::Enlist(node));
@@ -453,7 +443,7 @@ fn admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane() {
     swap_out(&mut world, members[1]);
 
     world.drop_messages(|it| it.is_backfill() || it.shipment().is_some_and(|it| it.stream.lane != LANE));
-    expected.extend(append(&mut world, session, 10));
+    expected.extend(world.append_in_turn(session, 0, 10));
     swap_out(&mut world, spare);
     give(&mut world, CENTRAL, AdminCommand::Drain(members[1]));
     assert!(world.replicas(CENTRAL, LANE).contains(&spare));

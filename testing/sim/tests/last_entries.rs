@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_checker as history;
-use sennit_sim::{AppendId, Death, Envelope, Party, SessionId, Shape, World};
+use sennit_sim::{Death, Envelope, Party, Shape, World};
 use sennit_wire::{Lane, Origin, Read, ReadAnswer, Request, Response, Stream};
 
 const EAST: Origin = Origin(0);
@@ -27,16 +27,6 @@ fn fail_if_it_hangs(script: fn()) {
     });
     assert_ne!(ended.recv_timeout(HANG_TIMEOUT), Err(RecvTimeoutError::Timeout), "the script hangs");
     thread.join().expect("the script passes");
-}
-
-fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> {
-    let one = |_| {
-        let append = world.append(session, &[0]);
-        world.await_append(append).unwrap();
-        world.run_for(SECOND / 30);
-        append
-    };
-    (0..count).map(one).collect()
 }
 
 fn remote_read(envelope: &Envelope) -> Option<&Read> {
@@ -74,7 +64,7 @@ fn a_read_of_the_last_entries_ends_though_a_short_copy_passes_to_a_new_controlle
     fail_if_it_hangs(|| {
         let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
         let (writer, session) = (world.new_session(EAST), world.new_session(CENTRAL));
-        append(&mut world, writer, 3);
+        world.append_in_turn(writer, 0, 3);
         world.run_for(SECOND);
 
         // One of central's replicas misses east's new controller, and all that follows.
@@ -84,7 +74,7 @@ fn a_read_of_the_last_entries_ends_though_a_short_copy_passes_to_a_new_controlle
         nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
         nodes.iter().for_each(|node| world.start(*node));
         world.run_for(4 * SECOND);
-        let written = append(&mut world, writer, 20);
+        let written = world.append_in_turn(writer, 0, 20);
         world.run_for(SECOND);
 
         // It returns but cannot catch up, and no other replica hears a read of east's stream.

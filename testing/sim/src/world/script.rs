@@ -6,7 +6,7 @@ use sennit::{AppendError, KeyedError, Start, Until};
 use sennit_checker::Report;
 use sennit_wire::{Lane, NodeId, Origin, Stamp};
 
-use super::{AppendId, World};
+use super::{AppendId, SessionId, World};
 use crate::Shape;
 use crate::check::health;
 use crate::rng::ms;
@@ -64,6 +64,17 @@ impl World {
     pub fn await_append(&mut self, append: AppendId) -> Result<Stamp, AppendError> {
         self.run_until("an append's answer", |world| world.result(append).is_some());
         self.result(append).expect("it has an answer")
+    }
+
+    /// Appends `count` entries one after another, with a pause that puts each in an epoch of its own.
+    pub fn append_in_turn(&mut self, session: SessionId, shard: u32, count: usize) -> Vec<AppendId> {
+        let one = |_| {
+            let append = self.append(session, &[shard]);
+            self.await_append(append).expect("the append is acknowledged");
+            self.run_for(Duration::from_secs(1) / 30);
+            append
+        };
+        (0..count).map(one).collect()
     }
 
     #[track_caller]
