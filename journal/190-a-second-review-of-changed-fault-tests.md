@@ -37,3 +37,4 @@ A third reviewer, who wrote none of these. Repeat with `cargo run -p sennit-sim 
 | 1b47115 | The stand-in for systemd waits without a pipeline. | Yes. The old wait could end early. This one never kills a node that is slow to stop. | Nothing |
 | 8da4596 | H2's check counts a trim that only a head without those records has seen, and the tail of a voucher that has restarted. | The old check was wrong in both. The tail was counted too freely on a disk with a flipped bit. | It is not counted there. |
 | 234e790, 5bbd90c | The audit checks every region's copy of a group's results, and times a witness by its longest silence. | The first is stricter. The second replaces a check that no run could pass, with the same second. | Nothing |
+| The test of one name made in two regions | It waits until central has admitted east's entry, and then makes the same read. | Yes. It failed once by chance: its disks showed the topic settled 12 ms before that admission, as is allowed. | Nothing |

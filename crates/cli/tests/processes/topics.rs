@@ -91,7 +91,8 @@ async fn regions_that_create_one_name_in_a_split_end_with_one_topic_and_all_of_i
     let (few, many) =
         (east.create_topic("orders", 1).await.unwrap(), central.create_topic("orders", 9).await.unwrap());
     assert!(!few.is_settled());
-    east.session().append(&few, NewEntry::new("east").key("k")).await.unwrap();
+    let writer = east.session();
+    writer.append(&few, NewEntry::new("east").key("k")).await.unwrap();
     central.session().append(many.shard(8).unwrap(), "central").await.unwrap();
     let mut follower = east.session().read([&few], Start::Beginning, Until::Forever).await.unwrap();
     assert_eq!(next(&mut follower).await, Some(Ok("east".into())));
@@ -100,6 +101,8 @@ async fn regions_that_create_one_name_in_a_split_end_with_one_topic_and_all_of_i
     assert_eq!(next(&mut follower).await, Some(Ok("central".into())));
     assert_eq!(east.topic("orders").await.unwrap().shard_count(), 9);
     until("the topic to settle", async || central.topic("orders").await.unwrap().is_settled()).await;
+    // A topic can settle here before east's entries are admitted.
+    central.session().follow(&writer.context()).await.unwrap();
     assert_eq!(data(&rig, "--topic orders --region central").await, "centraleast");
 }
 
