@@ -38,7 +38,7 @@ fn is_majority(ctx: &NodeContext) -> bool {
     2 * markers(ctx).filter(|it| *it == ctx.store.marker()).count() > markers(ctx).count()
 }
 
-/// A node that is cut off has not heard of what the others have uploaded since. Nor does a lane that is not serving say.
+/// Whether the region has never committed an object. A node that is cut off, or a lane that is down, could hide one.
 fn is_new_to_buckets(ctx: &NodeContext) -> bool {
     2 * markers(ctx).count() > ctx.map.present_nodes().count()
         && ctx.layout.all_lanes().all(|lane| RangeMap::is_serving(ctx, lane))

@@ -263,7 +263,7 @@ impl Prober {
 }
 
 impl ProbeRound {
-    /// A prober that is its own control has no depend on compare with, and judges only the disk.
+    /// A prober that is its own control has no link to compare with, and judges only the disk.
     fn has_passed(&self, prober: NodeId) -> bool {
         let results = self.results[&self.suspect].zip(self.results[&self.control]);
         results.is_some_and(|([network, sync], [usual_network, usual_sync])| {

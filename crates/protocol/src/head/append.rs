@@ -223,7 +223,7 @@ impl Head {
 /// An append that breaks no rule.
 struct Validated {
     count: u64,
-    /// One that is not known to have a shard that the append names.
+    /// Set if the append names a shard of this topic that the lane has not heard of. It must then wait for the epoch lane.
     unknown_topic: Option<TopicId>,
 }
 

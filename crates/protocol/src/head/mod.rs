@@ -170,7 +170,7 @@ impl Head {
                 self.answer_on_commit(from, id, Ok(answer))
             }
             Request::Trim { id, cutoffs, .. } => {
-                // Any number will do, since a trim of a topic that is not settled names every shard that it could have.
+                // Only the topic must exist: until its count of shards is settled, a trim names every shard that it could have.
                 let mut topics = cutoffs.iter().flat_map(|it| &it.shards).filter_map(|shard| shard.topic());
                 if let Some(topic) = topics.find(|topic| self.builder.state.shard_counts.of(*topic) == 0) {
                     self.query_topic(ctx, topic);
