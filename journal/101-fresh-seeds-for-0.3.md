@@ -1,6 +1,6 @@
 # What each run of fresh simulator seeds found in 0.3
 
-2027-01-01. Status: done for 0.3.0. **About one fresh seed in 15,000 still finds something.** Code: `testing/sim`.
+2027-01-01. Status: done for 0.3.0. **Of the last 147,500 fresh seeds, eight failed.** Code: `testing/sim`.
 To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUNT`. Any change to the code changes what a seed does.
 
 | Code | Seeds | About how many | Failed | Causes, by their earlier labels in [bugs.md](bugs.md) |

@@ -32,3 +32,6 @@ The planner's table of opening graces, which doubled after each failed generatio
 
 Both are in [open.md](open.md). A head whose link was always slow, and the only slow one, is not found by a large entry alone. And a client's large entry can fill a head's link for
 long enough to make it late.
+
+In that script the followers' acks take 71 ms for 0.3 s, against a limit of 12 ms. The controller would put that down to load, but it sees 10 kB/s of work, since a client's
+bytes count only once its message is whole. Ignoring delays while any client's message is unfinished would let one slow client hide a sick node. Counting the parts as work has not been tried.

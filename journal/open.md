@@ -15,7 +15,7 @@ None is known that breaks a promise. These can surprise:
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
-- A head whose link a large entry fills can still be set aside as late, or at 1 MB/s taken for silent (`open_bug_a_large_entry_costs_no_lane_*`).
+- **One entry of 1 MiB at 3 MB/s can still cost a healthy head its lane,** if other appends go on while it arrives from its client. It delays the followers' acks, and its bytes do not yet count as the head's work. At 1 or 2 MB/s its replication can do the same (`open_bug_a_large_entry_costs_no_lane_*`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
@@ -84,6 +84,7 @@ None is known that breaks a promise. These can surprise:
 
 ## Not checked
 
+- The audit has not run since BUG-293 to BUG-299 were fixed.
 - After BUG-291 and BUG-292 were fixed, the audit repeated only its probes, `bucket` and `bucket_losses`. Its three scenarios with mended checks were judged again, and not run again.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Nothing that changed since 3175872 has been benchmarked.
