@@ -1,6 +1,6 @@
 # What each run of fresh simulator seeds found in 0.3
 
-2027-01-01. Status: done for 0.3.0. **Of the last 147,500 fresh seeds, eight failed.** Code: `testing/sim`.
+2027-01-01. Status: done for 0.3.0. **Of the last 167,500 fresh seeds, eight failed.** Code: `testing/sim`.
 To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUNT`. Any change to the code changes what a seed does.
 
 | Code | Seeds | About how many | Failed | Causes, by their earlier labels in [bugs.md](bugs.md) |
@@ -26,7 +26,8 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 2b08fa1 | from 90,000,000 | 9,700 | 0 | |
 | 945ee54 | from 102,000,000, 103,000,000 and 110,000,000 | 107,500 | 6 | BUG-293, 294 and 295; three false alarms of H2's check ([190](190-a-second-review-of-changed-fault-tests.md)) |
 | a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again, and BUG-297 |
-| 17a5203, which is 0.3.0 | from 105,000,000 | 20,000 | 0 | |
+| 17a5203 | from 105,000,000 | 20,000 | 0 | |
+| 5947e3b, which is 0.3.0 | from 105,100,000 | 20,000 | 0 | |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.

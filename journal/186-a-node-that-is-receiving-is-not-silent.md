@@ -28,10 +28,33 @@ The planner's table of opening graces, which doubled after each failed generatio
 - **That only the complaint mattered.** The rule for [slow nodes](99-slow-nodes-are-set-aside-and-probed.md) then set the same head aside, for the small records that had queued
   behind the large one. Such a wait is no longer a sample.
 
+## A client's entry fills the link too
+
+While a client sends 1 MiB to a head at 3 MB/s, every ack to or from that node takes 40 to 70 ms, against a limit of 12. The controller called it sick (BUG-300).
+The table counts the seeds in which a healthy node lost a lane, with small appends going on. Four nodes, 3 MB/s:
+
+| Option | One lane | Four lanes |
+|---|--:|--:|
+| Count the parts as the node's work, so that load explains its lateness | 10 of 16 | 9 of 16 |
+| A head takes no sample from a small record while its own link is busy with a large message | 1 of 16 | 0 of 16 |
+| The same, and it forgets the samples from before it knew | 0 of 120 | 16 of 120 |
+| **Nor while the follower's link is busy, which the ack says. A link is busy after 10 ms of one message.** | 0 of 100 | 0 of 100 |
+
+Work was the wrong signal. A follower's count jumps when the whole record arrives, so the head never seemed the busier. And sixteen seeds hid the third row's
+failures, in which the node was late as a follower of other lanes.
+
+**Can a slow client now hide a sick node?** Fsyncs are still samples, and so are large records and the small ones between two parts. A reviewer doubted that those were enough, so we built a leaky
+bucket that let clients excuse a node for a quarter of the time. It changed nothing that matters, and was not kept. The table has the time to replace a head with 50 ms of link delay, over six seeds.
+
+| A client sends large entries at | No excuse | With the bucket | Without it |
+|---|--:|--:|--:|
+| 0.25 MB/s | 0.66 to 0.74 s | 0.66 to 0.74 s | 0.68 to 0.74 s |
+| 0.4 MB/s | 0.52 to 0.96 s | 0.40 to 0.46 s | 0.92 to 0.98 s |
+| 0.6 MB/s | Over 10 s | Over 10 s | Over 10 s |
+
+The last row is an older fault: a head that is far busier than the other nodes is taken to be overloaded, however little its load.
+
 ## What is left
 
-Both are in [open.md](open.md). A head whose link was always slow, and the only slow one, is not found by a large entry alone. And a client's large entry can fill a head's link for
-long enough to make it late.
-
-In that script the followers' acks take 71 ms for 0.3 s, against a limit of 12 ms. The controller would put that down to load, but it sees 10 kB/s of work, since a client's
-bytes count only once its message is whole. Ignoring delays while any client's message is unfinished would let one slow client hide a sick node. Counting the parts as work has not been tried.
+Both are in [open.md](open.md). A head whose link was always slow, and the only slow one, is not found by a large entry alone. And on slower links an entry can still cost
+a lane: in 7 of 100 seeds at 2 MB/s, and in up to half at 1 MB/s.

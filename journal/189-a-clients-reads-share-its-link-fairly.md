@@ -22,6 +22,14 @@ The script has three readers of the flood, and only trying other counts showed t
 | Longest local delivery, self-clocked (ms) | 377 | 611 | 372 | 528 | 843 | 1,601 |
 | With fair queueing (ms) | 377 | 372 | 372 | 397 | 403 | 397 |
 
-**What is left.** A page is never split, so a small one still waits for the large one that is being sent, and for up to 256 KiB more.
+**That too passed by luck** (BUG-301). A delivery needs a receipt and watermarks from several nodes in turn, and each could wait for one large page that had begun to leave. One more byte in
+an ack moved the script's schedule, and it failed. So a page of over 640 KiB, which only a very large entry or a reader's search makes, now goes in parts of 64 KiB. Over 24 seeds, with 2, 3, 4 and 10 readers of the flood:
+
+| | Longest local delivery | Runs over 0.5 s |
+|---|--:|--:|
+| Whole pages | 615 ms | 5 of 96 |
+| **Parts** | 328 ms | 0 of 96 |
+
+**What is left.** A small page still waits for an ordinary one that is being sent, of up to 512 KiB, and for up to 256 KiB more.
 
 **The cost.** A connection with less than 256 KiB unsent bypasses the queue. On any other, a page costs 0.1 µs with one read waiting, and 0.6 µs with 1,000.

@@ -705,6 +705,12 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
 - **BUG-299, low** (misleading). **`status --wait` could end while a disk hovered at full, and the next append was refused.** A disk is now reported as full until it has had room for 3 s.
   Found by the test of the operator's recipes. Test: `a_disk_that_hovers_at_full_is_never_called_healthy`.
+- **BUG-300, medium** (stall). **A healthy node lost its lanes while a client's entry of 1 MiB filled its link,** if other appends went on. A small record is no longer a sample of delay while either end's link
+  is busy with a large message ([186](186-a-node-that-is-receiving-is-not-silent.md#a-clients-entry-fills-the-link-too)). Test: `a_large_entry_costs_no_lane_while_it_arrives_from_its_client`, and mutants 421 and 422.
+- **BUG-301, medium** (stall). **A client's tail could wait behind two pages of 1 MiB in a row,** on different nodes. Such pages now go in parts ([189](189-a-clients-reads-share-its-link-fairly.md)).
+  Test: `a_clients_other_readers_wait_no_longer_when_more_of_its_readers_read_the_flood`, which now has 24 seeds.
+- **BUG-302, low** (misleading). **`status` left out a region's settings while its epoch lane changed heads.** It now shows the newest that any node has. That is the likely cause of one
+  failure of `every_recipe_works_as_it_is_written`, just after a rolling restart. Test: `status_shows_a_regions_settings_while_its_epoch_lane_has_no_head`.
 - **BUG-280, high** (wrong answer, never released). **`status` could call a node drained while it had one of a range's three copies.** Another holder had released its copy and been cut off before it
   said so. A count now stands only if each holder confirms the inventory that it was made from ([191](191-a-drain-counts-only-confirmed-copies.md)).
   Tests: `a_drain_does_not_count_a_copy_that_a_node_released_as_it_was_cut_off`, `a_drain_counts_only_copies_that_their_holders_confirm`, and mutant 410.

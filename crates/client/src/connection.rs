@@ -308,6 +308,29 @@ impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
     }
 }
 
+struct ResponseDecoder {
+    version: u32,
+    /// What has come of each cursor's page, if that comes in parts.
+    unfinished: BTreeMap<u64, BytesMut>,
+}
+
+impl ResponseDecoder {
+    fn decode(&mut self, message: Bytes) -> Result<Option<Response>, Malformed> {
+        match Response::from_bytes_at(message, self.version)? {
+            Response::PagePart { cursor, bytes, is_last } => {
+                let mut page = self.unfinished.remove(&cursor).unwrap_or_default();
+                page.extend_from_slice(&bytes);
+                if is_last {
+                    return Response::from_bytes_at(page.freeze(), self.version).map(Some);
+                }
+                self.unfinished.insert(cursor, page);
+                Ok(None)
+            }
+            response => Ok(Some(response)),
+        }
+    }
+}
+
 async fn receive(
     shared: &Shared,
     node: NodeId,
@@ -331,11 +354,11 @@ async fn receive(
         state.machine.handle_connected(now, node);
         state.machine.advance(now);
     });
-    let mut responses = Vec::new();
+    let (mut responses, mut decoder) = (Vec::new(), ResponseDecoder { version, unfinished: BTreeMap::new() });
     loop {
-        responses.push(Received::from(Response::from_bytes_at(input.next(MAX_FRAME_BYTES).await?, version)?));
+        responses.extend(decoder.decode(input.next(MAX_FRAME_BYTES).await?)?.map(Received::from));
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
-            responses.push(Response::from_bytes_at(message, version)?.into());
+            responses.extend(decoder.decode(message)?.map(Received::from));
         }
         let may_name_nodes = responses.iter().any(|it| matches!(it.response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {

@@ -1,5 +1,7 @@
 //! The conversation between a client and a node. Any request may be lost, and all can be repeated.
 
+use bytes::Bytes;
+
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
     ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
@@ -182,6 +184,12 @@ pub enum Response {
         settings: Box<RegionSettings>,
         /// Why they were not changed, if the request had their next revision.
         refusal: Option<SettingsRefusal>,
+    },
+    /// The next [part](crate::page_parts) of the encoding of a large [`Self::Read`]. The connection puts them together.
+    PagePart {
+        cursor: u64,
+        bytes: Bytes,
+        is_last: bool,
     },
 }
 

@@ -65,9 +65,15 @@ fn open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
 }
 
 #[test]
-#[ignore = "known: a head is late while a client's entry fills its link, and lateness moves lanes"]
-fn open_bug_a_large_entry_costs_no_lane_while_it_arrives_from_its_client() {
-    let mut world = World::healthy(shape(4, 1, 3 * MB));
+fn a_large_entry_costs_no_lane_while_it_arrives_from_its_client() {
+    for (lanes, mb) in [(1, 20), (1, 10), (1, 5), (1, 3), (4, 5), (4, 3)] {
+        (1..=24).for_each(|seed| assert_keeps_its_members_among_small_appends(lanes, mb * MB, seed));
+    }
+}
+
+fn assert_keeps_its_members_among_small_appends(lanes: u16, node_bytes_per_s: u64, seed: u64) {
+    let mut world = World::new(shape(4, lanes, node_bytes_per_s), seed);
+    world.await_health();
     let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
     for turn in 0..200 {
         if turn % 100 == 0 {
@@ -76,7 +82,7 @@ fn open_bug_a_large_entry_costs_no_lane_while_it_arrives_from_its_client() {
         world.append(sessions[1], &[0]);
         world.run_for(SECOND / 50);
     }
-    assert_eq!(placements(&world), before);
+    assert_eq!(placements(&world), before, "{lanes} lanes at {node_bytes_per_s} bytes a second, seed {seed}");
     world.finish();
 }
 
@@ -159,4 +165,63 @@ fn a_follower_that_is_always_slow_to_receive_is_still_found() {
         appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
     }
     world.finish();
+}
+
+#[test]
+fn large_entries_do_not_hide_a_follower_whose_disk_or_link_is_slow() {
+    let faults =
+        [("disk", World::delay_syncs as fn(&mut World, NodeId, Duration)), ("link", World::delay_link)];
+    for ((what, fault), mb) in faults.into_iter().flat_map(|it| [10, 50, 125].map(|mb| (it, mb))) {
+        let mut world = World::healthy(shape(5, 5, mb * MB));
+        let (sessions, follower) = ([(); 2].map(|()| world.new_session(EAST)), world.replicas(EAST, LANE)[1]);
+        let is_replaced_within_a_second = |world: &mut World| {
+            for turn in 0..50 {
+                // They take a fifth of the head's link.
+                if turn % (500 / mb) == 0 {
+                    world.append_sized(sessions[0], &[0], MIB);
+                }
+                (0..5).for_each(|shard| _ = world.append(sessions[1], &[shard]));
+                world.run_for(SECOND / 50);
+            }
+            !world.replicas(EAST, LANE).contains(&follower)
+        };
+        assert!(!is_replaced_within_a_second(&mut world), "it was healthy, at {mb} MB/s");
+        fault(&mut world, follower, SECOND / 20);
+        assert!(is_replaced_within_a_second(&mut world), "its {what} was slow, at {mb} MB/s");
+        world.finish();
+    }
+}
+
+#[test]
+fn nor_do_those_of_a_slow_client_hide_a_head_whose_link_is_slow() {
+    [MB / 10, MB / 4].into_iter().for_each(assert_a_slow_head_is_found_beside_a_client_that_sends);
+}
+
+#[test]
+#[ignore = "known: that head is by far the busiest node, so its lateness is put down to load"]
+fn open_bug_nor_do_those_of_a_faster_client() {
+    assert_a_slow_head_is_found_beside_a_client_that_sends(MB);
+}
+
+fn assert_a_slow_head_is_found_beside_a_client_that_sends(bytes_per_s: u64) {
+    for seed in 1..=6 {
+        let mut world = World::new(shape(5, 5, 1250 * MB), seed);
+        world.await_health();
+        world.limit_uplinks(bytes_per_s);
+        let (sessions, head) = ([(); 2].map(|()| world.new_session(EAST)), world.replicas(EAST, LANE)[0]);
+        let mut large = Vec::new();
+        let mut is_replaced_within_a_second = |world: &mut World| {
+            for _ in 0..50 {
+                large.retain(|it| world.result(*it).is_none());
+                large.resize_with(2, || world.append_sized(sessions[0], &[0], MIB));
+                (0..5).for_each(|shard| _ = world.append(sessions[1], &[shard]));
+                world.run_for(SECOND / 50);
+            }
+            !placements(world).concat().contains(&head)
+        };
+        assert!(!is_replaced_within_a_second(&mut world), "it was healthy, seed {seed}");
+        world.delay_link(head, SECOND / 20);
+        assert!(is_replaced_within_a_second(&mut world), "seed {seed}");
+        world.finish();
+    }
 }

@@ -137,10 +137,11 @@ fn open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes() {
 
 /// The longest that a client's append, and its delivery to the same client, wait while that client reads another
 /// region's flood of large entries.
-fn waits_beside_a_flood(flood_readers: usize) -> [Duration; 2] {
+fn waits_beside_a_flood(flood_readers: usize, seed: u64) -> [Duration; 2] {
     let limits =
         Limits { node_bytes_per_s: Some(10 * MB), connection_bytes_per_s: Some(4 * MB), ..Limits::default() };
-    let mut world = World::healthy(Shape { limits, ..Shape::of(&[3, 3], 3, 6) });
+    let mut world = World::new(Shape { limits, ..Shape::of(&[3, 3], 3, 6) }, seed);
+    world.await_health();
     let (flooder, session) = (world.new_session(EAST), world.new_session(CENTRAL));
     let floods =
         Vec::from_iter((0..flood_readers).map(|_| world.read(session, &[0], Start::Oldest, Until::Forever)));
@@ -163,21 +164,21 @@ fn waits_beside_a_flood(flood_readers: usize) -> [Duration; 2] {
 /// Seed 50102030.
 #[test]
 fn a_clients_appends_do_not_wait_for_the_flood_that_it_is_reading() {
-    let [append, _] = waits_beside_a_flood(3);
+    let [append, _] = waits_beside_a_flood(3, 1);
     assert!(append < SECOND / 2, "{append:?}");
 }
 
 #[test]
 fn a_clients_other_readers_do_not_wait_for_the_flood_that_it_is_reading() {
-    let [_, delivery] = waits_beside_a_flood(3);
+    let [_, delivery] = waits_beside_a_flood(3, 1);
     assert!(delivery < SECOND / 2, "{delivery:?}");
 }
 
 #[test]
 fn a_clients_other_readers_wait_no_longer_when_more_of_its_readers_read_the_flood() {
-    for flood_readers in [2, 4, 10] {
-        let [_, delivery] = waits_beside_a_flood(flood_readers);
-        assert!(delivery < SECOND / 2, "{delivery:?} beside {flood_readers} readers");
+    for (flood_readers, seed) in [2, 4, 10].into_iter().flat_map(|it| (1..=24).map(move |seed| (it, seed))) {
+        let [_, delivery] = waits_beside_a_flood(flood_readers, seed);
+        assert!(delivery < SECOND / 2, "{delivery:?} beside {flood_readers} readers, seed {seed}");
     }
 }
 

@@ -177,3 +177,14 @@ fn a_bucket_is_added_to_a_running_region_and_replaced_while_the_disks_have_every
     assert_eq!(settings_of(&world, NodeId(0)).retain_age(), Some(3600 * SECOND));
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
+
+#[test]
+fn status_shows_a_regions_settings_while_its_epoch_lane_has_no_head() {
+    let mut world = World::healthy(Shape::of(&[4], 1, 1));
+    set_age(&mut world, Some(60 * SECOND));
+    world.run_for(SECOND);
+    world.crash(world.replicas(EAST, Lane(1))[0]);
+    let settings = world.status().regions.remove(0).settings;
+    assert_eq!(settings.and_then(|it| it.retain_age_ms), Some(60_000));
+    world.finish();
+}

@@ -117,7 +117,7 @@ fn every_recipe_works_as_it_is_written() {
     for recipe in [recreate, introduce] {
         operator.follow(&recipe);
     }
-    operator.terminal.run("[ $(sennit status | grep -c 'retain-bytes 1TiB') = 3 ]");
+    operator.terminal.run("[ $(sennit status | tee /dev/stderr | grep -c 'retain-bytes 1TiB') = 3 ]");
     operator.assert_nothing_is_lost("east");
     operator.assert_nothing_is_lost("south");
 

@@ -123,7 +123,7 @@ impl ClientCore {
                 self.appends.back_off(now, lane, view);
                 self.calls.back_off(now, lane, view);
             }
-            Response::Retry { .. } => {}
+            Response::Retry { .. } | Response::PagePart { .. } => {}
             Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)

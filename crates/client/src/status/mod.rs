@@ -90,7 +90,7 @@ pub struct RegionStatus {
     /// Some node's counts rest on an inventory that its owner does not confirm, so they may include copies that are gone.
     #[serde(skip)]
     has_stale_counts: bool,
-    /// None unless the head of its epoch lane answers.
+    /// The newest that its nodes know. None if they know of none, and its epoch lane has no head.
     pub settings: Option<SettingsStatus>,
     /// None if it has no bucket.
     pub bucket: Option<BucketStatus>,

@@ -61,6 +61,12 @@ impl<'a> RegionReports<'a> {
         Some(&self.report(head)?.settings)
     }
 
+    /// The same, or while that lane has no head, the newest that any node has learned.
+    fn last_known_settings(&self) -> Option<&'a RegionSettings> {
+        let learned = self.members().map(|(_, report)| &report.settings).filter(|it| it.revision > 0);
+        self.settings().or_else(|| learned.max_by_key(|it| it.revision))
+    }
+
     fn report(&self, node: NodeId) -> Option<&'a Report> {
         self.nodes.iter().find(|(info, _)| info.id == node)?.1.as_ref()
     }
@@ -215,7 +221,7 @@ impl<'a> RegionReports<'a> {
             unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
             has_stale_counts: self.reports().any(|report| self.has_stale_counts(report)),
             unavailable_ranges: history.unavailable_ranges,
-            settings: self.settings().map(|settings| SettingsStatus::new(settings, &self.name)),
+            settings: self.last_known_settings().map(|settings| SettingsStatus::new(settings, &self.name)),
             bucket,
         });
     }

@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::Poll;
 
@@ -14,11 +15,13 @@ use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
 use sennit::transport::StripedStream;
-use sennit_protocol::{ConnectionId, Input, Shares};
+use sennit_protocol::{ConnectionId, Input, PART_BYTES, Shares};
+use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
     MAX_BATCH_BYTES, Malformed, Principal, Request, Response, TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
+    page_parts,
 };
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use tracing::{debug, warn};
@@ -32,7 +35,7 @@ use crate::shared::io_threads::AcceptedClient;
 use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::CLIENT_STUCK_TIMEOUT;
 use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::{Frame, Outbox};
+use crate::transport::outbox::{Frame, Outbox, size};
 use crate::transport::receiver::FrameReceiver;
 
 /// Room in a frame for all that surrounds the entries.
@@ -155,9 +158,25 @@ impl Clients {
         });
         self.queue(client, self.worker.frames_at(client.version, answers), Outbox::push_quietly);
         for (flow, page) in pages {
-            let frame = self.worker.frames_at(client.version, [page]);
-            self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
+            for frame in self.frame_page(client.version, flow, page) {
+                self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
+            }
         }
+    }
+
+    /// A very large page goes in several frames, so that others can overtake it.
+    fn frame_page(&self, version: u32, cursor: u64, page: Response) -> SmallVec<[Frame; 1]> {
+        let whole = self.worker.frames_at(version, [page]);
+        if page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
+            return smallvec![whole];
+        }
+        let encoded = Bytes::from(whole.concat()).slice(PREFIX_BYTES..);
+        let frame = |range: Range<usize>| {
+            let is_last = range.end == encoded.len();
+            self.worker
+                .frames_at(version, [Response::PagePart { cursor, bytes: encoded.slice(range), is_last }])
+        };
+        page_parts(encoded.len()).map(frame).collect()
     }
 
     /// Sends a round's responses.
@@ -243,6 +262,7 @@ impl Clients {
         let largest = MAX_BATCH_BYTES.max(shared.cluster.max_entry_bytes as usize);
         let mut receiver = FrameReceiver::new(largest + FRAME_SLACK_BYTES);
         let mut partial: Option<Permit> = None;
+        let mut reported_parts = 0;
         loop {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
@@ -262,6 +282,10 @@ impl Clients {
             let has_finished_one = !messages.is_empty();
             for message in messages {
                 self.handle_request(client, message).await?;
+            }
+            let parts = receiver.arrived_bytes() / PART_BYTES;
+            if std::mem::replace(&mut reported_parts, parts) < parts {
+                self.worker.batch.borrow_mut().inputs.push(Input::RequestPart(client.id));
             }
             self.worker.notify_engine();
             partial.take_if(|_| has_finished_one);

@@ -5,6 +5,8 @@
 //! Signal:   the driver reports each [`PART_BYTES`] of an unfinished message. Once that message has taken an eighth of
 //!           `failure_timeout`, its receiver tells the sender of each part. So fast links send nothing more.
 //! Effect:   at both ends, the wait for the other counts from the last part.
+//! Also:     a large message, even a client's, makes its node late for everyone. So a small record's delay is no
+//!           sign of a slow node, if its head's link or its follower's was busy with one.
 //! Limits:   a link that moves less than a part in `failure_timeout` is as good as silent, and no wait is extended by
 //!           more than [`MAX_TRANSFER_WAIT`].
 //! See:      journal/186.
@@ -14,15 +16,23 @@ use std::time::Duration;
 
 use sennit_wire::{NodeId, Time};
 
-use crate::messages::PART_BYTES;
-use crate::timeouts::MAX_TRANSFER_WAIT;
+use crate::messages::{ConnectionId, PART_BYTES};
+use crate::timeouts::{DELAY_SAMPLE_PERIOD, MAX_TRANSFER_WAIT, SLOW_NODE_SLACK};
 
 const SLOW_MESSAGE_FRACTION: u32 = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sender {
+    Node(NodeId),
+    Client(ConnectionId),
+}
+
 #[derive(Default)]
 pub(crate) struct Transfers {
-    /// For each node whose message has partly arrived, when the first part did.
-    unfinished: BTreeMap<NodeId, Time>,
+    /// For each sender whose message has partly arrived, when the first part did.
+    unfinished: BTreeMap<Sender, Time>,
+    /// When a part last crossed this node's link, either way, of a message that took long enough to make others late.
+    busy_at: Option<Time>,
     /// When a part of a slow message last arrived from each node, or at it.
     progressed: BTreeMap<NodeId, Time>,
 }
@@ -34,21 +44,31 @@ impl Transfers {
     }
 
     /// Returns whether the message is slow, so that its sender should be told.
-    pub fn handle_part(&mut self, now: Time, from: NodeId, failure_timeout: Duration) -> bool {
-        let began = *self.unfinished.entry(from).or_insert(now);
-        let is_slow = now - began >= failure_timeout / SLOW_MESSAGE_FRACTION;
-        if is_slow {
-            self.record_progress(now, from);
+    pub fn handle_part(&mut self, now: Time, from: Sender, failure_timeout: Duration) -> bool {
+        let took = now - *self.unfinished.entry(from).or_insert(now);
+        if took >= SLOW_NODE_SLACK {
+            self.busy_at = Some(now);
         }
-        is_slow
+        took >= failure_timeout / SLOW_MESSAGE_FRACTION
     }
 
-    pub fn handle_whole(&mut self, from: NodeId) {
+    pub fn handle_whole(&mut self, from: Sender) {
         self.unfinished.remove(&from);
     }
 
     pub fn record_progress(&mut self, now: Time, node: NodeId) {
         self.progressed.insert(node, now);
+        self.busy_at = Some(now);
+    }
+
+    /// Whether such a message has been using this node's link since then.
+    pub fn was_link_busy(&self, since: Time) -> bool {
+        self.busy_at.is_some_and(|at| at > since)
+    }
+
+    /// Whether a record that is acked now may have waited for one.
+    pub fn is_link_busy(&self, now: Time) -> bool {
+        self.busy_at.is_some_and(|at| now - at < DELAY_SAMPLE_PERIOD)
     }
 
     /// When a wait for the node that began at `since` should count from.

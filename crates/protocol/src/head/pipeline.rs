@@ -297,9 +297,9 @@ impl Pipeline {
         // The opening record waits for members to join, which says nothing of their disks or links.
         let is_sample = self.is_active(ctx);
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
-        // Nor does a small record's wait behind a large message, which might be as long on any link.
+        // Nor does a small record's wait behind a large message at either end, which might be as long on any link.
         let is_own_delay = |it: &&InFlight| {
-            Transfers::is_large(it.bytes) || ctx.transfers.silent_since(from, it.began) == it.began
+            Transfers::is_large(it.bytes) || !(ack.is_link_busy || ctx.transfers.was_link_busy(it.began))
         };
         let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {

@@ -16,7 +16,7 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// How much of an unfinished message makes an [`Input::PeerPart`].
+/// How much of an unfinished message makes an [`Input::PeerPart`] or an [`Input::RequestPart`].
 pub const PART_BYTES: usize = 32 << 10;
 
 pub enum Input {
@@ -37,6 +37,8 @@ pub enum Input {
         principal: Principal,
         request: Request,
     },
+    /// At least [`PART_BYTES`] more of an unfinished request have arrived.
+    RequestPart(ConnectionId),
     Disconnected(ConnectionId),
     Disk(Done),
     Bucket(BucketDone),

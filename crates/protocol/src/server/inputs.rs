@@ -7,6 +7,7 @@ use sennit_wire::{
 };
 
 use super::{Lifecycle, Server, led_epoch_lane};
+use crate::context::Sender;
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
@@ -29,7 +30,7 @@ impl Server {
                     self.ctx.scheduler.handle_timing(now.time, from, message.timing);
                 }
                 if message.channel() == Channel::Data {
-                    self.ctx.transfers.handle_whole(from);
+                    self.ctx.transfers.handle_whole(Sender::Node(from));
                 }
                 if let Some(message) = message.open(self.ctx.region_uuid())
                     && self.controller.accepts(&mut self.ctx, from, &message)
@@ -38,7 +39,12 @@ impl Server {
                 }
             }
             Input::PeerPart(from) => {
-                if self.ctx.transfers.handle_part(now.time, from, self.ctx.tuning.failure_timeout) {
+                if self.ctx.transfers.handle_part(
+                    now.time,
+                    Sender::Node(from),
+                    self.ctx.tuning.failure_timeout,
+                ) {
+                    self.ctx.transfers.record_progress(now.time, from);
                     self.ctx.send(from, Message::Control(ControlMessage::Receiving));
                 }
             }
@@ -56,8 +62,19 @@ impl Server {
                 self.send_routes(client);
                 self.send_pong(client);
             }
-            Input::Request { from, principal, request } => self.handle_request(from, principal, request),
+            Input::Request { from, principal, request } => {
+                self.ctx.transfers.handle_whole(Sender::Client(from));
+                self.handle_request(from, principal, request);
+            }
+            Input::RequestPart(from) => {
+                self.ctx.transfers.handle_part(
+                    now.time,
+                    Sender::Client(from),
+                    self.ctx.tuning.failure_timeout,
+                );
+            }
             Input::Disconnected(client) => {
+                self.ctx.transfers.handle_whole(Sender::Client(client));
                 self.clients.remove(&client);
                 self.reads.disconnect(client);
             }

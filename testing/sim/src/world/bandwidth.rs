@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
-use sennit_wire::{FairQueue, NodeId, Time, Wire};
+use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
 use super::{Event, Message, Party, World};
 use crate::limits::transfer_time;
@@ -48,6 +48,8 @@ pub(super) struct Flow {
 pub(super) struct Bandwidth {
     queues: BTreeMap<Flow, SendQueue>,
     cards: BTreeMap<NodeId, Card>,
+    /// The limit on each connection from a client, if it is not the shape's.
+    uplink_bytes_per_s: Option<u64>,
 }
 
 #[derive(Default)]
@@ -83,12 +85,12 @@ impl SendQueue {
     }
 
     fn push(&mut self, queued: Queued) {
-        if let Message::Response(_, response) = &queued.message
-            && let Some(flow) = response.bulk_flow()
-        {
-            self.bulk.push(flow, queued.bytes as usize, queued);
-        } else {
-            self.admit(queued);
+        let Some(Message::Response(_, response)) = &queued.message else { return self.admit(queued) };
+        let Some(flow) = response.bulk_flow() else { return self.admit(queued) };
+        let (mut message, mut parts) = (queued.message, page_parts(queued.bytes as usize).peekable());
+        while let Some(part) = parts.next() {
+            let (bytes, message) = (part.len() as u64, message.take_if(|_| parts.peek().is_none()));
+            self.bulk.push(flow, part.len(), Queued { message, bytes, unsent_bytes: bytes });
         }
     }
 
@@ -109,7 +111,8 @@ impl SendQueue {
 }
 
 struct Queued {
-    message: Message,
+    /// Of a page that goes in parts, only the last part has it.
+    message: Option<Message>,
     bytes: u64,
     /// Those in turns that are under way included.
     unsent_bytes: u64,
@@ -148,7 +151,7 @@ impl World {
         let channel = if let Message::Peer(message) = &message { Some(message.channel()) } else { None };
         let flow = Flow { from, to, channel };
         let queue = self.bandwidth.queues.entry(flow).or_default();
-        queue.push(Queued { message, bytes: bytes as u64, unsent_bytes: bytes as u64 });
+        queue.push(Queued { message: Some(message), bytes: bytes as u64, unsent_bytes: bytes as u64 });
         self.begin_turns(flow);
     }
 
@@ -184,14 +187,14 @@ impl World {
             queue.messages.pop_front_if(|first| first.unsent_bytes <= bytes)
         {
             bytes -= unsent_bytes;
-            self.send(flow.from, flow.to, message);
+            message.into_iter().for_each(|message| self.send(flow.from, flow.to, message));
         }
         if let Some(first) = queue.messages.front_mut() {
             let parts = |it: &Queued| (it.bytes - it.unsent_bytes) / PART_BYTES as u64;
             let before = parts(first);
             first.unsent_bytes -= bytes;
-            if parts(first) > before {
-                self.report_part(flow);
+            if let Some(message) = first.message.as_ref().filter(|_| parts(first) > before) {
+                self.report_part(flow, message);
             }
         }
         self.bandwidth.queues.insert(flow, queue);
@@ -199,11 +202,17 @@ impl World {
     }
 
     /// Tells the receiver, as a real node's link does. Only a cut hides a part: other faults meet whole messages.
-    fn report_part(&mut self, flow: Flow) {
-        if let Flow { from: Party::Node(from), to: Party::Node(to), channel: Some(Channel::Data) } = flow
-            && !self.is_cut(flow.from, flow.to)
-        {
-            self.give(to, Input::PeerPart(from));
+    fn report_part(&mut self, flow: Flow, message: &Message) {
+        let Party::Node(to) = flow.to else { return };
+        match (flow.from, message) {
+            _ if self.is_cut(flow.from, flow.to) => {}
+            (Party::Node(from), _) if flow.channel == Some(Channel::Data) => {
+                self.give(to, Input::PeerPart(from))
+            }
+            (_, &Message::Request(from, _)) if self.is_connected(to, from) => {
+                self.give(to, Input::RequestPart(from))
+            }
+            _ => {}
         }
     }
 
@@ -213,10 +222,16 @@ impl World {
         self.bandwidth.cards.entry(node).or_default().bytes_per_s = Some(bytes_per_s);
     }
 
+    /// Slows what clients send on each connection. The shape must limit the network.
+    pub fn limit_uplinks(&mut self, bytes_per_s: u64) {
+        self.bandwidth.uplink_bytes_per_s = Some(bytes_per_s);
+    }
+
     /// Returns when the slowest of the flow's limits has carried the bytes.
     fn reserve(&mut self, flow: Flow, bytes: u64) -> Time {
         let (now, limits) = (self.now, self.shape.limits);
-        let mut ends = now + transfer_time(bytes, limits.connection_bytes_per_s);
+        let uplink = self.bandwidth.uplink_bytes_per_s.filter(|_| matches!(flow.from, Party::Client(_)));
+        let mut ends = now + transfer_time(bytes, uplink.or(limits.connection_bytes_per_s));
         let mut occupy = |free_at: &mut Time, bytes_per_s: Option<u64>| {
             *free_at = now.max(*free_at) + transfer_time(bytes, bytes_per_s.or(limits.node_bytes_per_s));
             ends = ends.max(*free_at);

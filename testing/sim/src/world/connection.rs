@@ -69,6 +69,10 @@ impl World {
         }
     }
 
+    pub(super) fn is_connected(&self, node: NodeId, connection: ConnectionId) -> bool {
+        self.node(node).process.as_ref().is_some_and(|process| process.connections.contains_key(&connection))
+    }
+
     pub(super) fn receive_request(
         &mut self,
         client: ClientId,
@@ -76,7 +80,7 @@ impl World {
         from: ConnectionId,
         request: Request,
     ) {
-        if self.node(node).process.as_ref().is_some_and(|process| process.connections.contains_key(&from)) {
+        if self.is_connected(node, from) {
             self.checks.ends.record_request(&self.checks.commits, self.region_of(node), from, &request);
             self.give(node, Input::Request { from, principal: Principal::default(), request });
         } else {
