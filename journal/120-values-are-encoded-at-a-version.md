@@ -45,4 +45,4 @@ and 1,858 from a new one.
 
 - `admin finalize` checks that every node can follow, and the nodes trust it. `Order::Finalize` from the SDK checks nothing. A node that is left behind is shut out until it is upgraded.
 - The simulator runs one program, so a mixed cluster is tested only on real processes, with stops, kills, a wipe and a crash of one region.
-- A new cluster starts at the oldest version too. Once a release speaks two, `dev` and `admin found` should finalize a cluster that they make.
+- A new cluster's folders start at the oldest version too. So `dev`, `admin found` and `restore` finalize a cluster that they make. `admin found` does so only if every node answers, and none has been founded.

@@ -267,7 +267,11 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
         } else if silent.is_empty() && unheard.is_empty() {
             let peers = clients.iter().zip(&reports).filter(|(client, _)| !is_retired(client));
             let first = first_settings(target, flags, peers.map(|(_, reports)| &reports[..]))?;
+            let version = version_of_new_cluster(reports.iter().flatten().map(|(_, it)| it.as_ref()));
             let orders = new.into_iter().map(async |client| {
+                if let Some(version) = version {
+                    client.order(AdminCommand::Finalize(version)).await?;
+                }
                 client.order(AdminCommand::Found).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
                 let give = |present: &mut RegionSettings| {
@@ -289,6 +293,12 @@ async fn found(target: &Target, flags: &SettingsFlags, insists: bool) -> anyhow:
         }
         tokio::time::sleep(POLL_EVERY).await;
     }
+}
+
+/// A new cluster has no upgrade to roll back, so it begins at the newest version that all of its nodes speak. There is
+/// none if a node is silent or has been founded. The new region then follows its cluster's version.
+fn version_of_new_cluster<'a>(reports: impl Iterator<Item = Option<&'a Report>>) -> Option<u32> {
+    reports.map(|report| report.filter(|it| !it.controller.founded).map(|it| it.max_version)).min()?
 }
 
 /// What a new region begins with: the settings that its peers share, or else those given to `sennit init`.

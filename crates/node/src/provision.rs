@@ -227,11 +227,16 @@ pub fn tls_files() -> TlsConfig {
 }
 
 /// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that and its settings
-/// are on their disks. It is for programs that start nodes themselves, and may be called from any thread.
+/// are on their disks. It is for programs that start every node of a cluster themselves, so it also moves the cluster to the
+/// newest version that those nodes speak. It may be called from any thread.
 pub fn found(options: ClientOptions, settings: RegionSettings) -> Result<(), Box<dyn Error + Send + Sync>> {
     let order = async {
         let client = Client::start(options)?;
         client.order(AdminCommand::Found).await?;
+        let reports = client.reports().await;
+        if let Some(version) = reports.iter().filter_map(|(_, it)| Some(it.as_ref()?.max_version)).min() {
+            client.order(AdminCommand::Finalize(version)).await?;
+        }
         Ok(client.change_settings(|it| *it = settings.clone(), false).await.map(drop)?)
     };
     let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(order);

@@ -186,6 +186,7 @@ pub enum Response {
         refusal: Option<SettingsRefusal>,
     },
     /// The next [part](crate::page_parts) of the encoding of a large [`Self::Read`]. The connection puts them together.
+    #[wire(since = 5)]
     PagePart {
         cursor: u64,
         bytes: Bytes,

@@ -12,8 +12,8 @@ use sennit::machine::{
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
 use sennit_storage::{Identity, MemoryDisk, Options, Scratch, Store};
 use sennit_wire::{
-    BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, Principal, Region, RegionSettings, Request,
-    Response, Shard, Time,
+    AdminCommand, BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Principal, Region,
+    RegionSettings, Request, Response, Shard, Time,
 };
 
 const ROUND: Duration = Duration::from_millis(10);
@@ -85,8 +85,11 @@ impl Rig {
             let config = Config { cluster: file(), node: NodeId(node), tuning };
             let server = Server::new(config, BootId(u64::from(node) + 1), store, recovered, now);
             let mut server = server.expect("an empty disk has no state");
-            let request = Request::Admin { id: 0, command: sennit_wire::AdminCommand::Found };
-            server.handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
+            for command in [AdminCommand::Finalize(PROTOCOL_VERSION), AdminCommand::Found] {
+                let request = Request::Admin { id: 0, command };
+                server
+                    .handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
+            }
             rig.nodes.push((server, disk));
         }
         rig.replace_users(seed);

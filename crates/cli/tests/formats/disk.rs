@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, KeyedError, Start, Until};
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
-use sennit_wire::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use sennit_wire::PROTOCOL_VERSION;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -100,8 +100,8 @@ async fn read_back_and_write_to(folders: &Path) {
     for node in cluster.nodes() {
         assert_eq!(
             version::of_folder(&node.data),
-            MIN_PROTOCOL_VERSION,
-            "an older program would open the folder"
+            version::of_folder(&folders.join(&node.name)),
+            "the program that wrote the folder can no longer open it"
         );
     }
 }

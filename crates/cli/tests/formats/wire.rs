@@ -30,7 +30,7 @@ fn every_message_has_the_bytes_that_were_recorded() {
     keepsakes(&mut samples);
     samples.frames("record", [record()]);
 
-    let file = recorded(&format!("wire-v{PROTOCOL_VERSION}.txt"));
+    let file = recorded(&format!("wire-v{BASE_VERSION}.txt"));
     if is_recording() {
         let lines: String = samples.0.iter().map(|(name, text)| format!("{name} {text}\n")).collect();
         fs::write(&file, lines).unwrap();

@@ -164,10 +164,10 @@ impl Clients {
         }
     }
 
-    /// A very large page goes in several frames, so that others can overtake it.
+    /// A very large page goes in several frames, so that others can overtake it. A client of 0.3 gets it whole.
     fn frame_page(&self, version: u32, cursor: u64, page: Response) -> SmallVec<[Frame; 1]> {
         let whole = self.worker.frames_at(version, [page]);
-        if page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
+        if version < 5 || page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
             return smallvec![whole];
         }
         let encoded = Bytes::from(whole.concat()).slice(PREFIX_BYTES..);

@@ -26,8 +26,8 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    Position, Record, RegionSettings, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing,
-    Wire,
+    PROTOCOL_VERSION, Position, Record, RegionSettings, RegionUuid, Shard, Stamp, Stream, StreamState,
+    Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -504,6 +504,8 @@ impl Restore {
             return Err(io::Error::other("the data folder is not empty"));
         }
         store.checkpoint(Vec::new());
+        // A restored cluster is a new one, with no older program to stay readable for.
+        store.raise_version(PROTOCOL_VERSION);
         let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
         store.set_hard_state(HardState::of_restored_region(
             ControllerEpoch::of(self.generation),
@@ -515,7 +517,8 @@ impl Restore {
             if local.lane == layout.epoch_lane() {
                 state.settings = settings.clone();
             }
-            store.install(local.lane, *streams[&local].last.stream_state(), state.to_bytes());
+            let state = state.to_versioned_bytes(PROTOCOL_VERSION);
+            store.install(local.lane, *streams[&local].last.stream_state(), state);
         }
         streams.values().for_each(|restored| store.add(restored.last.clone()));
         while store.durable() < store.written() {

@@ -81,6 +81,7 @@ pub(crate) struct Ack {
     /// It wants to hear of each commit at once.
     pub has_readers: bool,
     /// A [large message](crate::context::Transfers) has just been using its link.
+    #[wire(since = 5)]
     pub is_link_busy: bool,
 }
 

@@ -125,7 +125,7 @@ impl Process {
                 Input::Peer {
                     from,
                     message: PeerMessage {
-                        version: sennit_wire::MIN_PROTOCOL_VERSION,
+                        version: sennit_wire::PROTOCOL_VERSION,
                         region_uuid: RegionUuid(1),
                         timing: Default::default(),
                         message,

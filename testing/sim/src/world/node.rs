@@ -6,7 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
-use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Response, Time};
+use sennit_wire::{
+    AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Response, Time,
+};
 
 use super::inject::OPERATOR;
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
@@ -156,6 +158,7 @@ impl World {
         // An operator repeats the order until a lane has committed a record, and never after that.
         let is_new = !self.is_restored && !self.checks.commits.has_any(self.region_of(id));
         if self.node(id).role == NodeRole::Impostor || is_new {
+            self.give_order(id, AdminCommand::Finalize(PROTOCOL_VERSION));
             self.give_order(id, AdminCommand::Found);
         }
         self.notify(Notice::Recovering { node: id, moments: 1 });
