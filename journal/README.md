@@ -31,6 +31,7 @@ Older entries use earlier words:
 | 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) | In use |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) | In use |
 | 72 | [Idempotency keys live in one lane each, in immutable runs beside its state](72-keys-in-immutable-runs.md) | In use |
+| 200 | [A lane's large tables stay encoded, in immutable pages](200-a-lanes-tables-are-paged.md) | In use |
 | 73 | [A keyed append is never told "not appended"](73-a-keyed-append-is-never-refused.md) | In use |
 
 ## Replication and failover

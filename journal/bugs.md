@@ -725,3 +725,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   `a_holder_that_was_forwarded_a_pull_sends_the_backlog_once`, and mutants 393 and 394.
 - **BUG-282, high** (memory). **A head acknowledged appends to shards that no topic has,** from a program that spoke the protocol itself, and kept cutoffs for them. Each cost memory, without bound
   ([192](192-lanes-know-which-topics-exist.md)). Tests: `nothing_is_appended_to_a_shard_that_no_topic_has`, `no_cutoff_is_kept_for_a_topic_that_does_not_exist`, and mutants 412 and 413.
+- **BUG-361, high** (outage). [A region that had seen many writers failed over again and again](bug-361-a-full-lane-state-stalls-the-region.md).

@@ -103,7 +103,7 @@ impl LogReplay {
                     if tip.stream_state.position != log.tip.stream_state.position {
                         log.tail = Tail::default();
                     }
-                    self.restart(lane, tip, state);
+                    self.restart(lane, tip, state.into_bytes());
                 }
             }
             MetaRecord::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {

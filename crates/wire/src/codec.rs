@@ -66,6 +66,13 @@ pub trait Wire: Sized {
         out.into_bytes()
     }
 
+    /// The same, without copying the payloads.
+    fn to_versioned_rope(&self, version: u32) -> Rope {
+        let mut out = Encoder::default();
+        out.versioned(version, |out| self.encode(out));
+        Rope(out.drain().collect())
+    }
+
     fn from_versioned_bytes(bytes: Bytes) -> Result<Self, Malformed> {
         Decoder::new(bytes).finish(|input| input.versioned(Self::decode))
     }
@@ -208,6 +215,12 @@ impl Encoder {
         }
     }
 
+    /// The same, for bytes that cannot be shared.
+    #[inline]
+    pub fn copy(&mut self, bytes: &[u8]) {
+        self.open.extend_from_slice(bytes);
+    }
+
     /// Hands over all that has been encoded as one piece, which shares its buffer with those that follow.
     pub fn split(&mut self) -> Bytes {
         self.assert_readable();
@@ -318,6 +331,17 @@ impl Decoder {
         Ok(value)
     }
 
+    /// Has `decode` read a value, and returns it with the bytes that it was read from.
+    #[inline]
+    pub fn with_bytes<T>(
+        &mut self,
+        decode: impl FnOnce(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<(T, &[u8]), Malformed> {
+        let start = self.at;
+        let value = decode(self)?;
+        Ok((value, &self.bytes[start..self.at]))
+    }
+
     #[inline]
     pub fn byte(&mut self) -> Result<u8, Malformed> {
         self.take(|input| Ok(take_slice(input, 1)?[0]))
@@ -378,6 +402,50 @@ impl Wire for Bytes {
         let length = input.length()?;
         input.at += length;
         Ok(input.bytes.slice(input.at - length..input.at))
+    }
+}
+
+/// Bytes in several pieces, which share their memory with what they were encoded from. It is encoded as [`Bytes`] are.
+#[derive(Clone, Debug, Default)]
+pub struct Rope(Vec<Bytes>);
+
+impl Rope {
+    pub fn len(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn pieces(&self) -> &[Bytes] {
+        &self.0
+    }
+
+    /// It copies nothing if there is only one piece, as there is after decoding.
+    pub fn into_bytes(self) -> Bytes {
+        if let [only] = &self.0[..] { only.clone() } else { self.0.concat().into() }
+    }
+}
+
+impl From<Bytes> for Rope {
+    fn from(bytes: Bytes) -> Self {
+        Self(vec![bytes])
+    }
+}
+
+impl Wire for Rope {
+    fn describe(schema: &mut Schema) {
+        Bytes::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len() as u64);
+        self.0.iter().for_each(|piece| out.raw(piece));
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Bytes::decode(input).map(Self::from)
     }
 }
 

@@ -104,7 +104,7 @@ impl Stamp {
     }
 
     #[inline]
-    pub(crate) fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
+    pub fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
         Ok(Self { epoch: take_varint(input)?, rest: take_varint(input)? })
     }
 }

@@ -101,6 +101,7 @@ impl Head {
             return Err((BlockedOn::Room, pending));
         }
         let append = &pending.append;
+        self.builder.state.dedup.prepare_for((pending.principal, append.id.writer));
         // A duplicate is looked for before any refusal.
         let reused = match pending.lookup(&self.builder) {
             DedupStatus::New => None,

@@ -11,7 +11,8 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Stream, Wire,
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Rope,
+    Stream, Wire,
 };
 
 use self::key_fetch::RunFetcher;
@@ -309,7 +310,7 @@ impl Log {
         let catch_up = CatchUp {
             generation_history: self.state.generation_history.clone(),
             tip,
-            state: (!has_tip).then(|| self.state.to_versioned_bytes(ctx.version())),
+            state: (!has_tip).then(|| self.state.to_versioned_rope(ctx.version())),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
             admitted: self.admitted_histories(ctx),
         };
@@ -346,7 +347,7 @@ impl Log {
         }
         self.commit_confirmed(ctx, &generation_history, tip.position.index);
         if ctx.tip(self.lane).position.index < tip.position.index {
-            let Some(state) = state else { return };
+            let Some(state) = state.map(Rope::into_bytes) else { return };
             let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);

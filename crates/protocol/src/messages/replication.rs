@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use sennit_wire::{
-    BootId, Cutoffs, EpochVector, Generation, Index, Origin, Position, Record, StreamState, Wire,
+    BootId, Cutoffs, EpochVector, Generation, Index, Origin, Position, Record, Rope, StreamState, Wire,
 };
 
 use super::retention::RetentionMessage;
@@ -101,7 +101,7 @@ pub(crate) struct CatchUp {
     pub generation_history: GenerationHistory,
     pub tip: StreamState,
     /// The state at `tip`, unless the receiver can work it out from its own records.
-    pub state: Option<Bytes>,
+    pub state: Option<Rope>,
     pub tail: Vec<Record>,
     pub admitted: AdmittedHistories,
 }

@@ -9,9 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use sennit_storage::{OpenError, Recovered, Store};
-use sennit_wire::{BootId, EpochVector, Lane, Outage, Response, Time, Totals, Wire};
+use sennit_wire::{BootId, EpochVector, Lane, Outage, Response, Rope, Time, Totals, Wire};
 
 use self::idle::IdleState;
 use self::stalls::StallLog;
@@ -375,15 +374,15 @@ impl Server {
         }
     }
 
-    fn states(&self) -> Vec<(Lane, Bytes)> {
+    fn states(&self) -> Vec<(Lane, Rope)> {
         let logs =
             self.replicas.iter().map(Replica::log).filter(|log| self.ctx.tip(log.lane).position.index > 0);
-        logs.map(|log| (log.lane, log.state.to_versioned_bytes(self.ctx.version()))).collect()
+        logs.map(|log| (log.lane, log.state.to_versioned_rope(self.ctx.version()))).collect()
     }
 
     fn checkpoint(&mut self) {
         let states = self.states();
-        self.ctx.store.checkpoint(states);
+        self.ctx.store.checkpoint_ropes(states);
         self.ctx.update_disk_quota();
     }
 

@@ -19,6 +19,7 @@ mod hard_state;
 mod inventory;
 mod keys;
 mod lane;
+mod paged_map;
 mod retention;
 mod seeded_map;
 mod successions;

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use sennit_wire::{
-    Index, Lane, Position, Record, RegionSettings, Stream, StreamState, Wire, checksum, take_u32,
+    Index, Lane, Position, Record, RegionSettings, Rope, Stream, StreamState, Wire, checksum, take_u32,
 };
 
 use super::MAX_NUMBER;
@@ -49,7 +49,7 @@ pub enum MetaRecord {
     Snapshot {
         lane: Lane,
         tip: Tip,
-        state: Bytes,
+        state: Rope,
     },
     /// A jump of a lane's tip, which drops its tail.
     Install {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sennit_wire::{Index, Lane, Record, Stream};
+use sennit_wire::{Index, Lane, Record, Rope, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -124,6 +124,11 @@ impl Store {
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
     /// lanes whose tip is zero.
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
+        self.checkpoint_ropes(states.into_iter().map(|(lane, state)| (lane, state.into())).collect());
+    }
+
+    /// The same for states that are in pieces. Only the job that writes them puts them together.
+    pub fn checkpoint_ropes(&mut self, states: Vec<(Lane, Rope)>) {
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
         self.space_tracker.rolled_when_full = self.is_long();

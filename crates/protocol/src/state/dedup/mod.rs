@@ -5,21 +5,23 @@
 //! `after`. If everything forgotten is older than `after`, no earlier attempt can be among it. Otherwise the answer
 //! is "too old".
 //!
-//! See journal/03.
+//! Both of its tables are [paged](super::paged_map), so that a full one does not hold up the protocol thread.
+//!
+//! See journal/03 and 200.
 
+mod numbers;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::Hash;
+use std::collections::{BTreeMap, VecDeque};
 
 use sennit_wire::{
-    Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, WRITER_WINDOW, Wire, WriterId,
-    WriterState,
+    Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, Wire, WriterId, WriterState,
 };
 
-use super::seeded_map::SeededMap;
+use self::numbers::Numbers;
+use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row};
 
 /// Names hold fences, so they are never forgotten.
 const MAX_NAMES: usize = 1 << 16;
@@ -30,8 +32,15 @@ const OWN_NAMES: usize = 1 << 10;
 /// About how many receipts a lane keeps for all writers together, if they never confirm them.
 const MAX_RECEIPTS: usize = 1 << 20;
 
-/// How many of a named writer's atomic appends it can ask about when it opens again.
-const LISTED_ATOMICS: usize = WRITER_WINDOW as usize;
+/// They are counted after this many outcomes.
+const SHED_INTERVAL: usize = MAX_RECEIPTS / 4;
+
+/// A writer's list of receipts gives back its spare room only beyond this.
+const MIN_KEPT_CAPACITY: usize = 64;
+
+/// Forgetting takes a pass over the table. A client's appends fill all of its lanes at the same rate, so the lanes
+/// take this many different turns, or else one step would have every pass.
+const TURNS: usize = 16;
 
 /// A principal keeps this fraction of the table, 1,024 rows by default, whatever another does.
 const OWN_FRACTION: usize = 64;
@@ -84,16 +93,17 @@ pub(crate) enum DedupStatus {
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct DedupTable {
-    writers: SeededMap<WriterKey, WriterReceipts>,
+    writers: PagedMap<WriterKey, WriterReceipts>,
     /// The newest stamp of any writer that has been forgotten.
     writers_forgotten: Stamp,
-    names: BTreeMap<WriterName, NamedWriterState>,
+    names: PagedMap<WriterName, NamedWriterState>,
     /// How many appends the lane has recorded.
     outcomes: u64,
 }
 
 #[derive(Clone, Debug, Default, Wire)]
 struct WriterReceipts {
+    /// It comes first, so that it can be read from a closed row.
     newest: Stamp,
     /// The writer may have been known and forgotten before, up to this stamp.
     blind_through: Stamp,
@@ -116,14 +126,38 @@ struct NamedWriterState {
     /// committed is always a prefix.
     interrupted: bool,
     batched_through: u64,
-    atomics: BTreeSet<u64>,
-    forgotten_through: u64,
+    atomics: Numbers,
+}
+
+impl Row for WriterReceipts {
+    const IS_UNCHANGED: bool = true;
+
+    /// Exactly how many receipts it has.
+    fn weight(&self) -> usize {
+        self.batches.kept.len() + self.atomics.kept.len()
+    }
+}
+
+impl Row for NamedWriterState {
+    const IS_UNCHANGED: bool = false;
+
+    fn weight(&self) -> usize {
+        self.atomics.weight()
+    }
 }
 
 impl DedupTable {
+    /// Changes nothing but the cost of looking the writer up, which could otherwise decode thousands of receipts for
+    /// each of its retries.
+    pub fn prepare_for(&mut self, author: WriterKey) {
+        self.writers.update(author, None, |_| {});
+        self.writers.close_beyond(MAX_OPEN_WEIGHT);
+    }
+
     pub fn lookup(&self, principal: Principal, append: &Append) -> DedupStatus {
         let AppendId { writer, sequence, serial } = append.id;
         let writer = self.writers.get(&(principal, writer));
+        let writer = writer.as_deref();
         let receipts = writer.map(|writer| match sequence {
             Sequence::Batches => &writer.batches,
             Sequence::Atomics => &writer.atomics,
@@ -172,67 +206,116 @@ impl DedupTable {
     }
 
     pub fn has_room_for(&self, name: WriterName) -> bool {
-        let mut own = self.names.range((name.0, 0)..=(name.0, u64::MAX));
-        self.names.len() < MAX_NAMES || self.names.contains_key(&name) || own.nth(OWN_NAMES - 1).is_none()
+        self.names.len() < MAX_NAMES
+            || self.names.get(&name).is_some()
+            || !self.names.has_at_least(OWN_NAMES, (name.0, 0), (name.0, u64::MAX))
     }
 
     pub fn writer_state(&self, name: WriterName, fence: Stamp) -> WriterState {
-        self.names.get(&name).map_or_else(WriterState::default, |named| WriterState {
-            incarnation: named.incarnation,
-            batched_through: named.batched_through,
-            atomics: named.atomics.iter().copied().collect(),
-            forgotten_through: named.forgotten_through,
-            fence,
+        self.names.get(&name).map_or_else(WriterState::default, |named| {
+            let NamedWriterState { incarnation, batched_through, .. } = *named;
+            let (atomics, forgotten_through) = named.atomics.listed();
+            WriterState { incarnation, batched_through, atomics, forgotten_through, fence }
         })
     }
 
     pub fn fence(&mut self, name: WriterName, incarnation: u64) {
-        let named = self.names.entry(name).or_default();
-        if incarnation > named.incarnation {
-            (named.incarnation, named.interrupted) = (incarnation, false);
-        }
+        self.names.update(name, Some(NamedWriterState::default()), |named| {
+            if incarnation > named.incarnation {
+                (named.incarnation, named.interrupted) = (incarnation, false);
+            }
+        });
+        self.names.close_beyond(MAX_OPEN_WEIGHT);
     }
 
     pub fn record(&mut self, outcome: &AppendOutcome, remembered: usize) {
         let AppendOutcome { principal, id, stamp, .. } = *outcome;
-        let blind_through = self.writers_forgotten;
-        let writer = self
-            .writers
-            .entry((principal, id.writer))
-            .or_insert_with(|| WriterReceipts { blind_through, ..WriterReceipts::default() });
-        writer.newest = stamp;
-        let receipts = match id.sequence {
-            Sequence::Batches => &mut writer.batches,
-            Sequence::Atomics => &mut writer.atomics,
-        };
-        receipts.keep(id.serial, id.serial.saturating_sub(outcome.lead), outcome.receipt());
-        forget_oldest(&mut self.writers, |writer| writer.newest, remembered, &mut self.writers_forgotten);
+        // A table that is set to be small has few open rows too, and so the simulator closes them.
+        let (open_weight, turn) = (remembered.min(MAX_OPEN_WEIGHT), usize::from(stamp.lane().0) % TURNS);
+        let blank = WriterReceipts { blind_through: self.writers_forgotten, ..WriterReceipts::default() };
+        self.writers.update((principal, id.writer), Some(blank), |writer| {
+            writer.newest = stamp;
+            let receipts = match id.sequence {
+                Sequence::Batches => &mut writer.batches,
+                Sequence::Atomics => &mut writer.atomics,
+            };
+            receipts.keep(id.serial, id.serial.saturating_sub(outcome.lead), outcome.receipt());
+        });
+        self.writers.close_beyond(open_weight);
+        // The table grows by an eighth to a quarter and is then cut back, so that the cost is spread thin.
+        if self.writers.len() > remembered + remembered / 4 - turn * (remembered / 8 / TURNS) {
+            self.forget_oldest(remembered);
+        }
         self.outcomes = self.outcomes.wrapping_add(1);
-        if self.outcomes.is_multiple_of(MAX_RECEIPTS as u64 / 4) {
+        if self.outcomes % SHED_INTERVAL as u64 == (turn * (SHED_INTERVAL / TURNS)) as u64 {
             self.shed_receipts();
         }
 
-        if id.writer.incarnation != 0
-            && let Some(named) = self.names.get_mut(&(principal, id.writer.key))
-            && named.incarnation == id.writer.incarnation
-        {
-            named.record(outcome);
+        if id.writer.incarnation != 0 {
+            self.names.update((principal, id.writer.key), None, |named| {
+                if named.incarnation == id.writer.incarnation {
+                    named.record(outcome);
+                }
+            });
+            self.names.close_beyond(open_weight);
         }
+    }
+
+    /// Each writer, how many receipts it has, and its newest stamp.
+    fn survey(&self) -> Vec<(WriterKey, usize, Stamp)> {
+        let newest = |mut row: &[u8]| Stamp::take(&mut row).expect("a row begins with its newest stamp");
+        self.writers.survey(|writer| writer.newest, newest)
     }
 
     /// The writers that have been quiet for longest lose theirs, and their retries become too old.
     fn shed_receipts(&mut self) {
-        let mut writers: Vec<_> = self.writers.iter_mut().collect();
-        writers.sort_by_key(|(author, writer)| (std::cmp::Reverse(writer.newest), **author));
-        let mut count = 0;
-        for receipts in writers.into_iter().flat_map(|(_, writer)| [&mut writer.batches, &mut writer.atomics])
-        {
-            count += receipts.kept.len();
-            if count > MAX_RECEIPTS {
-                *receipts = Receipts { confirmed: receipts.next(), kept: VecDeque::new() };
-            }
-            receipts.kept.shrink_to(2 * receipts.kept.len());
+        let mut writers = self.survey();
+        if writers.iter().map(|(_, receipts, _)| receipts).sum::<usize>() <= MAX_RECEIPTS {
+            return;
         }
+        writers.sort_unstable_by_key(|(author, _, newest)| (Reverse(*newest), *author));
+        let mut count = 0;
+        let losers = writers.into_iter().filter_map(|(author, receipts, _)| {
+            count += receipts;
+            (receipts > 0 && count > MAX_RECEIPTS).then_some((author, count - receipts))
+        });
+        self.writers.edit_many(losers.collect(), |writer, newer| {
+            let mut count = *newer;
+            for receipts in [&mut writer.batches, &mut writer.atomics] {
+                count += receipts.kept.len();
+                if count > MAX_RECEIPTS {
+                    let confirmed = receipts.next().max(receipts.confirmed);
+                    *receipts = Receipts { confirmed, kept: VecDeque::new() };
+                }
+            }
+            true
+        });
+    }
+
+    /// Chooses what a full table of writers forgets.
+    ///
+    /// The oldest rows go, but each principal's newest are spared, so that a flood from one does not
+    /// cost the others theirs. A row that outlives its turn does no harm, since it is still true.
+    ///
+    /// No row that is dropped is newer than `writers_forgotten`.
+    fn forget_oldest(&mut self, remembered: usize) {
+        let mut rows: Vec<_> = self.survey().into_iter().map(|(key, _, age)| (Reverse(age), key)).collect();
+        self.writers_forgotten = rows.select_nth_unstable(remembered).1.0.0.max(self.writers_forgotten);
+        let (recent, old) = rows.split_at_mut(remembered);
+
+        let mut counts = BTreeMap::<Principal, usize>::new();
+        recent.iter().for_each(|(_, (principal, _))| *counts.entry(*principal).or_default() += 1);
+        old.sort_unstable();
+        // A row's rank is how many newer ones its principal has.
+        let rank = |&(age, key): &(_, WriterKey)| {
+            let count = counts.entry(key.0).or_default();
+            (std::mem::replace(count, *count + 1), age, key)
+        };
+        let mut ranked: Vec<_> = old.iter().map(rank).collect();
+        ranked.sort_unstable();
+        let due = ranked.partition_point(|(rank, ..)| *rank < remembered / OWN_FRACTION);
+        let forgotten = ranked[due.min(remembered / SPARED_FRACTION)..].iter().map(|(.., key)| (*key, ()));
+        self.writers.edit_many(forgotten.collect(), |_, ()| false);
     }
 }
 
@@ -253,6 +336,9 @@ impl Receipts {
         while self.kept.front().is_some_and(|(kept, _)| *kept < self.confirmed) {
             self.kept.pop_front();
         }
+        if self.kept.capacity() > 4 * self.kept.len() + MIN_KEPT_CAPACITY {
+            self.kept.shrink_to(2 * self.kept.len());
+        }
         if serial >= self.next() {
             self.kept.push_back((serial, receipt));
         } else {
@@ -267,49 +353,7 @@ impl NamedWriterState {
             (Sequence::Batches, None) => self.batched_through = outcome.number,
             (Sequence::Batches, Some(_)) => self.interrupted = true,
             (Sequence::Atomics, Some(_)) => {}
-            (Sequence::Atomics, None) => {
-                self.atomics.insert(outcome.number);
-                if self.atomics.len() > LISTED_ATOMICS {
-                    self.forgotten_through =
-                        self.forgotten_through.max(self.atomics.pop_first().unwrap_or(0));
-                }
-            }
+            (Sequence::Atomics, None) => self.atomics.insert(outcome.number),
         }
-    }
-}
-
-/// Choosing what a full table of writers forgets.
-///
-/// The oldest rows go, but each principal's newest are spared, so that a flood from one does not
-/// cost the others theirs. A row that outlives its turn does no harm, since it is still true.
-///
-/// Lets the table grow by a quarter and then cuts it back, so that the cost is spread thin. No row
-/// that is dropped is newer than `forgotten`.
-pub fn forget_oldest<K: Copy + Ord + Hash, V>(
-    table: &mut SeededMap<(Principal, K), V>,
-    age: impl Fn(&V) -> Stamp,
-    remembered: usize,
-    forgotten: &mut Stamp,
-) {
-    if table.len() <= remembered + remembered / 4 {
-        return;
-    }
-    let mut rows: Vec<_> = table.iter().map(|(key, value)| (Reverse(age(value)), *key)).collect();
-    *forgotten = rows.select_nth_unstable(remembered).1.0.0.max(*forgotten);
-    let (recent, old) = rows.split_at_mut(remembered);
-
-    let mut counts = BTreeMap::<Principal, usize>::new();
-    recent.iter().for_each(|(_, (principal, _))| *counts.entry(*principal).or_default() += 1);
-    old.sort_unstable();
-    // A row's rank is how many newer ones its principal has.
-    let rank = |&(age, key): &(_, (Principal, K))| {
-        let count = counts.entry(key.0).or_default();
-        (std::mem::replace(count, *count + 1), age, key)
-    };
-    let mut ranked: Vec<_> = old.iter().map(rank).collect();
-    ranked.sort_unstable();
-    let due = ranked.partition_point(|(rank, ..)| *rank < remembered / OWN_FRACTION);
-    for (.., key) in &ranked[due.min(remembered / SPARED_FRACTION)..] {
-        table.remove(key);
     }
 }

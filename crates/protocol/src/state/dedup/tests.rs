@@ -106,7 +106,7 @@ fn writers_that_never_settle_cannot_fill_the_lane_s_memory() {
     let (mut writers, count) = (DedupTable::default(), 2 * MAX_RECEIPTS as u64);
     let append = |number| batch(number / WRITER_WINDOW, number % WRITER_WINDOW);
     (0..count).for_each(|number| record(&mut writers, &append(number), number + 1, 1 << 16));
-    assert!(writers.writers.values().map(|writer| writer.batches.kept.len()).sum::<usize>() <= MAX_RECEIPTS);
+    assert!(writers.survey().iter().map(|(_, receipts, _)| receipts).sum::<usize>() <= MAX_RECEIPTS);
     assert_eq!([0, count - 1].map(|number| writers.lookup(ME, &append(number))), [TOO_OLD, stamped(count)]);
 }
 

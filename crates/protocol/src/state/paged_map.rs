@@ -1,0 +1,452 @@
+//! A table that is cheap to clone, encode and decode, however many rows clients have put in it.
+//!
+//! A row is either *open* or *closed*. The few that changed last are open: decoded, in a hash table. All the others are
+//! closed: they stay encoded, sorted, in immutable pages of a few KiB. A clone, a checkpoint and a catch-up share those
+//! pages and never look inside. To open or close a row replaces one page. See journal/200.
+//!
+//! ```text
+//! table   rows  open: (key  row)…  closed: (first key  page)…
+//! page    (key  weight  length  row)…
+//! ```
+//!
+//! Version 4 has a plain list of rows instead, which takes a pass over all of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::hash::Hash;
+use std::ops::{Deref, Range};
+
+use bytes::Bytes;
+use sennit_wire::{Decoder, Encoder, Malformed, Schema, Wire, take_number, take_slice};
+
+use super::seeded_map::SeededMap;
+
+/// The version that first has pages. The rows in them are always of this version.
+pub const PAGED_SINCE: u32 = 5;
+
+/// A page ends with the row that gives it this size, and is divided once it has grown to twice as much.
+const PAGE_BYTES: usize = 3 << 10;
+
+/// What an open row weighs besides its items.
+const ROW_WEIGHT: usize = 16;
+
+/// The most that a table's open rows weigh: 4,096 small ones.
+pub const MAX_OPEN_WEIGHT: usize = 1 << 16;
+
+/// Only a checksum stands between a page and its reader, as with a record's changes.
+const SOUND: &str = "a replica writes only valid pages";
+
+pub trait Row: Wire + Clone {
+    /// Whether version 4 encodes it as a page does.
+    const IS_UNCHANGED: bool;
+
+    /// How many items it takes to encode or clone it.
+    fn weight(&self) -> usize;
+}
+
+#[derive(Clone)]
+pub struct PagedMap<K, V> {
+    len: usize,
+    open: SeededMap<K, V>,
+    /// The open rows' keys, in the order that they will be closed.
+    order: VecDeque<K>,
+    open_weight: usize,
+    /// By their first keys. None is empty.
+    pages: BTreeMap<K, Bytes>,
+}
+
+/// A row to look at. One that is closed was decoded for the purpose.
+pub enum Found<'a, V> {
+    Open(&'a V),
+    Closed(V),
+}
+
+impl<V> Deref for Found<'_, V> {
+    type Target = V;
+
+    fn deref(&self) -> &V {
+        match self {
+            Self::Open(row) => row,
+            Self::Closed(row) => row,
+        }
+    }
+}
+
+impl<K, V> Default for PagedMap<K, V> {
+    fn default() -> Self {
+        let (open, order, pages) = Default::default();
+        Self { len: 0, open, order, open_weight: 0, pages }
+    }
+}
+
+impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn get(&self, key: &K) -> Option<Found<'_, V>> {
+        match self.open.get(key) {
+            Some(row) => Some(Found::Open(row)),
+            None => self.find_closed(key).map(|(_, page, row)| Found::Closed(row.decode(page))),
+        }
+    }
+
+    /// Changes a row. If there is none it is made from `blank`, if that is given.
+    pub fn update(&mut self, key: K, blank: Option<V>, change: impl FnOnce(&mut V)) {
+        let row = match self.open.get_mut(&key) {
+            Some(row) => row,
+            None => {
+                let Some(row) = self.take_closed(&key).or_else(|| blank.inspect(|_| self.len += 1)) else {
+                    return;
+                };
+                self.open_weight += ROW_WEIGHT + row.weight();
+                self.order.push_back(key);
+                self.open.entry(key).or_insert(row)
+            }
+        };
+        self.open_weight -= row.weight();
+        change(row);
+        self.open_weight += row.weight();
+    }
+
+    /// Closes rows until the open ones weigh no more than this, or only one is left.
+    pub fn close_beyond(&mut self, weight: usize) {
+        while self.open_weight > weight && self.order.len() > 1 {
+            let key = self.order.pop_front().expect("there are several");
+            let row = self.open.remove(&key).expect("only open rows are in the order");
+            self.open_weight -= ROW_WEIGHT + row.weight();
+            let mut closed = Encoder::default();
+            put_row(&mut closed, key, &row);
+            let (first, page) = match self.page_for(&key) {
+                Some((first, page)) => (*first, page.clone()),
+                None => (key, Bytes::new()),
+            };
+            let at = rows::<K>(&page).find(|it| it.key > key).map_or(page.len(), |it| it.whole.start);
+            self.replace_page(first, &[&page[..at], &closed.into_bytes(), &page[at..]]);
+        }
+    }
+
+    /// Whether there are at least so many keys from `first` to `last`.
+    pub fn has_at_least(&self, count: usize, first: K, last: K) -> bool {
+        let from = self.page_for(&first).map_or(first, |(from, _)| *from);
+        let closed = self.pages.range(from..).flat_map(|(_, page)| rows::<K>(page)).map(|row| row.key);
+        let keys = closed.take_while(|key| *key <= last).chain(self.order.iter().copied());
+        keys.filter(|key| (first..=last).contains(key)).take(count).count() == count
+    }
+
+    /// Each row's key and weight, and what `open` says of it or `closed` of its bytes. They come in no useful order.
+    pub fn survey<T>(&self, open: impl Fn(&V) -> T, closed: impl Fn(&[u8]) -> T) -> Vec<(K, usize, T)> {
+        let mut all = Vec::with_capacity(self.len);
+        all.extend(self.open.iter().map(|(key, row)| (*key, row.weight(), open(row))));
+        for page in self.pages.values() {
+            all.extend(rows(page).map(|row| (row.key, row.weight, closed(&page[row.body]))));
+        }
+        all
+    }
+
+    /// Changes or removes many rows in one pass over the pages. `edit` returns whether the row stays.
+    pub fn edit_many<T>(&mut self, mut edits: Vec<(K, T)>, edit: impl Fn(&mut V, &T) -> bool) {
+        edits.retain(|(key, how)| {
+            let Some(row) = self.open.get_mut(key) else { return true };
+            self.open_weight -= ROW_WEIGHT + row.weight();
+            if edit(row, how) {
+                self.open_weight += ROW_WEIGHT + row.weight();
+            } else {
+                self.open.remove(key);
+                self.len -= 1;
+            }
+            false
+        });
+        self.order.retain(|key| self.open.contains_key(key));
+        edits.sort_unstable_by_key(|(key, _)| *key);
+        let (mut edits, mut pages) = (edits.into_iter().peekable(), PageWriter::default());
+        for page in self.pages.values() {
+            for closed in rows::<K>(page) {
+                let Some((key, how)) = edits.next_if(|(key, _)| *key == closed.key) else {
+                    pages.push(closed.key, &[&page[closed.whole]]);
+                    continue;
+                };
+                let mut row = closed.decode(page);
+                if edit(&mut row, &how) {
+                    pages.push_row(key, &row);
+                } else {
+                    self.len -= 1;
+                }
+            }
+        }
+        assert!(edits.next().is_none(), "each edit is of another row of the table");
+        self.pages = pages.finish().collect();
+    }
+
+    /// The page that has the key, or would be given it.
+    fn page_for(&self, key: &K) -> Option<(&K, &Bytes)> {
+        self.pages.range(..=key).next_back().or_else(|| self.pages.first_key_value())
+    }
+
+    fn find_closed(&self, key: &K) -> Option<(K, &Bytes, Closed<K>)> {
+        let (first, page) = self.page_for(key)?;
+        rows(page).find(|row| row.key >= *key).filter(|row| row.key == *key).map(|row| (*first, page, row))
+    }
+
+    fn take_closed(&mut self, key: &K) -> Option<V> {
+        let (first, page, row) = self.find_closed(key)?;
+        let page = page.clone();
+        self.replace_page(first, &[&page[..row.whole.start], &page[row.whole.end..]]);
+        Some(row.decode(&page))
+    }
+
+    fn replace_page(&mut self, first: K, parts: &[&[u8]]) {
+        self.pages.remove(&first);
+        let page = Bytes::from(parts.concat());
+        if page.len() > 2 * PAGE_BYTES {
+            let mut pages =
+                PageWriter { page_bytes: page.len() / (page.len() / PAGE_BYTES), ..PageWriter::default() };
+            rows(&page).for_each(|row| pages.push(row.key, &[&page[row.whole]]));
+            self.pages.extend(pages.finish());
+        } else if let Some(row) = rows(&page).next() {
+            self.pages.insert(row.key, page.clone());
+        }
+    }
+
+    /// Visits every row in the order of the keys: an open one as it is, and a closed one with its page.
+    fn visit(&self, mut visitor: impl FnMut(K, Result<&V, (&Closed<K>, &Bytes)>)) {
+        let mut open: Vec<_> = self.open.iter().collect();
+        open.sort_unstable_by_key(|(key, _)| **key);
+        let mut open = open.into_iter().peekable();
+        for page in self.pages.values() {
+            for closed in rows(page) {
+                while let Some((key, row)) = open.next_if(|(key, _)| **key < closed.key) {
+                    visitor(*key, Ok(row));
+                }
+                visitor(closed.key, Err((&closed, page)));
+            }
+        }
+        open.for_each(|(key, row)| visitor(*key, Ok(row)));
+    }
+
+    fn encode_as_list(&self, out: &mut Encoder) {
+        self.visit(|key, row| {
+            key.encode(out);
+            match row {
+                Ok(open) => open.encode(out),
+                Err((closed, page)) if V::IS_UNCHANGED => out.copy(&page[closed.body.clone()]),
+                Err((closed, page)) => closed.decode::<V>(page).encode(out),
+            }
+        });
+    }
+
+    fn decode_list(len: usize, input: &mut Decoder) -> Result<Self, Malformed> {
+        let (mut pages, mut last) = (PageWriter::default(), None);
+        for _ in 0..len {
+            let key = K::decode(input)?;
+            if last.replace(key) >= Some(key) {
+                return Err(Malformed("a table's rows are out of order"));
+            }
+            match input.with_bytes(V::decode)? {
+                (row, body) if V::IS_UNCHANGED => pages.push_body(key, row.weight(), body),
+                (row, _) => pages.push_row(key, &row),
+            }
+        }
+        Ok(Self { len, pages: pages.finish().collect(), ..Self::default() })
+    }
+}
+
+impl<K: Wire + Copy + Ord + Hash, V: Row> Wire for PagedMap<K, V> {
+    fn describe(schema: &mut Schema) {
+        Vec::<(K, V)>::describe(schema);
+        schema.field_since(PAGED_SINCE, Vec::<(K, Bytes)>::describe);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len as u64);
+        if out.version() < PAGED_SINCE {
+            return self.encode_as_list(out);
+        }
+        out.varint(self.order.len() as u64);
+        for key in &self.order {
+            key.encode(out);
+            self.open[key].encode(out);
+        }
+        self.pages.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let len = input.take(take_number)?;
+        if input.version() < PAGED_SINCE {
+            return Self::decode_list(len, input);
+        }
+        let open = Vec::<(K, V)>::decode(input)?;
+        Ok(Self {
+            len,
+            order: open.iter().map(|(key, _)| *key).collect(),
+            open_weight: open.iter().map(|(_, row)| ROW_WEIGHT + row.weight()).sum(),
+            open: open.into_iter().collect(),
+            pages: Wire::decode(input)?,
+        })
+    }
+}
+
+/// Lists the rows by key, since it means nothing which are open.
+impl<K: Wire + Copy + Ord + Hash + fmt::Debug, V: Row + fmt::Debug> fmt::Debug for PagedMap<K, V> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut map = f.debug_map();
+        self.visit(|key, row| {
+            let row = row.map_or_else(|(closed, page)| Found::Closed(closed.decode(page)), Found::Open);
+            map.entry(&key, &*row);
+        });
+        map.finish()
+    }
+}
+
+/// Where a row is in its page.
+struct Closed<K> {
+    key: K,
+    weight: usize,
+    whole: Range<usize>,
+    body: Range<usize>,
+}
+
+impl<K: Wire> Closed<K> {
+    fn decode<V: Row>(&self, page: &Bytes) -> V {
+        V::from_bytes_at(page.slice(self.body.clone()), PAGED_SINCE).expect(SOUND)
+    }
+}
+
+fn rows<K: Wire>(page: &Bytes) -> impl Iterator<Item = Closed<K>> + use<K> {
+    let (bytes, mut input) = (page.len(), Decoder::new(page.clone()));
+    let mut next = move || {
+        let start = bytes - input.remaining();
+        if start == bytes {
+            return Ok(None);
+        }
+        let key = K::decode(&mut input)?;
+        let (weight, length) = input.take(|rest| {
+            let (weight, length) = (take_number(rest)?, take_number(rest)?);
+            take_slice(rest, length).map(|_| (weight, length))
+        })?;
+        let end = bytes - input.remaining();
+        Ok::<_, Malformed>(Some(Closed { key, weight, whole: start..end, body: end - length..end }))
+    };
+    std::iter::from_fn(move || next().expect(SOUND))
+}
+
+fn put_header(out: &mut Encoder, key: impl Wire, weight: usize, length: usize) {
+    key.encode(out);
+    out.varint(weight as u64);
+    out.varint(length as u64);
+}
+
+fn put_row(out: &mut Encoder, key: impl Wire, row: &impl Row) {
+    let mut body = Encoder::default();
+    body.at_version(PAGED_SINCE, |body| row.encode(body));
+    put_header(out, key, row.weight(), body.len());
+    body.drain().for_each(|chunk| out.raw(&chunk));
+}
+
+/// Cuts ascending rows into pages.
+struct PageWriter<K> {
+    pages: Vec<(K, Bytes)>,
+    page_bytes: usize,
+    first: Option<K>,
+    page: Vec<u8>,
+    scratch: Encoder,
+}
+
+impl<K> Default for PageWriter<K> {
+    fn default() -> Self {
+        let (pages, page, scratch) = Default::default();
+        Self { pages, page_bytes: PAGE_BYTES, first: None, page, scratch }
+    }
+}
+
+impl<K: Wire + Copy> PageWriter<K> {
+    /// Adds a row, header and all.
+    fn push(&mut self, key: K, parts: &[&[u8]]) {
+        if self.page.len() >= self.page_bytes {
+            self.cut();
+        }
+        self.first.get_or_insert(key);
+        parts.iter().for_each(|part| self.page.extend_from_slice(part));
+    }
+
+    fn push_body(&mut self, key: K, weight: usize, body: &[u8]) {
+        put_header(&mut self.scratch, key, weight, body.len());
+        let header = self.scratch.split();
+        self.push(key, &[&header, body]);
+    }
+
+    fn push_row(&mut self, key: K, row: &impl Row) {
+        put_row(&mut self.scratch, key, row);
+        let whole = self.scratch.split();
+        self.push(key, &[&whole]);
+    }
+
+    fn cut(&mut self) {
+        self.pages.extend(self.first.take().map(|first| (first, Bytes::copy_from_slice(&self.page))));
+        self.page.clear();
+    }
+
+    fn finish(mut self) -> impl Iterator<Item = (K, Bytes)> {
+        self.cut();
+        self.pages.into_iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Row for Vec<u64> {
+        const IS_UNCHANGED: bool = true;
+
+        fn weight(&self) -> usize {
+            self.len()
+        }
+    }
+
+    #[test]
+    fn it_does_what_a_plain_map_does_and_version_4_cannot_tell_them_apart() {
+        for seed in 0..30 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let (mut paged, mut plain) = (PagedMap::<u64, Vec<u64>>::default(), BTreeMap::new());
+            for _ in 0..3000 {
+                let key = random.u64(..500);
+                match random.u32(..100) {
+                    0 => paged = Wire::from_bytes(paged.to_bytes()).unwrap(),
+                    1 => paged = Wire::from_versioned_bytes(paged.to_versioned_bytes(PAGED_SINCE)).unwrap(),
+                    2 => {
+                        let chosen = plain.keys().filter(|_| random.u8(..8) == 0);
+                        let edits: Vec<_> = chosen.map(|key: &u64| (*key, key % 2 == 0)).collect();
+                        for (key, stays) in &edits {
+                            plain.remove(key);
+                            plain.extend(stays.then(|| (*key, Vec::new())));
+                        }
+                        paged.edit_many(edits, |row, stays| {
+                            row.clear();
+                            *stays
+                        });
+                    }
+                    kind => {
+                        let items = vec![random.u64(..); if kind == 3 { 900 } else { 1 }];
+                        let blank = (kind > 10).then(Vec::new);
+                        if blank.is_some() || plain.contains_key(&key) {
+                            plain.entry(key).or_default().extend(&items);
+                        }
+                        paged.update(key, blank, |row| row.extend(items));
+                        paged.close_beyond(seed as usize * 40);
+                    }
+                }
+                let (other, count) = (random.u64(..500), plain.range(key..=key + 50).count());
+                assert_eq!((paged.len(), paged.get(&other).as_deref()), (plain.len(), plain.get(&other)));
+                assert!(
+                    paged.has_at_least(count, key, key + 50) && !paged.has_at_least(count + 1, key, key + 50)
+                );
+            }
+            assert_eq!(paged.to_bytes(), plain.to_bytes());
+            assert_eq!(
+                paged.open_weight,
+                paged.open.values().map(|row| ROW_WEIGHT + row.len()).sum::<usize>()
+            );
+        }
+    }
+}
