@@ -726,3 +726,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-282, high** (memory). **A head acknowledged appends to shards that no topic has,** from a program that spoke the protocol itself, and kept cutoffs for them. Each cost memory, without bound
   ([192](192-lanes-know-which-topics-exist.md)). Tests: `nothing_is_appended_to_a_shard_that_no_topic_has`, `no_cutoff_is_kept_for_a_topic_that_does_not_exist`, and mutants 412 and 413.
 - **BUG-361, high** (outage). [A region that had seen many writers failed over again and again](bug-361-a-full-lane-state-stalls-the-region.md).
+- **BUG-311, high** (lost data). [A new region deleted a `forever` topic's old entries](bug-311-a-new-region-deleted-a-forever-topic.md).
+- **BUG-312, high** (lost data). [A topic that was made `forever` in a split lost its entries at the heal](bug-312-a-longer-retention-came-too-late.md).
+- **BUG-313, high** (lost data). [A topic's new age deleted at once if another topic had that age](bug-313-a-new-age-deleted-at-once.md).
+- **BUG-314, high** (lost data). [Overruling the epoch lane brought back an old retention](bug-314-an-overrule-brought-back-an-old-retention.md).

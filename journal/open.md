@@ -71,7 +71,7 @@ None is known that breaks a promise. These can surprise:
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
 - The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
-- Overruling the epoch lane can undo a change of settings, as it can lose an entry. A restore gives every region the retention of the one whose bucket it read.
+- A restore gives every region the retention of the one whose bucket it read.
 - Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.
 - An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.

@@ -7,8 +7,9 @@
 //! A copy can be out of date, so no deletion rests on one. The epoch lane's head works out the horizons from the
 //! settings in its own committed state, and a lane trims only to horizons of the revision that its node has (T8).
 //!
-//! A node believes the head of the epoch lane's present generation, and not the highest revision. A lane that was
-//! overruled may have gone on without a change, and then the nodes must too.
+//! A node never goes back to a lower revision. If the head has one, its lane has lost a change, as it can when it is
+//! overruled. The node then sends its copy, and the head commits that again. Nothing shows a lost change of a topic's
+//! retention, so in either case all retention is suspended until an operator confirms the settings (T9).
 //!
 //! See journal/178.
 
@@ -17,10 +18,11 @@ use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsR
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{Message, SettingsMessage};
-use crate::state::Change;
+use crate::state::{Change, RetentionChange};
 use crate::timeouts::{HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
 
 /// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
+/// That, or the present revision sent back as it is, ends a suspension of retention.
 /// The answer must wait for the draft's commit.
 pub(crate) fn set_settings(
     ctx: &mut NodeContext,
@@ -40,9 +42,45 @@ pub(crate) fn set_settings(
                 allow_marking(ctx);
             }
             builder.change(ctx, Change::Settings(Box::new(wanted)));
+            resume_retention(ctx, builder);
         }
+    } else if wanted == *present && wanted.revision > 0 {
+        resume_retention(ctx, builder);
     }
     Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal }
+}
+
+/// Commits the settings that this node has learned, if the epoch lane has lost them.
+pub(crate) fn recover_settings(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let settings = ctx.store.settings();
+    if settings.revision > builder.state.settings.revision {
+        tracing::warn!(?settings, "the epoch lane had lost a change of the region's settings");
+        builder.change(ctx, Change::Settings(Box::new(settings.clone())));
+        if ctx.version() >= 5 {
+            suspend_retention(ctx, builder);
+        }
+    }
+}
+
+/// For an epoch lane that may have lost a change of policy.
+pub(crate) fn suspend_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let settings = builder.state.settings.clone();
+    if ctx.version() >= 5 {
+        tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));
+    } else if settings.has_retention() {
+        // That version cannot record a suspension. The revision stays, so that any newer copy still wins.
+        tracing::warn!(?settings, "the region's retention is removed; set it again with `sennit admin set`");
+        let settings = RegionSettings { retain_age_ms: None, retain_bytes: None, ..settings };
+        builder.change(ctx, Change::Settings(Box::new(settings)));
+    }
+}
+
+fn resume_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    if builder.state.retention.is_suspended {
+        tracing::info!("an operator has confirmed the region's retention");
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(false))));
+    }
 }
 
 /// Takes an operator's word that the bucket which the settings name is the region's, though it has no marker (O7).
@@ -122,7 +160,9 @@ impl SettingsLearner {
 
     /// Tells every node of a change as soon as it is committed.
     pub fn advance(&self, ctx: &mut NodeContext, led: Option<&Log>) {
-        if let Some(log) = led.filter(|log| log.state.settings != *ctx.store.settings()) {
+        let known = ctx.store.settings();
+        let is_news = |settings: &RegionSettings| settings.revision >= known.revision && settings != known;
+        if let Some(log) = led.filter(|log| is_news(&log.state.settings)) {
             adopt(ctx, &log.state.settings);
             announce(ctx, log);
         }
@@ -139,11 +179,15 @@ impl SettingsLearner {
             SettingsMessage::Query => led.into_iter().for_each(|log| send(ctx, log, from)),
             SettingsMessage::Committed(generation, settings) => {
                 let present = ctx.map.placement(ctx.layout.epoch_lane()).map(|it| it.generation());
-                let is_overtaken =
-                    generation == self.heard_in && settings.revision < ctx.store.settings().revision;
-                if Some(generation) == present && !is_overtaken {
-                    self.heard_in = generation;
+                if Some(generation) != present {
+                    return;
+                }
+                self.heard_in = generation;
+                if settings.revision >= ctx.store.settings().revision {
                     adopt(ctx, &settings);
+                } else {
+                    let newer = Box::new(ctx.store.settings().clone());
+                    ctx.send(from, Message::Settings(SettingsMessage::Committed(generation, newer)));
                 }
             }
         }

@@ -30,6 +30,9 @@ pub struct Report {
     pub history: HistoryReport,
     pub scheduler: SchedulerReport,
     pub totals: Totals,
+    /// Whether nothing expires until an operator confirms the settings. Only the epoch lane's head is sure to know.
+    #[wire(since = 5)]
+    pub is_retention_suspended: bool,
 }
 
 impl Report {

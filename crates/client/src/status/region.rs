@@ -55,10 +55,14 @@ impl<'a> RegionReports<'a> {
 
     /// Those that the epoch lane's head has committed.
     pub fn settings(&self) -> Option<&'a RegionSettings> {
+        Some(&self.epoch_lanes_head()?.settings)
+    }
+
+    fn epoch_lanes_head(&self) -> Option<&'a Report> {
         let lane = self.cluster.layout().epoch_lane();
         let head = *self.route(lane)?.replicas.first()?;
         self.replica(head, lane).filter(|replica| replica.head && replica.waiting.is_none())?;
-        Some(&self.report(head)?.settings)
+        self.report(head)
     }
 
     /// The same, or while that lane has no head, the newest that any node has learned.
@@ -200,6 +204,14 @@ impl<'a> RegionReports<'a> {
             }
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
+        }
+        if let Some(head) = self.epoch_lanes_head().filter(|head| head.is_retention_suspended) {
+            let list = if head.settings.has_retention() { &mut problems } else { &mut status.warnings };
+            list.push(format!(
+                "{}'s retention is suspended, since its epoch lane may have lost changes; check its settings and its \
+                 topics, and then confirm them with `sennit admin set`",
+                self.name
+            ));
         }
         let bucket = self.describe_bucket(&mut problems, &mut status.warnings);
         if !retired {

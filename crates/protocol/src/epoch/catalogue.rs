@@ -113,6 +113,15 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
     }
     let topic = definition.validate().expect("only valid definitions are logged");
     builder.on_commit(OnCommit::SendShardCount(topic, definition.shards));
+    if builder
+        .state
+        .catalogue
+        .topics
+        .get(&topic)
+        .is_some_and(|it| it.definition.retain() != definition.retain())
+    {
+        builder.on_commit(OnCommit::SendHorizons);
+    }
     builder.write_definition(ctx.now, &definition);
     change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
 }

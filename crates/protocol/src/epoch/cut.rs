@@ -26,6 +26,8 @@ pub(crate) struct RemoteAdmissions {
     sources: VecDeque<(Epoch, Sources)>,
     /// The topics that it has logged, until the catalogue takes them.
     pub definitions: Vec<TopicDefinition>,
+    /// What it had admitted by the last record that was read.
+    pub read_deps: EpochVector,
     /// All of its admissions and topics up to this epoch have been read.
     known_through: Epoch,
     /// Those up to this one are of no more use.
@@ -36,8 +38,18 @@ pub(crate) struct RemoteAdmissions {
 
 impl RemoteAdmissions {
     pub fn new(origin: Origin) -> Self {
-        let (admissions, sources, definitions, known_through, passed) = Default::default();
-        Self { origin, admissions, sources, definitions, known_through, passed, next: 1, reading: None }
+        let (admissions, sources, definitions, read_deps, known_through, passed) = Default::default();
+        Self {
+            origin,
+            admissions,
+            sources,
+            definitions,
+            read_deps,
+            known_through,
+            passed,
+            next: 1,
+            reading: None,
+        }
     }
 
     pub fn read_on(&mut self, ctx: &mut NodeContext, admitted: &EpochVector) {
@@ -103,11 +115,22 @@ impl RemoteAdmissions {
         }));
         // The clock's own epoch may yet gain definitions.
         self.known_through = self.known_through.max(Epoch(page.through.clock.epoch().0.saturating_sub(1)));
+        self.read_deps.merge(&page.through.deps);
         self.next = self.next.max(page.through.position.index + 1);
     }
 
     pub fn record_admitted(&mut self, admitted: &EpochVector) {
         self.known_through = self.known_through.max(admitted[self.origin]);
+    }
+
+    pub fn known_through(&self) -> Epoch {
+        self.known_through
+    }
+
+    /// Whether it has read to the end of this node's copy.
+    pub fn has_read_all(&self, ctx: &NodeContext) -> bool {
+        ctx.store.tip(Stream { lane: ctx.layout.epoch_lane(), origin: self.origin }).position.index
+            < self.next
     }
 
     pub fn admissions(&self) -> impl Iterator<Item = &Admission> {

@@ -15,6 +15,7 @@ mod catalogue;
 mod copy_spans;
 mod cut;
 mod provenance;
+mod remote_topics;
 
 use std::cmp::Ordering;
 
@@ -23,6 +24,7 @@ use sennit_wire::{EpochVector, Lane, Stream};
 pub(crate) use self::advancer::EpochAdvancer;
 pub(crate) use self::catalogue::{create_topic, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
+pub(crate) use self::remote_topics::send_catalogued;
 use crate::context::NodeContext;
 use crate::log::Log;
 use crate::messages::LaneProgress;

@@ -35,6 +35,8 @@ pub(crate) enum OnCommit {
     SendStampUnknown(Lane, Stamp),
     /// Tell every lane how many shards a topic has.
     SendShardCount(TopicId, u32),
+    /// Tell every lane what a changed retention lets go of.
+    SendHorizons,
 }
 
 impl OnCommit {

@@ -29,6 +29,12 @@ pub enum HeadMessage {
     TopicQuery(Lane, TopicId),
     /// From the epoch lane: topics that it has committed, with their counts of shards.
     ShardCounts(Vec<(TopicId, u32)>),
+    /// To the epoch lane, from that of a region whose retention waits to read this one's log.
+    #[wire(since = 5)]
+    CatalogueQuery(Origin),
+    /// The answer: what the region has admitted, and the newest epoch in which it had by then logged a topic.
+    #[wire(since = 5)]
+    Catalogued { region: Origin, admitted: Box<EpochVector>, newest_definition: Epoch },
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

@@ -30,8 +30,9 @@ pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, Now, Output, PART_BYTES};
 pub(crate) use self::replication::{Ack, AckProbe, CatchUp, CommitInfo, LogStatus, Replicate};
 pub use self::replication::{ReplicaMessage, ReplicationMessage};
+pub use self::retention::RetentionMessage;
 pub(crate) use self::retention::{
-    Horizons, RetentionMessage, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
+    HeadTime, Horizons, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
 pub use self::settings::SettingsMessage;
 pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
@@ -96,9 +97,12 @@ impl PeerMessage {
     /// The message, unless it is about the lanes of another life of the receiver's region.
     pub(crate) fn open(self, region_uuid: RegionUuid) -> Option<Message> {
         match self.message {
-            Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
-                Some(self.message)
-            }
+            Message::Control(_)
+            | Message::Shipping(_)
+            | Message::Head(
+                _,
+                HeadMessage::Copied(..) | HeadMessage::CatalogueQuery(_) | HeadMessage::Catalogued { .. },
+            ) => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)
             | Message::History(_)

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::{HeldRange, Trim};
-use sennit_wire::{Cutoffs, Damage, Epoch, EpochVector, Index, Origin, Stamp, TopicId, Wire};
+use sennit_wire::{
+    Cutoffs, Damage, Epoch, EpochVector, Generation, Index, Origin, Position, Stamp, TopicId, Wire,
+};
 
 use crate::state::{Horizon, OrderPlace, TrimPoint};
 
 /// Between a lane's head and the nodes that hold its records.
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum RetentionMessage {
+pub enum RetentionMessage {
     /// To the head: another region trimmed this before ours joined the cluster.
     Missed(Origin, Box<TrimPoint>),
     /// To the head: the same, for single shards.
@@ -45,6 +47,15 @@ pub(crate) struct Usage {
     pub newest_entry: Epoch,
     /// Empty without `retain_bytes`.
     pub sizes: Sizes,
+    #[wire(since = 5)]
+    pub sent: HeadTime,
+}
+
+/// A reading of one head's monotonic clock, which means nothing to any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct HeadTime {
+    pub generation: Generation,
+    pub nanos: u64,
 }
 
 /// What the epoch lane tells each head.
@@ -58,6 +69,15 @@ pub(crate) struct Horizons {
     pub size: OrderPlace,
     /// None if every topic has the cluster's retention.
     pub topics: Option<TopicHorizons>,
+    /// The epoch lane's newest committed record. The policy that they follow from is the one in force there.
+    #[wire(since = 5)]
+    pub as_of: Position,
+    /// When the lane sent the last [`Usage`] that came before them. Their lease counts from then.
+    #[wire(since = 5)]
+    pub asked: HeadTime,
+    /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention before it did.
+    #[wire(since = 5)]
+    pub shipped: EpochVector,
 }
 
 /// How large one lane's streams are.

@@ -6,6 +6,6 @@ use sennit_wire::{Generation, RegionSettings, Wire};
 pub enum SettingsMessage {
     /// From a node that has yet to hear from this generation's head.
     Query,
-    /// What the head of this generation has committed.
+    /// What the head of this generation has committed. Or, to that head, a higher revision that a node has learned.
     Committed(Generation, Box<RegionSettings>),
 }

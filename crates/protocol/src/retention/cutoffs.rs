@@ -13,12 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp,
-    Stream,
+    Cutoffs, EpochVector, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff,
+    Stamp, Stream,
 };
 
 use super::size::place_at;
-use crate::context::{NodeContext, RemoteRegions};
+use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::messages::TopicHorizons;
 use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange};
@@ -27,16 +27,18 @@ impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.
     pub fn for_each_lane(ctx: &NodeContext, state: &LaneState) -> Option<Vec<Self>> {
         let (mut lanes, mut lowest) = (vec![Self::default(); ctx.layout.lanes.into()], None::<OrderPlace>);
-        for (topic, shards, retain) in state.catalogue.own_retentions() {
+        for (topic, entry, retain) in state.catalogue.own_retentions() {
             let ages = if let Retain::For(age) = retain {
                 state.retention.topic_ages.get(&age_ms(age))
             } else {
                 None
             };
-            let place = ages
-                .map_or(OrderPlace::default(), |it| place_at(ctx.origin, it.expired.stamp, &it.expired.deps));
+            // Topics share the samples of an age. Only one that was taken after a topic's change counts for it.
+            let expired = ages.map(|it| it.expired).filter(|it| it.stamp.epoch() >= entry.retain_since);
+            let place = expired.map_or(OrderPlace::default(), |it| place_at(ctx.origin, it.stamp, &it.deps));
             lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
-            let shards = (0..shards.min(ctx.layout.lanes.into())).map(|number| topic.shard(number));
+            let shards =
+                (0..entry.definition.shards.min(ctx.layout.lanes.into())).map(|number| topic.shard(number));
             for lane in shards.flat_map(|shard| lanes_of(ctx, shard)).collect::<BTreeSet<_>>() {
                 lanes[usize::from(lane.0)].topics.push((topic, place));
             }
@@ -45,9 +47,15 @@ impl TopicHorizons {
         Some(lanes.into_iter().map(|lane| Self { lowest, ..lane }).collect())
     }
 
-    /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as every region has admitted.
-    pub fn commit(&self, ctx: &NodeContext, builder: &mut RecordBuilder, default: &OrderPlace) {
-        let (shipped, none) = (RemoteRegions::shipped(ctx), Cutoffs::default());
+    /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as is `shipped`.
+    pub fn commit(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        default: &OrderPlace,
+        shipped: &EpochVector,
+    ) {
+        let none = Cutoffs::default();
         for origin in ctx.cluster.origins() {
             let limit = |place: &OrderPlace| place[origin].min(Stamp::end_of(shipped[origin]));
             let before = builder.state.retention.cutoffs.get(&origin).unwrap_or(&none);

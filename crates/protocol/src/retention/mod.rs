@@ -8,9 +8,10 @@
 //! Nothing in it depends on a wall clock, on segments, or on which nodes hold the lane. A trim stops
 //! short of the horizon at the first record that some region may not have. See journal/70.
 //!
-//! Single shards, and topics with a retention of their own, are trimmed by [cutoffs].
+//! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
 
 mod cutoffs;
+mod policy;
 mod size;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,17 +20,21 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Epoch, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream, StreamState, Time,
+    Epoch, EpochVector, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream, StreamState,
+    Time,
 };
 
 use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
+use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::size::measure;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, place_at};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
+use crate::epoch::EpochAdvancer;
 use crate::log::{Log, RecordBuilder, has_uncommitted_trim};
 use crate::messages::{
-    HeadMessage, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons, TrimScanRequest, Usage,
+    HeadMessage, HeadTime, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
+    TrimScanRequest, Usage,
 };
 use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint};
 use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
@@ -55,12 +60,10 @@ impl TrimScanRequest {
 #[derive(Debug)]
 pub(crate) struct Trimmer {
     lane: Lane,
-    /// The revision of the region's settings that the horizons below follow from.
+    generation: Generation,
+    policy: Policy,
+    /// At the epoch lane: the revision of the region's settings that the size horizon follows from.
     revision: u64,
-    /// No entry before it is to be kept, on any lane. Within a revision it only rises.
-    horizon: OrderPlace,
-    /// The horizons of the topics that have a retention of their own, and of all other shards, as last heard.
-    by_topic: Option<(TopicHorizons, OrderPlace)>,
     is_trim_scan_due: bool,
     reported: Usage,
     /// At the epoch lane: what each lane last reported, and whether any of it is new.
@@ -69,6 +72,9 @@ pub(crate) struct Trimmer {
     size_horizon: SizeHorizon,
     /// At the epoch lane: the region's horizons by age and by size, as it last told the lanes.
     sent: (Horizon, OrderPlace),
+    /// At the epoch lane: how far the lanes may go, and how far it last told them.
+    shipped: Option<EpochVector>,
+    sent_shipped: EpochVector,
     /// At the epoch lane: the ages that topics are kept for.
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
@@ -77,15 +83,17 @@ pub(crate) struct Trimmer {
 }
 
 impl Trimmer {
-    pub fn new(ctx: &NodeContext, lane: Lane) -> Self {
+    pub fn new(ctx: &NodeContext, lane: Lane, generation: Generation) -> Self {
         Self {
             lane,
+            generation,
+            policy: Policy::default(),
+            shipped: None,
+            sent_shipped: EpochVector::default(),
             revision: ctx.store.settings().revision,
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
             aged_at: [(None, ctx.now)].into(),
-            horizon: OrderPlace::default(),
-            by_topic: None,
             is_trim_scan_due: false,
             reported: Usage::default(),
             usages: BTreeMap::new(),
@@ -95,7 +103,14 @@ impl Trimmer {
         }
     }
 
-    pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
+    /// Only the epoch lane has an `advancer`.
+    pub fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        builder: &mut RecordBuilder,
+        advancer: Option<&mut EpochAdvancer>,
+    ) {
         self.follow_settings(ctx);
         let (has_retention, retain_bytes) =
             (ctx.store.settings().has_retention(), ctx.store.settings().retain_bytes);
@@ -105,17 +120,18 @@ impl Trimmer {
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
             drop_unused_ages(ctx, builder, &self.topic_ages);
         }
-        if !has_retention && self.topic_ages.is_empty() && self.by_topic.is_none() {
+        if !has_retention && self.topic_ages.is_empty() && !self.policy.has_topics() {
             return;
+        }
+        if let Some(advancer) = advancer {
+            self.shipped = advancer.shipped_with_topics_known(ctx, builder);
+            self.count_ages(ctx, builder);
+            self.send_horizons_if_due(ctx, log);
         }
         for origin in ctx.cluster.origins() {
             if let Some(trim) = ctx.store.take_trim_scan(Stream { lane: self.lane, origin }) {
                 self.handle_trim_scanned(ctx, builder, origin, trim);
             }
-        }
-        if is_epoch_lane {
-            self.count_ages(ctx, builder);
-            self.send_horizons(ctx, log);
         }
         if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
             return;
@@ -127,34 +143,39 @@ impl Trimmer {
         }
         self.send_usage(ctx, sizes);
 
-        if let Some((topics, default)) = &self.by_topic {
-            topics.commit(ctx, builder, default);
+        if let Some(expired) = self.policy.in_force(ctx)
+            && let Some(topics) = expired.topics
+        {
+            topics.commit(ctx, builder, &expired.default, &expired.shipped);
         }
-        self.request_trim_scans(ctx, log, builder.generation, self.horizon);
+        self.request_trim_scans(ctx, log);
     }
 
     /// Forgets the horizons of other settings, so that a longer retention keeps all that has yet to be trimmed.
     fn follow_settings(&mut self, ctx: &NodeContext) {
         let revision = ctx.store.settings().revision;
         if std::mem::replace(&mut self.revision, revision) != revision {
-            (self.horizon, self.by_topic, self.sent) = Default::default();
-            self.size_horizon = SizeHorizon::new(ctx.origin);
+            (self.sent, self.size_horizon) = (Default::default(), SizeHorizon::new(ctx.origin));
         }
     }
 
-    fn request_trim_scans(
-        &self,
-        ctx: &mut NodeContext,
-        log: &Log,
-        generation: Generation,
-        mut horizon: OrderPlace,
-    ) {
+    /// How far a stream may be trimmed now: to a stamp, and in the local stream only to admissions within a vector.
+    fn trim_limit(&self, ctx: &NodeContext, origin: Origin) -> (Stamp, Option<EpochVector>) {
+        // A trim that took admissions took the entries that they placed, since no reader can order those without them.
         let trimmed_deps = ctx.store.trim(ctx.local(self.lane)).through.deps;
-        horizon.merge(&place_at(ctx.origin, Stamp::ZERO, &trimmed_deps));
-        let shipped = RemoteRegions::shipped(ctx);
+        let mut horizon = place_at(ctx.origin, Stamp::ZERO, &trimmed_deps);
+        let mut stamp = horizon[origin].min(Stamp::end_of(RemoteRegions::shipped(ctx)[origin]));
+        if let Some(expired) = self.policy.in_force(ctx) {
+            horizon.merge(&expired.lowest());
+            stamp = stamp.max(expired.lowest()[origin].min(Stamp::end_of(expired.shipped[origin])));
+        }
+        (stamp, (origin == ctx.origin).then(|| deps_before(origin, &horizon)))
+    }
+
+    fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
+        let (shipped, generation) = (RemoteRegions::shipped(ctx), self.generation);
         for origin in ctx.cluster.origins() {
-            let deps = (origin == ctx.origin).then(|| deps_before(origin, &horizon));
-            let stamp = horizon[origin].min(Stamp::end_of(shipped[origin]));
+            let (stamp, deps) = self.trim_limit(ctx, origin);
             if stamp.epoch() == Epoch(0) {
                 continue;
             }
@@ -200,6 +221,12 @@ impl Trimmer {
         origin: Origin,
         trim: Trim,
     ) {
+        // T9: the scan was asked for earlier, perhaps by another head or under another policy.
+        let (StreamState { clock, newest_entry, deps, .. }, limit) =
+            (trim.through, self.trim_limit(ctx, origin));
+        if clock.min(Stamp::end_of(newest_entry)) > limit.0 || limit.1.is_some_and(|it| !it.covers(&deps)) {
+            return;
+        }
         self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions: ctx.cluster.regions.len() as u8 });
     }
 
@@ -263,9 +290,10 @@ impl Trimmer {
 
     fn send_usage(&mut self, ctx: &mut NodeContext, sizes: Sizes) {
         let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
-        let usage = Usage { closed, newest_entry, sizes };
+        let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
-            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(usage.clone())));
+            let dated = Usage { sent: HeadTime::now(ctx, self.generation), ..usage.clone() };
+            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
             self.reported = usage;
         }
     }
@@ -283,46 +311,49 @@ impl Trimmer {
         self.has_new_usage = true;
     }
 
-    fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log) {
-        let RegionSettings { revision, retain_bytes, .. } = log.state.settings;
-        if revision != self.revision {
+    fn send_horizons_if_due(&mut self, ctx: &mut NodeContext, log: &Log) {
+        let RegionSettings { retain_bytes, .. } = log.state.settings;
+        let Some(shipped) = self.shipped.filter(|_| !is_in_doubt(ctx, &log.state)) else {
+            self.policy = Policy::default();
             return;
-        }
+        };
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
             self.size_horizon.advance(ctx, bytes);
         }
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
-        let has_moved = std::mem::replace(&mut self.sent, (age, size)) != (age, size);
-        // The epoch lane has no topic's entries, and no reader takes admissions from it.
-        self.handle_horizons(ctx, Horizons { revision, age, size, topics: None });
-        let is_due = match self.topic_ages.is_empty() {
+        let mut default = place_at(ctx.origin, age.stamp, &age.deps);
+        default.merge(&size);
+        let is_freed =
+            |(origin, stamp): (Origin, Stamp)| self.sent_shipped[origin] < stamp.epoch().min(shipped[origin]);
+        let is_due = match self.topic_ages.is_empty() && !default.iter().any(is_freed) {
             true => ctx.is_period_start(RETENTION_RESEND_INTERVAL) && self.sent != Default::default(),
             false => ctx.is_period_start(TRIM_INTERVAL),
         };
-        if has_moved || is_due {
-            let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
-            for lane in (0..ctx.layout.lanes).map(Lane) {
-                let topics = topics.as_mut().and_then(Iterator::next);
-                ctx.send_to_head(
-                    lane,
-                    HeadMessage::Horizons(Box::new(Horizons { revision, age, size, topics })),
-                );
-            }
+        if is_due || self.sent != (age, size) {
+            self.send_horizons(ctx, log);
+        }
+    }
+
+    /// At the epoch lane: tells every lane what its committed policy lets go of, unless that is in doubt.
+    pub fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log) {
+        self.follow_settings(ctx);
+        let Some(shipped) = self.shipped.filter(|_| !is_in_doubt(ctx, &log.state)) else { return };
+        let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
+        (self.sent, self.sent_shipped) = ((age, size), shipped);
+        let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
+        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
+        // The epoch lane has no topic's entries, and no reader takes admissions from it.
+        self.handle_horizons(ctx, horizons(HeadTime::now(ctx, self.generation), None));
+        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
+        for lane in (0..ctx.layout.lanes).map(Lane) {
+            let asked = self.usages.get(&lane).map(|usage| usage.sent).unwrap_or_default();
+            let horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
+            ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(horizons)));
         }
     }
 
     pub fn handle_horizons(&mut self, ctx: &NodeContext, horizons: Horizons) {
-        let Horizons { revision, age, size, topics } = horizons;
-        self.follow_settings(ctx);
-        if revision != self.revision {
-            return;
-        }
-        let (before, mut default) = (self.horizon, place_at(ctx.origin, age.stamp, &age.deps));
-        default.merge(&size);
-        self.horizon.merge(&topics.as_ref().map_or(default, |topics| default.lowest(&topics.lowest)));
-        self.by_topic = topics.map(|topics| (topics, default));
-        assert!(self.horizon.covers(&before), "T6: lane {}: its horizon went back", self.lane);
-        self.is_trim_scan_due |= self.horizon != before;
+        self.is_trim_scan_due |= self.policy.hear(ctx, self.generation, horizons);
     }
 
     /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
@@ -342,6 +373,10 @@ impl Trimmer {
             reached!("a copy began after its source's trim");
             tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
             self.commit_trim(ctx, builder, origin, point);
+            if self.lane == ctx.layout.epoch_lane() {
+                // Topics may have gone too. Retention waits until the others admit an epoch of ours, so give them one.
+                builder.count_as_entry();
+            }
         }
     }
 }

@@ -104,6 +104,10 @@ impl Server {
             max_version: PROTOCOL_VERSION,
             wall_ms: ctx.wall_ms,
             settings: ctx.store.settings().clone(),
+            is_retention_suspended: self
+                .replicas
+                .last()
+                .is_some_and(|it| it.log().state.retention.is_suspended),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
+use sennit_wire::{Epoch, Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
@@ -22,6 +22,7 @@ impl Catalogue {
                     definition: definition.clone(),
                     logged_by: 0,
                     first_shards: definition.shards,
+                    retain_since: Epoch(0),
                 });
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
@@ -31,17 +32,29 @@ impl Catalogue {
         }
     }
 
-    /// The topics that do not have the cluster's retention, with their counts of shards.
-    pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, u32, Retain)> {
-        let topics = self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retain()));
+    /// Applies a change that was committed in `epoch`, or before it.
+    pub fn apply_in(&mut self, epoch: Epoch, change: CatalogueChange) {
+        if let CatalogueChange::Logged(_, definition) = &change
+            && let Some(topic) = definition.validate().ok().and_then(|id| self.topics.get_mut(&id))
+            && topic.definition.merged(definition).retain() != topic.definition.retain()
+        {
+            topic.retain_since = epoch;
+        }
+        self.apply(change);
+    }
+
+    /// The topics that do not have the cluster's retention.
+    pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, &CatalogueEntry, Retain)> {
+        let topics = self.topics.iter().map(|(id, it)| (*id, it, it.definition.retain()));
         topics.filter(|(.., retain)| *retain != Retain::Default)
     }
 
     /// For a restored cluster, whose regions all begin with the same topics.
     pub fn as_logged_by_all(&self, regions: u8) -> Self {
         let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
-        let topics =
-            self.topics.iter().map(|(id, topic)| (*id, CatalogueEntry { logged_by, ..topic.clone() }));
+        let restored =
+            |topic: &CatalogueEntry| CatalogueEntry { logged_by, retain_since: Epoch(0), ..topic.clone() };
+        let topics = self.topics.iter().map(|(id, topic)| (*id, restored(topic)));
         Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
     }
 }
@@ -53,6 +66,9 @@ pub(crate) struct CatalogueEntry {
     pub logged_by: u16,
     /// Its count of shards when this region first logged it. Another region may have raised that since.
     pub first_shards: u32,
+    /// The epoch in which its retention last changed here. An age counts from then. Only committed state has it.
+    #[wire(since = 5)]
+    pub retain_since: Epoch,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -87,6 +87,9 @@ impl LaneState {
                     self.retention.explicit_epoch = record.stream_state().newest_entry;
                     self.retention.apply(*change);
                 }
+                Change::Catalogue(change) => {
+                    self.catalogue.apply_in(record.stream_state().newest_entry, *change)
+                }
                 change => self.apply(change, tuning),
             }
         }

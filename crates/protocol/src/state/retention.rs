@@ -19,6 +19,9 @@ pub(crate) struct RetentionState {
     pub explicit_epoch: Epoch,
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     pub topic_ages: BTreeMap<u64, Ages>,
+    /// In the epoch lane: it may have lost a change of policy, so nothing expires until an operator confirms that (T9).
+    #[wire(since = 5)]
+    pub is_suspended: bool,
 }
 
 impl RetentionState {
@@ -31,6 +34,7 @@ impl RetentionState {
                 drop(self.topic_ages.remove(&age_ms))
             }
             RetentionChange::TopicAge(age_ms, ages) => drop(self.topic_ages.insert(age_ms, ages)),
+            RetentionChange::Suspend(is_suspended) => self.is_suspended = is_suspended,
         }
     }
 
@@ -72,6 +76,8 @@ pub(crate) enum RetentionChange {
     Cutoffs(Origin, Cutoffs),
     /// The default stops the counting of that age.
     TopicAge(u64, Ages),
+    #[wire(since = 5)]
+    Suspend(bool),
 }
 
 impl RetentionChange {

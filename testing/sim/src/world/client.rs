@@ -72,7 +72,7 @@ impl World {
         // The first cluster file, however stale, unless every node in it is gone.
         let is_replaced = self.nodes_of(region) == [self.spare_of(region)];
         let machine = machine::ClientCore::new(
-            if is_replaced { Arc::new(self.cluster_file(region)) } else { self.cluster.clone() },
+            Arc::new(if is_replaced { self.cluster_file(region) } else { self.listed_cluster() }),
             region,
             self.shape.client.clone(),
             self.random.u64(..),

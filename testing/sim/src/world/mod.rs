@@ -73,6 +73,8 @@ pub struct World {
     pub(crate) is_checked: bool,
     /// Its regions were founded by a restore, so no operator founds them.
     is_restored: bool,
+    /// How many of the shape's regions the cluster file lists. The rest have yet to be [added](Self::add_region).
+    listed_regions: usize,
     settings_due_at: Time,
     /// The last that the operator was given.
     settings_answer: Option<Response>,
@@ -136,11 +138,19 @@ impl World {
     /// Starts every node on an empty disk. The timed promises are not judged until a region is
     /// declared [calm](Self::declare_calm).
     pub fn new(shape: Shape, seed: u64) -> Self {
+        Self::with_regions(shape.cluster.regions.len(), shape, seed)
+    }
+
+    /// The same with only the first so many regions. If that is not all, the usual checks are off, since they cannot
+    /// follow a region that lacks what was trimmed before it joined.
+    pub fn with_regions(listed_regions: usize, shape: Shape, seed: u64) -> Self {
         transcript::listen();
         transcript::set_time(Time(0));
         let mut random = Rng::with_seed(seed);
         let cluster = Arc::new(shape.cluster.clone());
-        let members = cluster.nodes().map(|(origin, _)| (origin, NodeRole::Member));
+        let is_listed = |origin: Origin| usize::from(origin.0) < listed_regions;
+        let role = |origin| if is_listed(origin) { NodeRole::Member } else { NodeRole::Spare };
+        let members = cluster.nodes().map(|(origin, _)| (origin, role(origin)));
         let machines = members.chain(cluster.origins().map(|origin| (origin, NodeRole::Spare)));
         let nodes: Vec<_> =
             machines.map(|(origin, standing)| SimNode::new(origin, standing, &mut random)).collect();
@@ -156,13 +166,14 @@ impl World {
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),
             bandwidth: Bandwidth::default(),
+            is_checked: listed_regions == cluster.regions.len(),
             shape,
             cluster,
             nodes,
             status_check: None,
             steps: 0,
-            is_checked: true,
             is_restored: false,
+            listed_regions,
             settings_due_at: Time(0),
             settings_answer: None,
             bucket: MemoryBucket::default(),

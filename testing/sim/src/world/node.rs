@@ -184,12 +184,30 @@ impl World {
         })
     }
 
+    /// Lists the shape's next region in the cluster file, and starts and founds it. The other regions' nodes read the
+    /// file only when they restart.
+    pub fn add_region(&mut self) -> Origin {
+        let region = Origin(self.listed_regions as u8);
+        let nodes: Vec<_> = self.cluster.regions[self.listed_regions].nodes.iter().map(|it| it.id).collect();
+        (self.listed_regions, self.settings_due_at) = (self.listed_regions + 1, self.now);
+        nodes.iter().for_each(|node| self.node_mut(*node).role = NodeRole::Member);
+        nodes.iter().for_each(|node| self.start(*node));
+        region
+    }
+
+    /// The first cluster file, with any regions that were added.
+    pub(crate) fn listed_cluster(&self) -> Cluster {
+        let mut cluster = self.shape.cluster.clone();
+        cluster.regions.truncate(self.listed_regions);
+        cluster
+    }
+
     pub(crate) fn spare_of(&self, region: Origin) -> NodeId {
         NodeId(self.cluster.nodes().count() as u16 + u16::from(region.0))
     }
 
     pub(crate) fn cluster_file(&self, region: Origin) -> Cluster {
-        let (mut cluster, id) = (self.shape.cluster.clone(), self.spare_of(region));
+        let (mut cluster, id) = (self.listed_cluster(), self.spare_of(region));
         if self.node(id).role != NodeRole::Spare {
             let listed = &mut cluster.regions[usize::from(region.0)];
             let name = format!("{}-spare", listed.name);

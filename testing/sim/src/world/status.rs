@@ -20,7 +20,8 @@ impl World {
             let nodes = self.cluster_file(region).regions.swap_remove(region.0.into()).nodes;
             (region, nodes.into_iter().map(|node| (node.clone(), report(&node))).collect())
         };
-        Status::from_reports(&self.cluster, &Vec::from_iter(self.cluster.origins().map(reports)))
+        let cluster = self.listed_cluster();
+        Status::from_reports(&cluster, &Vec::from_iter(cluster.origins().map(reports)))
     }
 
     /// Whether the node is a member of its region, and running, and not paused.

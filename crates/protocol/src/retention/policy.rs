@@ -1,0 +1,97 @@
+//! T9: retention deletes only under the policy in force, and keeps if that is unknown or in doubt.
+//!
+//! The policy is the region's settings and its topics' retentions, as the epoch lane has committed them. That lane's head
+//! works the horizons out afresh each time, and sends none while the policy [is in doubt](is_in_doubt). Every other head
+//! keeps only the newest, and asks [`Policy::in_force`] as it writes each trim or cutoff. Nothing is carried over from
+//! earlier horizons, nor taken on the word of a scan.
+//!
+//! A head can miss the news of a change, so horizons are a lease, and say how much was shipped when they were made. What
+//! such a head can still delete was therefore free to go before the change, and it can do so only for [`HORIZONS_LEASE`].
+
+use sennit_wire::{EpochVector, Generation, Time};
+
+use super::size::place_at;
+use crate::context::{NodeContext, RemoteRegions};
+use crate::messages::{HeadTime, Horizons, TopicHorizons};
+use crate::state::{LaneState, OrderPlace};
+use crate::timeouts::HORIZONS_LEASE;
+
+/// Whether the epoch lane, whose committed state this is, may lack a part of the policy.
+pub(super) fn is_in_doubt(ctx: &NodeContext, state: &LaneState) -> bool {
+    state.retention.is_suspended
+        || state.settings.revision != ctx.store.settings().revision
+        // This node has an old cluster file. It would trim the topics that were logged again for a new region.
+        || usize::from(state.catalogue.logged_for) > ctx.cluster.regions.len()
+}
+
+/// What one head knows of the policy.
+#[derive(Debug, Default)]
+pub(super) struct Policy {
+    /// The newest horizons, and the end of their lease.
+    heard: Option<(Horizons, Time)>,
+}
+
+/// What may go now.
+pub(super) struct Expired<'a> {
+    /// Of the shards that have the region's retention.
+    pub default: OrderPlace,
+    pub topics: Option<&'a TopicHorizons>,
+    /// No later epoch may go, whatever those say.
+    pub shipped: EpochVector,
+}
+
+impl Expired<'_> {
+    /// No shard keeps an entry before it.
+    pub fn lowest(&self) -> OrderPlace {
+        self.topics.map_or(self.default, |topics| self.default.lowest(&topics.lowest))
+    }
+}
+
+impl Policy {
+    /// Returns whether the region's horizons have moved. `generation` is this head's.
+    pub fn hear(&mut self, ctx: &NodeContext, generation: Generation, mut horizons: Horizons) -> bool {
+        let before = self.heard.as_ref().map(|(before, _)| before);
+        if ctx.version() < 5 {
+            // That version says none of these, so the horizons count as made when they arrive.
+            horizons.as_of.generation = epoch_lanes_generation(ctx);
+            (horizons.asked, horizons.shipped) =
+                (HeadTime::now(ctx, generation), RemoteRegions::shipped(ctx));
+        } else if before.is_some_and(|before| horizons.as_of < before.as_of) {
+            return false;
+        }
+        let has_moved = before.is_none_or(|it| (it.age, it.size) != (horizons.age, horizons.size));
+        let is_ours = horizons.asked.generation == generation;
+        let until = if is_ours { Time(horizons.asked.nanos) + HORIZONS_LEASE } else { Time(0) };
+        self.heard = Some((horizons, until));
+        has_moved
+    }
+
+    /// Whether some topic had a retention of its own, when last heard.
+    pub fn has_topics(&self) -> bool {
+        self.heard.as_ref().is_some_and(|(horizons, _)| horizons.topics.is_some())
+    }
+
+    /// None if the policy may have changed since the newest horizons were made.
+    pub fn in_force(&self, ctx: &NodeContext) -> Option<Expired<'_>> {
+        let (horizons, until) = self.heard.as_ref()?;
+        let is_current = ctx.now < *until
+            && horizons.revision == ctx.store.settings().revision
+            && horizons.as_of.generation >= epoch_lanes_generation(ctx);
+        is_current.then(|| {
+            let mut default = place_at(ctx.origin, horizons.age.stamp, &horizons.age.deps);
+            default.merge(&horizons.size);
+            let shipped = horizons.shipped.lowest(&RemoteRegions::shipped(ctx));
+            Expired { default, topics: horizons.topics.as_ref(), shipped }
+        })
+    }
+}
+
+impl HeadTime {
+    pub fn now(ctx: &NodeContext, generation: Generation) -> Self {
+        Self { generation, nanos: ctx.now.0 }
+    }
+}
+
+fn epoch_lanes_generation(ctx: &NodeContext) -> Generation {
+    ctx.map.placement(ctx.layout.epoch_lane()).map_or(Generation(0), |placement| placement.generation())
+}

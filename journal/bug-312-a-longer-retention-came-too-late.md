@@ -1,0 +1,23 @@
+# BUG-312: a topic that was made `forever` in a split lost its entries at the heal
+
+2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+
+**How it showed.** Entries expired in a split, which kept them. The topic was then made `forever`, or given an age beside `retain_bytes`. At the heal they were deleted.
+
+**The cause.** A lane's horizon only rose, until the region's settings changed. Scripts then showed four more ways to delete on an old decision: a lane that missed the new horizons,
+old horizons that arrived late, a scan that was asked for before the change, and a change on the *other* side of the split. There, the region's word that it had the entries
+overtook its log, which had the change.
+
+**The fix.** One rule, T9, in `retention/policy.rs`. A head keeps only the newest horizons, and checks each trim and cutoff against them as it writes it. They are a lease of 2 s,
+counted on the head's own clock from before they were made, and they say how much was shipped then. The epoch lane counts another region's admission only once it has committed every
+topic that the region logged before it. It may ask the region which those are, so a disk that is too full to copy the log can still be freed.
+
+**The tests.** `a_topic_that_is_made_forever_in_a_split_keeps_what_it_then_had`, `a_topic_that_is_given_an_age_in_a_split_is_safe_from_retain_bytes`,
+`a_lane_that_misses_the_news_of_a_longer_retention_keeps_what_a_split_held_back`, `late_horizons_of_an_old_retention_take_nothing`,
+`a_scan_that_began_under_an_old_retention_takes_nothing`, `a_topic_that_the_other_side_of_a_split_made_forever_keeps_its_entries`, and mutant 512.
+
+**The cost.** Retention stops while the epoch lane is not serving. Version 5 adds fields to `Usage` and `Horizons`, and the messages `CatalogueQuery` and `Catalogued`.
+
+**What is left.** Lanes commit independently, so entries that had expired and reached every region before a change can still go in the 2 s after it. To close that, the change would have
+to wait for every lane. A lane that has trimmed admissions also goes on to trim the remote entries that they placed. At version 4 the lease counts from the arrival of the horizons,
+and a change on the other side of a split can still come too late.
