@@ -730,3 +730,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-312, high** (lost data). [A topic that was made `forever` in a split lost its entries at the heal](bug-312-a-longer-retention-came-too-late.md).
 - **BUG-313, high** (lost data). [A topic's new age deleted at once if another topic had that age](bug-313-a-new-age-deleted-at-once.md).
 - **BUG-314, high** (lost data). [Overruling the epoch lane brought back an old retention](bug-314-an-overrule-brought-back-an-old-retention.md).
+- **BUG-303, test**. [The widening tests' relay stopped whenever the test's thread was busy](bug-303-the-widening-tests-relay-stopped-with-its-thread.md).
+- **BUG-304, test**. [A starved proxy ran out of files](bug-304-a-starved-proxy-ran-out-of-files.md).
+- **BUG-305, test**. [Tests shared addresses and ports by chance](bug-305-tests-shared-addresses-by-chance.md).

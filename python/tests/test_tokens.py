@@ -9,13 +9,16 @@ from conftest import BINARY, Cluster, running
 import sennit
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+@pytest.fixture
+def address():
+    """A port that is bound stays ours. The node can still take it, since this socket never listens."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{holder.getsockname()[1]}"
 
 
-def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch):
-    address = f"127.0.0.1:{free_port()}"
+def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch, address):
     subprocess.run([BINARY, "init", "--dir", tmp_path, "--lanes", "2", f"east={address}"], check=True)
     cluster, config = Cluster(tmp_path), tmp_path / "east-1/node.toml"
     token = cluster.run("token", "add", "billing", "--append", "0-9", "--read", "3")

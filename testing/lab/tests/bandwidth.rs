@@ -4,12 +4,13 @@
 //! measures how close the emulation comes to them.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use sennit_lab::links::{BURST, Bandwidth, Endpoint, Isolation, Network};
 use socket2::SockRef;
+use socket2::{Domain, Socket, Type};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const NODES: [&str; 4] = ["east-1", "east-2", "east-3", "far-1"];
@@ -135,15 +136,18 @@ fn an_isolated_node_loses_everyone_or_only_its_region() {
 
 #[test]
 fn a_dead_node_refuses_connections_inside_its_region_until_it_is_back() {
-    let mut rack = Rack::new(None, None);
-    let address = rack.listeners.remove(0).local_addr().unwrap();
+    let rack = Rack::new(None, None);
+    // Until it listens, this socket refuses connections as a closed port does, and nobody else can take its port.
+    let node = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    node.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    rack.network.attach("east-9", node.local_addr().unwrap().as_socket().unwrap());
     let began = Instant::now();
-    while !rack.dial("east-2", "east-1").is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+    while !rack.dial("east-2", "east-9").is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
         assert!(began.elapsed() < TIMEOUT, "it was never refused");
         thread::sleep(Duration::from_millis(5));
     }
-    let _listener = TcpListener::bind(address).unwrap();
-    while rack.dial("east-2", "east-1").is_err() {
+    node.listen(128).unwrap();
+    while rack.dial("east-2", "east-9").is_err() {
         assert!(began.elapsed() < TIMEOUT, "it was refused for ever");
         thread::sleep(Duration::from_millis(5));
     }

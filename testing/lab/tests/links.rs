@@ -61,6 +61,26 @@ fn a_connection_costs_a_round_trip_and_so_does_an_answer() {
     assert!(start.elapsed() >= RTT);
 }
 
+/// Nodes redial while a starved proxy is slow. If it went on with each call that they had given up, it would never catch up.
+#[test]
+fn a_call_that_is_given_up_before_its_round_trip_never_reaches_the_node() {
+    let wire = Wire::new(Duration::from_secs(2), None);
+    let mut given_up = 0;
+    for _ in 0..50 {
+        let began = Instant::now();
+        TcpStream::connect(wire.entrance).unwrap().write_all(b"old").unwrap();
+        given_up += usize::from(began.elapsed() < Duration::from_secs(1));
+    }
+    let mut east = TcpStream::connect(wire.entrance).unwrap();
+    east.write_all(b"new").unwrap();
+    let greetings = wire.listener.incoming().map(|far| {
+        let mut greeting = [0; 3];
+        far.unwrap().read_exact(&mut greeting).unwrap();
+        greeting
+    });
+    assert!(greetings.take_while(|greeting| greeting != b"new").count() <= 50 - given_up);
+}
+
 #[test]
 fn a_narrow_link_delivers_everything_in_order_and_no_faster_than_it_may() {
     let wire = Wire::new(RTT, Some(80.0));

@@ -3,6 +3,8 @@
 //! A recipe runs as it is written, but that its addresses become loopback's and its sizes and waits are
 //! made smaller. [`ssh`](./ssh) stands in for the machines and for their systemd.
 
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
 use std::os::unix::fs::symlink;
 
 use crate::terminal::{Terminal, in_repository, snippets};
@@ -11,7 +13,23 @@ use crate::terminal::{Terminal, in_repository, snippets};
 struct Operator {
     terminal: Terminal,
     network: String,
+    _lease: UdpSocket,
     recipes_done: usize,
+}
+
+/// The recipes' nodes use the usual ports, so each test needs loopback addresses of its own. Whoever holds a network's
+/// UDP socket has that network.
+fn lease_network() -> (String, UdpSocket) {
+    let lease =
+        |number| Some((format!("127.{number}."), UdpSocket::bind(format!("127.{number}.0.1:7400")).ok()?));
+    let first = fastrand::u8(1..);
+    (first..=u8::MAX).chain(1..first).find_map(lease).expect("some network is free")
+}
+
+#[test]
+fn tests_that_run_at_once_never_share_a_network() {
+    let leases = Vec::from_iter((0..100).map(|_| lease_network()));
+    assert_eq!(BTreeSet::from_iter(leases.iter().map(|(network, _)| network)).len(), leases.len());
 }
 
 impl Operator {
@@ -19,7 +37,8 @@ impl Operator {
         let terminal = Terminal::new();
         terminal.add_program("target/release/ssh", include_str!("ssh"));
         symlink(in_repository("deploy"), terminal.folder().join("deploy")).unwrap();
-        Self { terminal, network: format!("127.{}.", fastrand::u8(1..)), recipes_done: 0 }
+        let (network, _lease) = lease_network();
+        Self { terminal, network, _lease, recipes_done: 0 }
     }
 
     #[track_caller]

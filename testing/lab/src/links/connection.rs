@@ -4,9 +4,11 @@
 //! waiting to retransmit, and one opened during a cut is silent from the start. A cut closes nothing.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes, BytesMut};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -34,11 +36,26 @@ struct Chunk {
     bytes: Bytes,
 }
 
+#[cfg(target_os = "linux")]
+const PEER_CLOSED: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const PEER_CLOSED: PollFlags = PollFlags::HUP;
+
+/// Across a real link, a caller cannot send until a round trip has opened its connection. So one that has closed by then
+/// gave up, and nothing of its call arrives.
+pub(super) fn is_given_up(caller: &impl AsFd, route: &Route) -> bool {
+    let mut watched = [PollFd::new(caller, PEER_CLOSED)];
+    route.out.is_delayed() && poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
 pub(super) async fn carry(mut caller: TcpStream, route: &Route) {
     let Route { out, back, exit, .. } = route;
     let was_cut = route.is_cut();
     if out.is_delayed() {
         sleep(out.delay + back.delay).await;
+    }
+    if is_given_up(&caller, route) {
+        return;
     }
     if was_cut || route.is_cut() {
         return swallow(&mut caller.split().0, out).await;

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 
 use super::threads::Spawner;
@@ -16,6 +16,9 @@ use super::{Path, connection};
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
 const LISTEN_BACKLOG: u32 = 8192;
+
+/// How many of an entrance's accepted calls may be waiting for their threads to get to them.
+const MAX_UNSTARTED_CALLS: usize = 2;
 
 /// Where a node really listens.
 #[derive(Default)]
@@ -121,12 +124,19 @@ async fn serve(mut listener: TcpListener, address: SocketAddr, route: Arc<Route>
 }
 
 /// Never returns.
+///
+/// Callers redial while the proxy is slow, so a starved proxy must not take on calls faster than it carries them.
+/// Those that it has no time for wait in the listener's backlog, where they hold no descriptor.
 async fn accept(listener: &TcpListener, route: &Arc<Route>, spawner: &Spawner) {
+    let unstarted = Arc::new(Semaphore::new(MAX_UNSTARTED_CALLS));
     loop {
+        let permit = unstarted.clone().acquire_owned().await.expect("it is never closed");
         match listener.accept().await.and_then(|(caller, _)| caller.into_std()) {
+            Ok(caller) if connection::is_given_up(&caller, route) => {}
             Ok(caller) => {
                 let route = route.clone();
                 spawner.next().spawn(async move {
+                    drop(permit);
                     if let Ok(caller) = TcpStream::from_std(caller) {
                         connection::carry(caller, &route).await;
                     }

@@ -327,8 +327,11 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            let status = self.shell.command("status").as_std_mut().output().unwrap();
-            eprintln!("{}", String::from_utf8_lossy(&status.stdout));
+            // A second panic would abort the process, and lose every test's messages.
+            match self.shell.command("status").as_std_mut().output() {
+                Ok(status) => eprintln!("{}", String::from_utf8_lossy(&status.stdout)),
+                Err(error) => eprintln!("cannot run `sennit status`: {error}"),
+            }
             for (error, count) in self.recorder.take_errors() {
                 eprintln!("clients were told {count} times: {error}");
             }
