@@ -129,7 +129,7 @@ fn a_thin_link_is_not_filled_with_repeats() {
 }
 
 #[test]
-#[ignore = "known: restarts can leave one node as every lane's gateway, and its own restart then wastes all the credit"]
+#[ignore = "open bug, BUG-395: restarts can leave one node as every lane's gateway, and its own restart then wastes all the credit"]
 fn open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move() {
     (2..=24).for_each(assert_a_thin_link_has_few_repeats);
 }

@@ -58,7 +58,7 @@ fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
 }
 
 #[test]
-#[ignore = "known: a head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too"]
+#[ignore = "open bug, BUG-370: a head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too"]
 fn open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
     assert_keeps_its_members(4, 2 * MB, 4);
     assert_keeps_its_members(1, MB, 4);
@@ -198,7 +198,7 @@ fn nor_do_those_of_a_slow_client_hide_a_head_whose_link_is_slow() {
 }
 
 #[test]
-#[ignore = "known: that head is by far the busiest node, so its lateness is put down to load"]
+#[ignore = "open bug, BUG-370: that head is by far the busiest node, so its lateness is put down to load"]
 fn open_bug_nor_do_those_of_a_faster_client() {
     assert_a_slow_head_is_found_beside_a_client_that_sends(MB);
 }

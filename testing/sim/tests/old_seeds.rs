@@ -115,7 +115,7 @@ fn a_holder_that_was_forwarded_a_pull_sends_the_backlog_once() {
 
 /// Seed 50701420.
 #[test]
-#[ignore = "known: the balancer gives a lane back to a node that the merge of its history will fill"]
+#[ignore = "open bug, BUG-370: the balancer gives a lane back to a node that the merge of its history will fill"]
 fn open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes() {
     Transcript::begin(false);
     let mut shape = Shape::of(&[4], 4, 4);

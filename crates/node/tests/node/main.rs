@@ -7,6 +7,7 @@ mod fairness;
 mod fixture;
 mod http;
 mod links;
+mod open_bugs;
 mod raw;
 mod relay;
 mod security;

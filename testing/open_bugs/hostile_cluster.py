@@ -1,0 +1,223 @@
+"""A private `sennit dev` with TLS and tokens, calls to its HTTP port, and enough of the native protocol for a hostile client."""
+import base64, contextlib, hashlib, http.client, json, os, shutil, socket, ssl, struct, subprocess, tempfile
+import threading, time, tomllib
+
+BIN = os.environ.get("SENNIT", "sennit")
+
+
+class Dev:
+    def __init__(self, *args, regions="east", nodes=3):
+        self.root = tempfile.mkdtemp(prefix="sennit-")
+        self.dir = self.root + "/cluster"
+        command = [BIN, "dev", "--dir", self.dir, "--port", "0", "--tls", "--regions", regions, "--nodes", str(nodes)]
+        self.process = subprocess.Popen([*command, *args], stdout=open(self.root + "/dev.log", "w"), stderr=subprocess.STDOUT)
+        for _ in range(600):
+            if "Ready" in open(self.root + "/dev.log").read() or self.process.poll() is not None:
+                break
+            time.sleep(0.1)
+        if "Ready" not in (log := open(self.root + "/dev.log").read()):
+            self.__exit__()
+            raise RuntimeError(log)
+        self.file = self.dir + "/cluster.toml"
+        self.conf = tomllib.load(open(self.file, "rb"))
+        self.id, self.lanes = int(self.conf["id"], 16), self.conf["lanes"]
+        self.admin = open(self.dir + "/admin.token").read().strip()
+        self.nodes = {node["name"]: node for region in self.conf["regions"] for node in region["nodes"]}
+        self.tls = ssl.create_default_context(cafile=self.dir + "/authority.pem")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        try:
+            self.process.wait(30)
+        except subprocess.TimeoutExpired:
+            self.process.kill()
+        shutil.rmtree(self.root, ignore_errors=True)
+
+    def cli(self, *args, token=None, input=None, timeout=120):
+        env = dict(os.environ, SENNIT_CLUSTER=self.file, SENNIT_TOKEN=token or self.admin)
+        return subprocess.run([BIN, *map(str, args)], env=env, capture_output=True, text=True, errors="replace", input=input, timeout=timeout)
+
+    def must(self, *args, **options):
+        done = self.cli(*args, **options)
+        assert done.returncode == 0, (args, done.stderr)
+        return done.stdout
+
+    def token(self, name, *grants):
+        token = self.must("token", "add", name, *grants).strip()
+        time.sleep(1.5)
+        return token
+
+    def connection(self, node, timeout=20):
+        host, port = self.nodes[node]["http"].rsplit(":", 1)
+        return http.client.HTTPSConnection(host, int(port), context=self.tls, timeout=timeout)
+
+    def http(self, node, method, path, body=None, token=None, headers=None, timeout=20):
+        """Returns the status and the body. The status is 0 if there was no answer."""
+        connection = self.connection(node, timeout)
+        try:
+            connection.request(method, path, body, {"Authorization": "Bearer " + (token or self.admin), **(headers or {})})
+            response = connection.getresponse()
+            data = response.read()
+        except Exception as error:
+            return 0, repr(error)
+        finally:
+            connection.close()
+        try:
+            return response.status, json.loads(data)
+        except ValueError:
+            return response.status, data
+
+    def pid(self, node):
+        """That of one of this cluster's nodes, or None if it is not running."""
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if f"{self.dir}/{node}/node.toml".encode() in open(f"/proc/{pid}/cmdline", "rb").read():
+                    return int(pid)
+
+    def log(self, node):
+        return open(f"{self.dir}/{node}/node.log", errors="replace").read()
+
+    def panics(self):
+        lines = [(node, self.log(node).splitlines()) for node in self.nodes]
+        return [(node, *log[at:at + 2]) for node, log in lines for at, line in enumerate(log) if "panicked" in line]
+
+    def lane_of(self, shard):
+        place = shard if shard < 1 << 62 else (shard >> 10 & (1 << 52) - 1) + (shard & 1023)
+        return place % self.lanes
+
+
+def megabytes(pid, field="VmRSS"):
+    with contextlib.suppress(OSError, StopIteration):
+        return next(int(line.split()[1]) for line in open(f"/proc/{pid}/status") if line.startswith(field)) >> 10
+    return 0
+
+
+# The encoding of crates/wire.
+
+def v(*numbers):
+    out = bytearray()
+    for number in numbers:
+        while number >= 128:
+            out.append(number & 127 | 128)
+            number >>= 7
+        out.append(number)
+    return bytes(out)
+
+
+def sized(data): return v(len(data)) + data
+def vec(items): items = list(items); return v(len(items)) + b"".join(items)
+def stamp(epoch, tick=0, lane=0, origin=0): return v(epoch, tick << 16 | lane << 4 | origin)
+def ranges(pairs): return vec(v(first, last) for first, last in pairs)
+def topic_id(name): return int.from_bytes(hashlib.sha256(name.encode()).digest()[:8], "big") >> 12 & ~(1 << 51) | name.startswith("_snapshot.") << 51
+def shard(topic, number): return 1 << 62 | topic_id(topic) << 10 | number
+
+
+TABLE = []
+for value in range(256):
+    for _ in range(8):
+        value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
+    TABLE.append(value)
+
+
+def crc(data):
+    value = 0xFFFFFFFF
+    for byte in data:
+        value = TABLE[(value ^ byte) & 255] ^ value >> 8
+    return value ^ 0xFFFFFFFF
+
+
+def frame(message): return struct.pack("<II", len(message), crc(message)) + message
+def text(prefix, data): return prefix + base64.urlsafe_b64encode(data + struct.pack("<I", crc(data))).decode().rstrip("=")
+
+
+class Input:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def number(self):
+        value = shift = 0
+        while True:
+            byte = self.data[self.at]
+            self.at, value, shift = self.at + 1, value | (byte & 127) << shift, shift + 7
+            if byte < 128:
+                return value
+
+    def numbers(self, count): return [self.number() for _ in range(count)]
+    def sized(self): length = self.number(); self.at += length; return self.data[self.at - length:self.at]
+    def list(self, item): return [item() for _ in range(self.number())]
+
+
+class Native:
+    """A client's connection to one node. `heads` has each lane's head, and `clock` the node's newest stamp, encoded."""
+
+    def __init__(self, dev, node, token, timeout=30):
+        host, port = dev.nodes[node]["address"].rsplit(":", 1)
+        self.socket = dev.tls.wrap_socket(socket.create_connection((host, int(port)), timeout), server_hostname=node)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.file, conf = self.socket.makefile("rb"), dev.conf
+        layout = v(conf["shards"], conf["lanes"], conf["max_entry_bytes"], conf.get("stagger", 0), 0)
+        self.send(v(4, 4, dev.id) + layout + v(dev.nodes[node]["id"], 0, 1) + sized(token.encode()))
+        assert (greeting := self.receive())[0] == 0, greeting
+        routes, names = Input(self.receive()), {it["id"]: name for name, it in dev.nodes.items()}
+        routes.numbers(3)
+        routes.list(lambda: (routes.number(), routes.sized(), routes.sized(), routes.number() and routes.sized(), routes.sized()))
+        self.heads = routes.list(lambda: (routes.number(), names[routes.list(routes.number)[0]])[1])
+        self.clock = v(*Input(self.expect(1)).numbers(3)[1:])
+
+    def send(self, message):
+        self.socket.sendall(frame(message))
+
+    def receive(self):
+        while True:
+            prefix = self.file.read(8)
+            if len(prefix) < 8:
+                raise ConnectionError("the node closed the connection")
+            length = struct.unpack("<I", prefix[:4])[0]
+            message = self.file.read(length & 0xFFFFFF if length >> 31 else length)
+            if not length >> 31:  # The others are signals about the connection.
+                return message
+
+    def expect(self, *kinds):
+        while (message := self.receive())[0] not in kinds:
+            pass
+        return message
+
+    def ping(self):
+        self.send(b"\0")
+        self.clock = v(*Input(self.expect(1)).numbers(3)[1:])
+
+    def close(self):
+        with contextlib.suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
+        self.file.close()
+        self.socket.close()
+
+
+def append_request(lane, writer, serial, confirmed, after, batch):
+    """Request::Append with Body::Batch."""
+    return v(1, lane, writer, 0, 0, serial, confirmed) + after + v(0, 0, 0) + sized(batch)
+
+
+class Appender(threading.Thread):
+    """Another token's appends over HTTP, one at a time, to each of these shards in turn."""
+
+    def __init__(self, dev, node, token, shards):
+        super().__init__(daemon=True)
+        self.dev, self.node, self.token, self.shards, self.results, self.is_done = dev, node, token, shards, [], False
+        self.start()
+
+    def run(self):
+        while not self.is_done:
+            began, shard = time.time(), self.shards[len(self.results) % len(self.shards)]
+            status, body = self.dev.http(self.node, "POST", f"/v1/append?shards={shard}", "x", self.token)
+            self.results.append((status, time.time() - began, body))
+            time.sleep(0.02)
+
+    def stop(self):
+        """Returns how many there were, how many failed, and the longest time."""
+        self.is_done = True
+        self.join()
+        return len(self.results), sum(it[0] != 200 for it in self.results), max(it[1] for it in self.results)

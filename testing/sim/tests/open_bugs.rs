@@ -1,0 +1,202 @@
+//! Bugs that are still open, and have no other script. Each test asserts the right behaviour, and so fails.
+//! Once its bug is fixed, a test moves to the file of its subject.
+
+use std::time::Duration;
+
+use sennit::{Client, Entry, Start, Until};
+use sennit_sim::{Limits, Process, Shape, World};
+use sennit_storage::Disk;
+use sennit_wire::{Lane, NodeId, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Flips a bit in each copy of `needle` in the node's log.
+fn spoil(world: &World, node: NodeId, needle: &[u8]) {
+    let disk = world.disk(node);
+    for (name, length) in disk.list().unwrap().into_iter().filter(|(name, _)| name.ends_with(".log")) {
+        let mut bytes = vec![0; length as usize];
+        disk.read_at(&name, 0, &mut bytes).unwrap();
+        for offset in memchr::memmem::find_iter(&bytes, needle) {
+            disk.write_at(&name, offset as u64, &[bytes[offset] ^ 1])
+                .and_then(|()| disk.sync(&name))
+                .unwrap();
+        }
+    }
+}
+
+/// "A node deletes a surplus copy once `replicas` other nodes say that they have it."
+#[test]
+#[ignore = "open bug: BUG-321"]
+fn open_bug_the_only_intact_copy_is_not_released_for_three_damaged_ones() {
+    let mut shape = Shape::of(&[4], 1, 1);
+    (shape.tuning.repair_after, shape.storage.compact_after, shape.storage.cache_bytes) = (SECOND, None, 0);
+    let mut world = World::healthy(shape);
+    let (session, intact) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[2]);
+    // The payload of a world's first append is all ones.
+    let entry = world.append_sized(session, &[0], 200);
+    world.await_append(entry).unwrap();
+    world.run_for(SECOND);
+    world.crash(intact);
+    world.run_for(10 * SECOND);
+    for node in world.nodes_of(EAST).into_iter().filter(|node| *node != intact) {
+        spoil(&world, node, &[1; 150]);
+    }
+    world.start(intact);
+    world.run_for(10 * SECOND);
+    let reader = world.read(session, &[0], Start::Beginning, Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    assert_eq!(
+        (world.reading(reader).ending.clone(), &world.reading(reader).delivered),
+        (Some(Ok(())), &vec![entry])
+    );
+}
+
+fn run<T: 'static>(world: &mut World, process: &Process, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let client = process.client();
+    world.block_on(process, async move { task(client).await })
+}
+
+async fn read(client: &Client, start: Start) -> Vec<Entry> {
+    let (mut reader, mut entries) =
+        (client.session().read([0], start, Until::End).await.unwrap(), Vec::new());
+    while let Some(entry) = reader.next().await {
+        entries.push(entry.unwrap());
+    }
+    entries
+}
+
+/// Promise 13. No clock steps while its node leads: the next head's is simply two seconds slow.
+/// The bisection goes wrong only if a probe lands among the slow records, so the failover is not at the very middle.
+#[test]
+#[ignore = "open bug: BUG-346"]
+fn open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock() {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let replicas = world.replicas(EAST, Lane(0));
+    replicas.iter().for_each(|node| world.jump_wall_clock(*node, i64::MIN));
+    world.jump_wall_clock(replicas[0], 2000);
+    world.run_for(SECOND);
+    let process = world.new_process(EAST);
+    for number in 0..100 {
+        if number == 40 {
+            world.crash(replicas[0]);
+        }
+        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
+        world.run_for(SECOND / 10);
+    }
+    let skipped = run(&mut world, &process, async |client| {
+        let (all, mut skipped) = (read(&client, Start::Beginning).await, Vec::new());
+        assert!(all[40].time() < all[39].time(), "the fault never fired");
+        for time in all.iter().map(Entry::time) {
+            let got = read(&client, Start::Time(time)).await;
+            skipped.push(all.iter().filter(|entry| entry.time() >= time && !got.contains(entry)).count());
+        }
+        skipped
+    });
+    assert!(skipped.iter().all(|count| *count == 0), "entries skipped, for each entry's time: {skipped:?}");
+}
+
+/// Snapshots of a region's disks are taken a moment apart, as real ones are, and all are restored.
+#[test]
+#[ignore = "open bug: BUG-350"]
+fn open_bug_a_client_that_has_seen_a_lost_entry_is_told_though_its_newest_entry_survived() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let session = world.new_session(EAST);
+    let (earlier, of_lane_0) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
+    let deposit = world.append_in_turn(session, 0, 1)[0];
+    let transfer = world.append(session, &[0, 1]);
+    world.await_append(transfer).unwrap();
+    let spend = world.append_in_turn(session, 1, 1)[0];
+    world.run_for(SECOND);
+    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
+    let snapshots =
+        snapshots.map(|(earlier, later)| if of_lane_0.contains(&earlier.0) { earlier } else { later });
+    world.roll_back(&Vec::from_iter(snapshots));
+    world.run_for(10 * SECOND);
+
+    let next = world.append(session, &[1]);
+    let next = world.await_append(next);
+    let (on_0, on_1) = (world.replay(EAST, &[0]), world.replay(EAST, &[1]));
+    println!(
+        "{}\n{next:?}; {deposit:?} {transfer:?} {spend:?}; shard 0 has {on_0:?}, shard 1 {on_1:?}",
+        world.status()
+    );
+    assert!(next.is_err() || on_0.contains(&deposit), "the client went on, though its deposit is gone");
+}
+
+/// East cannot trim while its bucket is empty, so central's retention gets ahead of east's. Central has all the rest.
+#[test]
+#[ignore = "open bug: BUG-335"]
+fn open_bug_an_emptied_bucket_gets_what_another_region_has_yet_to_trim() {
+    const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
+    let mut shape = Shape::plain(2);
+    (shape.storage.has_bucket, shape.storage.local_bytes) = (true, Some(0));
+    (shape.storage.retain_age, shape.tuning.upload_after) = (Some(60 * SECOND), SECOND / 10);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let append = |world: &mut World, count| {
+        for _ in 0..count {
+            world.append_in_turn(session, 0, 1);
+            world.run_for(SECOND / 50);
+        }
+    };
+    let head = |world: &World| world.replicas(EAST, STREAM.lane)[0];
+    append(&mut world, 20);
+    world.run_for(45 * SECOND);
+    let first_young = world.server(head(&world)).unwrap().store().last(STREAM.lane).index + 1;
+    append(&mut world, 200);
+    world.run_for(3 * SECOND);
+    world.empty_bucket(EAST);
+    world.run_for(20 * SECOND);
+    world.mark_bucket(EAST);
+    world.run_for(25 * SECOND);
+    let lost = Vec::from_iter(world.server(head(&world)).unwrap().store().lost_in_bucket(STREAM));
+    assert!(
+        lost.iter().all(|it| *it.end() < first_young),
+        "{lost:?} are lost, and central has all from {first_young}"
+    );
+}
+
+/// A reader that has waited long in one replica's queue asks the next, and the first still sends its page.
+#[test]
+#[ignore = "open bug: BUG-369"]
+fn open_bug_queued_reads_are_served_once() {
+    const READERS: u64 = 600;
+    const HISTORY_BYTES: u64 = 400_000;
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.limits = Limits { node_bytes_per_s: Some(5_000_000), ..Limits::default() };
+    shape.storage.cache_bytes = 0;
+    let mut world = World::healthy(shape);
+    let writer = world.new_session(EAST);
+    for _ in 0..100 {
+        let append = world.append_sized(writer, &[0], HISTORY_BYTES as usize / 100);
+        world.await_append(append).unwrap();
+    }
+    let readers =
+        Vec::from_iter((0..READERS).map(|_| world.read(writer, &[0], Start::Beginning, Until::End)));
+    world.run_at_most(120 * SECOND, |world| readers.iter().all(|it| world.reading(*it).ending.is_some()));
+    let whole = readers.iter().filter(|it| world.reading(**it).ending == Some(Ok(()))).count() as u64;
+    let served =
+        world.nodes_of(EAST).into_iter().map(|it| world.server(it).unwrap().report().totals.read_bytes);
+    let share = served.sum::<u64>() as f64 / (READERS * HISTORY_BYTES) as f64;
+    assert!(
+        whole == READERS && share < 1.1,
+        "{whole} reads ended well, and {share:.2} times their bytes were sent"
+    );
+}
+
+/// Every lane still has a replica, and two nodes are enough for a replica set.
+#[test]
+#[ignore = "open bug: BUG-396"]
+fn open_bug_appends_go_on_whichever_two_of_four_nodes_crash() {
+    for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        let mut world = World::healthy(Shape::of(&[4], 4, 4));
+        pair.into_iter().for_each(|place| world.crash(world.nodes_of(EAST)[place]));
+        world.run_for(20 * SECOND);
+        let session = world.new_session(EAST);
+        let appends = [0, 1, 2, 3].map(|shard| world.append(session, &[shard]));
+        let taken = appends.into_iter().filter(|append| world.await_append(*append).is_ok()).count();
+        assert_eq!(taken, 4, "without the nodes {pair:?}, only some of four lanes take an append");
+    }
+}

@@ -1,0 +1,213 @@
+//! Promises 8 and 9: what holds up remote entries though the links between their two regions have room.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_protocol::Channel;
+use sennit_sim::{AppendId, Death, Fate, Message, Party, ReaderId, Shape, World};
+use sennit_wire::{Origin, Time, Wire};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const FAR: Origin = Origin(2);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A reader, and how stale it is about the entries that are listed in `sent`.
+struct Tail {
+    reader: ReaderId,
+    seen: usize,
+    sent: BTreeMap<AppendId, Time>,
+}
+
+impl Tail {
+    fn new(world: &mut World, region: Origin, shards: &[u32]) -> Self {
+        let session = world.new_session(region);
+        Self {
+            reader: world.read(session, shards, Start::Oldest, Until::Forever),
+            seen: 0,
+            sent: BTreeMap::new(),
+        }
+    }
+
+    /// The age of the oldest entry that it has yet to get.
+    fn lag(&mut self, world: &World) -> Duration {
+        let delivered = &world.reading(self.reader).delivered;
+        delivered[self.seen..].iter().for_each(|append| _ = self.sent.remove(append));
+        self.seen = delivered.len();
+        self.sent.values().next().map_or(Duration::ZERO, |sent| world.now() - *sent)
+    }
+}
+
+/// No link is ever cut. East has a hot spot, which only its link to far is too thin for.
+#[test]
+#[ignore = "open bug: BUG-391"]
+fn open_bug_a_region_on_a_thin_link_does_not_hold_up_the_other_two() {
+    const THIN_BYTES_PER_S: f64 = 250e3;
+    let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
+    let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
+    let mut tail = Tail::new(&mut world, CENTRAL, &[0]);
+    let [east, far] =
+        [EAST, FAR].map(|region| Vec::from_iter(world.nodes_of(region).into_iter().map(Party::Node)));
+    let now = Rc::new(Cell::new(world.now()));
+    let (clock, mut free_at) = (now.clone(), world.now());
+    world.filter(move |envelope| match &envelope.message {
+        Message::Peer(it)
+            if it.channel() == Channel::Bulk
+                && east.contains(&envelope.from)
+                && far.contains(&envelope.to) =>
+        {
+            free_at = free_at.max(clock.get())
+                + Duration::from_secs_f64(it.to_bytes().len() as f64 / THIN_BYTES_PER_S);
+            Fate::Delay(free_at - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    let mut longest = Duration::ZERO;
+    // For 20 s, east writes 1 MB/s.
+    for _ in 0..2000 {
+        tail.sent.insert(world.append_sized(sessions[0], &[0], 10_000), world.now());
+        sessions[1..].iter().for_each(|session| _ = world.append(*session, &[0]));
+        let end = world.now() + ms(10);
+        while world.step(end) {
+            now.set(world.now());
+        }
+        longest = longest.max(tail.lag(&world));
+    }
+    println!("central fell {longest:?} behind east");
+    assert!(
+        longest < Duration::from_secs(1),
+        "central fell {longest:?} behind east, on a link with no limit"
+    );
+}
+
+/// How long a backlog of 100 MB takes to drain, on links, disks and processors that have no limit. Every 20 ms each
+/// node's delay is drawn afresh, with this mean. It does not depend on the load.
+fn drain_time(mean_jitter: Duration) -> Duration {
+    let mut world = World::healthy(Shape::of(&[3, 3], 3, 3));
+    let (mut random, nodes) =
+        (fastrand::Rng::with_seed(1), [world.nodes_of(EAST), world.nodes_of(CENTRAL)].concat());
+    let sessions = [EAST, CENTRAL].map(|region| world.new_session(region));
+    let mut tail = Tail::new(&mut world, CENTRAL, &[0, 1, 2]);
+    let (cut_ms, heal_ms) = (3000, 13_000);
+    for turn in 0..60_000 {
+        if turn % 20 == 0 {
+            nodes
+                .iter()
+                .for_each(|node| world.delay_link(*node, mean_jitter.mul_f64(-(1.0 - random.f64()).ln())));
+        }
+        if turn == cut_ms {
+            world.isolate(CENTRAL);
+        } else if turn == heal_ms {
+            world.mend_all();
+        }
+        let shard = [turn as u32 % 3];
+        let append = world.append_sized(sessions[0], &shard, if turn < heal_ms { 10_000 } else { 100 });
+        tail.sent.extend((turn < heal_ms).then_some((append, world.now())));
+        world.append_sized(sessions[1], &shard, 100);
+        world.run_for(ms(1));
+        if tail.lag(&world).is_zero() && turn > heal_ms {
+            return ms(turn - heal_ms);
+        }
+    }
+    Duration::MAX
+}
+
+#[test]
+#[ignore = "open bug: BUG-393"]
+fn open_bug_jitter_does_not_slow_a_catch_up() {
+    let times = [0, 1000, 2500, 5000].map(|us| (us, drain_time(Duration::from_micros(us))));
+    println!("mean jitter in µs, and the time to drain: {times:?}");
+    assert!(times.iter().all(|(_, took)| *took < Duration::from_secs(5)), "{times:?}");
+}
+
+/// A quarter of promise 9's 6 GB, all on one shard, with links, disks and processors that have no limit. It needs 4 GB of memory.
+#[test]
+#[ignore = "open bug: BUG-392"]
+fn open_bug_a_hot_shards_backlog_is_readable_within_five_seconds() {
+    let mut shape = Shape::of(&[1, 1], 1, 2);
+    (shape.tuning.replicas, shape.tuning.min_replicas, shape.storage.compact_after) = (1, 1, None);
+    let mut world = World::healthy(shape);
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[1]));
+    world.isolate(CENTRAL);
+    for _ in 0..15_000 {
+        world.append_sized(session, &[0], 100_000);
+        world.run_for(ms(2));
+    }
+    tail.sent.insert(world.append(session, &[1]), world.now());
+    world.run_for(ms(100));
+    world.mend_all();
+    let healed = world.now();
+    while !tail.lag(&world).is_zero() {
+        world.run_for(ms(10));
+    }
+    let took = world.now() - healed;
+    println!("1.5 GB took {took:?}");
+    assert!(took < Duration::from_secs(5), "1.5 GB took {took:?}");
+}
+
+/// The most that far is ever behind, in 30 s of light load.
+fn lag_in_far(world: &mut World) -> Duration {
+    let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
+    let mut tail = Tail::new(world, FAR, &[0, 1, 2, 3]);
+    let mut longest = Duration::ZERO;
+    for turn in 0..300 {
+        for session in sessions {
+            tail.sent.insert(world.append(session, &[turn % 4]), world.now());
+        }
+        world.run_for(ms(100));
+        longest = longest.max(tail.lag(world));
+    }
+    println!("far was up to {longest:?} behind");
+    longest
+}
+
+/// The link between east and far carries small messages and loses large ones, as a tunnel with the wrong MTU does.
+#[test]
+#[ignore = "open bug: BUG-391"]
+fn open_bug_entries_go_round_a_link_that_carries_no_bulk() {
+    let mut world = World::healthy(Shape::of(&[4, 4, 4], 4, 4));
+    let [east, far] =
+        [EAST, FAR].map(|region| Vec::from_iter(world.nodes_of(region).into_iter().map(Party::Node)));
+    world.drop_messages(move |it| {
+        let is_bulk = matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk);
+        is_bulk && east.contains(&it.from) && far.contains(&it.to)
+    });
+    let lag = lag_in_far(&mut world);
+    assert!(lag < Duration::from_secs(3), "far is {lag:?} behind\n{}", world.status());
+}
+
+/// Far is cut off for 3 s, and one of its machines loses power just as the link returns.
+#[test]
+#[ignore = "open bug: BUG-394"]
+fn open_bug_entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent() {
+    let times = [0, 1, 2, 3].map(|place| {
+        let mut world = World::healthy(Shape::of(&[4, 4, 4], 16, 16));
+        let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
+        let mut tails = [EAST, CENTRAL].map(|region| Tail::new(&mut world, region, &Vec::from_iter(0..16)));
+        world.isolate(FAR);
+        let first = world.append(sessions[2], &[0]);
+        tails.iter_mut().for_each(|tail| _ = tail.sent.insert(first, world.now()));
+        let mut shards = (0..16).cycle();
+        let mut load = |world: &mut World| {
+            let shard = shards.next().unwrap();
+            sessions.iter().for_each(|session| _ = world.append(*session, &[shard]));
+            world.run_for(ms(30));
+        };
+        (0..100).for_each(|_| load(&mut world));
+        world.kill(world.nodes_of(FAR)[place], Death::PowerLoss);
+        world.mend_all();
+        let healed = world.now();
+        while tails.iter_mut().any(|tail| !tail.lag(&world).is_zero()) {
+            load(&mut world);
+        }
+        world.now() - healed
+    });
+    println!("{times:?}");
+    assert!(times.iter().all(|took| *took < Duration::from_secs(1)), "entries flowed after {times:?}");
+}
