@@ -88,6 +88,9 @@ pub struct Segment {
     pub newest_entry: EpochVector,
     /// A segment is then scanned again. A pack has lost one of its two directories, and is written again.
     pub index_is_damaged: bool,
+    /// The disk failed a read while it was scanned, so it may have records that its extents lack. It is not indexed,
+    /// compacted or deleted until a scan has read all of it.
+    pub is_partly_read: bool,
     /// A burst can stretch a segment without bound. Its extents stop at this size, since a trim ends where one does.
     pub max_extent_bytes: Option<u64>,
     /// The size of the records that are still read from it. It is counted once the segment is rolled, and

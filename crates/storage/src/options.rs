@@ -11,6 +11,9 @@ const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 /// Each stream may keep up to an extent more than `retain_bytes` calls for, so extents must be a small part of it.
 const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
 
+/// A tiny `reserve_bytes` does not make segments smaller than this part of the disk.
+const MAX_SEGMENTS_IN_DISK: u64 = 1024;
+
 /// A smaller `local_bytes`, which only tests have, makes segments no smaller.
 const MIN_LOCAL_BYTES: u64 = 128 << 10;
 
@@ -18,7 +21,8 @@ const MIN_LOCAL_BYTES: u64 = 128 << 10;
 /// [settings](crate::Store::set_settings), and only size the store's files and start its jobs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The size of a log file. It is lowered to an eighth of `retain_bytes`, `max_bytes` or `local_bytes`, since space is freed by the segment.
+    /// The size of a log file. It is lowered to an eighth of `retain_bytes`, `max_bytes` or `local_bytes`, since space is freed by the segment,
+    /// and to a quarter of the reserve, so that a full disk has room to compact one.
     pub segment_bytes: u64,
     /// Memory for the newest committed records of all streams together.
     pub cache_bytes: u64,
@@ -68,6 +72,14 @@ impl Options {
                 .into_iter()
                 .flatten();
         limits.map(|limit| limit / 8).fold(self.segment_bytes, u64::min).max(2 * BLOCK_BYTES)
+    }
+
+    /// Makes segments so small that a disk which has filled still has room to compact one. Copies may take half of
+    /// the reserve, and a pack gets half of the rest. Space beyond a quota counts too.
+    pub(crate) fn fit_to(&mut self, disk_bytes: u64) {
+        let beyond_quota = disk_bytes.saturating_sub(self.max_bytes.unwrap_or(u64::MAX));
+        let room_bytes = self.reserve_on(disk_bytes).max(beyond_quota);
+        self.segment_bytes = self.segment_bytes.min((room_bytes / 4).max(disk_bytes / MAX_SEGMENTS_IN_DISK));
     }
 
     pub(crate) fn reserve_on(&self, disk_bytes: u64) -> u64 {

@@ -1,5 +1,8 @@
 //! Start-up: walk back to the newest complete checkpoint, and replay from there. Of older segments
 //! only the index's directory is read, and of packs only theirs.
+//!
+//! A read error may pass, so nothing is deleted or rewritten for one. An older segment or a pack that has one is kept as
+//! it is. Any other file is part of the state that the next checkpoint would replace, so there it fails the start.
 
 use std::collections::BTreeMap;
 use std::{io, vec};
@@ -79,11 +82,11 @@ pub fn recover(
 
     // Nothing is changed until the folder has had every chance to show that it is someone else's.
     let label_bytes = files.get(names::IDENTITY).copied();
-    let label = blob::read_first(disk, names::IDENTITY, label_bytes.unwrap_or(0))?;
+    let label = read_blob(disk, names::IDENTITY, label_bytes.unwrap_or(0))?;
     let version = label.map_or(Ok(None), |label| identity.check(label))?;
     let (mut base, mut torn) = (None, Vec::new());
     for (slot, &(id, log_bytes)) in logs.iter().enumerate().rev() {
-        match read_opening(disk, identity, id, log_bytes)? {
+        match without_read_errors(disk, &id.file_name(), || read_opening(disk, identity, id, log_bytes))? {
             CheckpointState::Complete => {
                 base = Some(slot);
                 break;
@@ -126,7 +129,7 @@ pub fn recover(
         // The last chunk may have died between a write and its sync.
         disk.sync(&id.file_name())?;
         packs.load_before(id.number, &mut replay)?;
-        replay.scan(disk, rolled(id, log_bytes))?;
+        without_read_errors(disk, &id.file_name(), || replay.scan(disk, rolled(id, log_bytes)))?;
     }
     packs.load_before(u64::MAX, &mut replay)?;
     replay.version = replay.version.max(labelled);
@@ -138,7 +141,7 @@ pub fn recover(
     let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
     for name in trims_files.iter().copied().map(names::trims_name) {
         disk.sync(&name)?;
-        let trims = blob::read_first(disk, &name, files[&name])?.map(Vec::<(Stream, Trim)>::from_bytes);
+        let trims = read_blob(disk, &name, files[&name])?.map(Vec::<(Stream, Trim)>::from_bytes);
         replay.trims.extend(trims.into_iter().flatten().flatten());
     }
     replay.damage += u64::from(version.is_none() && label_bytes.is_some());
@@ -148,6 +151,23 @@ pub fn recover(
     reconcile(&mut replay, identity);
     let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
     Ok(RecoveryState { replay, checkpointed, newest, trims_files, attachment_files })
+}
+
+/// Fails if the disk fails any read meanwhile, which `read` would take for a torn write or for damage.
+fn without_read_errors<T, E: From<io::Error>>(
+    disk: &dyn Disk,
+    name: &str,
+    read: impl FnOnce() -> Result<T, E>,
+) -> Result<T, E> {
+    let (before, value) = (disk.read_errors(), read()?);
+    if disk.read_errors() > before {
+        return Err(io::Error::other(format!("the disk failed a read of {name}")).into());
+    }
+    Ok(value)
+}
+
+fn read_blob(disk: &dyn Disk, name: &str, file_bytes: u64) -> io::Result<Option<Bytes>> {
+    without_read_errors(disk, name, || blob::read_first(disk, name, file_bytes))
 }
 
 /// Adds packs to the catalog in their turn among the segments, with one directory in memory at a time.
@@ -196,7 +216,7 @@ fn load_attachments(
         let Some(id) = AttachmentId::parse(file_name) else { continue };
         // The last chunk may have died between the write and its sync.
         disk.sync(file_name)?;
-        match blob::read_first(disk, file_name, bytes)? {
+        match read_blob(disk, file_name, bytes)? {
             Some(body) => {
                 intact.insert(id, bytes);
                 recovered.lanes.entry(id.lane).or_default().attachments.insert(id.name, body);
@@ -256,7 +276,12 @@ fn load(
             None => replay.damage += u64::from(!blob::is_unwritten(disk, &id.index_name())),
         }
     }
+    let read_errors = disk.read_errors();
     let segment = rescan(disk, origin, segment, &proofs_in_opening(disk, next, next_bytes)?)?;
+    if disk.read_errors() > read_errors {
+        replay.catalog.underlay(Segment { is_partly_read: true, ..segment });
+        return Ok(());
+    }
     // Written at once, so that losing every index does not need memory for all of their tables.
     match IndexDirectory::write(disk, id, rolled_ms, &segment.extents)? {
         Some((directory, index_bytes)) => replay.catalog.load(id, log_bytes, &directory, index_bytes),

@@ -32,7 +32,7 @@ pub fn rescan(
     known.iter().for_each(|proof| proofs.add(*proof));
     replay.catalog.segments.insert(id.number, segment);
     let (mut scanner, mut unproven) = (Scanner::new(disk, id, log_bytes), BTreeMap::new());
-    let mut sweep_at = 0;
+    let (mut sweep_at, read_errors) = (0, disk.read_errors());
     while let Some(scanned) = scanner.next()? {
         proofs.record(&scanned.item, origin);
         if let Item::Staged(record) = &scanned.item
@@ -65,7 +65,7 @@ pub fn rescan(
         .into_iter()
         .rev()
         .for_each(|(location, record)| drop(replay.catalog.index(place(id, location, record))));
-    Ok(replay.catalog.remove(id.number))
+    Ok(Segment { is_partly_read: disk.read_errors() > read_errors, ..replay.catalog.remove(id.number) })
 }
 
 /// What was committed when the segment before this one was rolled.

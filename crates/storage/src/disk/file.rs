@@ -133,7 +133,10 @@ impl Disk for FileDisk {
     }
 
     fn create_or_reuse(&self, name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(SPARE), self.path.join(name)).or_else(|_| self.create(name))
+        fs::rename(self.path.join(SPARE), self.path.join(name)).or_else(|_| self.create(name))?;
+        // After a write that found no room, there are handles to the file that the rename has just replaced.
+        self.close(name);
+        Ok(())
     }
 
     fn recycle(&self, name: &str) -> io::Result<()> {

@@ -66,6 +66,9 @@ pub(crate) fn is_full(error: &io::Error) -> bool {
 
 /// Reads with zeros for whatever is missing or on a bad sector, so that checksums find every kind
 /// of damage in one way. An error that remains says nothing about the data.
+///
+/// A sector that fails may be read again later. So whoever deletes or rewrites anything on the word of this must
+/// check [`Disk::read_errors`] first.
 pub(crate) fn read_or_zero(disk: &dyn Disk, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     let length = match disk.read_at(name, offset, buffer) {
         Ok(length) => length,

@@ -13,6 +13,8 @@ use crate::job::background::{BackgroundJob, BackgroundOutcome};
 const MEASURE_MS: u64 = 1000;
 /// The usual time between two calls of [`Store::maintain`].
 const USUAL_STEP_MS: u64 = 100;
+/// How often a segment that could not be read whole is scanned again.
+const RESCAN_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub struct BackgroundScheduler {
@@ -20,6 +22,9 @@ pub struct BackgroundScheduler {
     pub due: bool,
     in_flight: bool,
     measure_in_ms: u64,
+    rescan_in_ms: u64,
+    /// Those of the partly read segments that have yet to have their turn at being scanned again.
+    rescans: Vec<u64>,
     /// Drafts that have been filed, for the next job to free.
     filed: Vec<Extent>,
 }
@@ -31,6 +36,7 @@ impl Store {
         let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(USUAL_STEP_MS);
         (self.wall_ms, self.retention.shipped) = (wall_ms, *shipped);
         self.scrubber.wait_ms = self.scrubber.wait_ms.saturating_sub(elapsed_ms);
+        self.background.rescan_in_ms = self.background.rescan_in_ms.saturating_sub(elapsed_ms);
         self.background.measure_in_ms = match self.space() {
             Space::Plenty => self.background.measure_in_ms.saturating_sub(elapsed_ms),
             Space::Low | Space::Exhausted => 0,
@@ -63,8 +69,8 @@ impl Store {
             self.plan_deletion().or_else(|| self.plan_index()).or_else(|| self.plan_trim_scan());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
-        let background_job =
-            background_job.or_else(|| self.plan_compaction()).or_else(|| self.plan_scrub())?;
+        let background_job = background_job.or_else(|| self.plan_compaction());
+        let background_job = background_job.or_else(|| self.plan_rescan()).or_else(|| self.plan_scrub())?;
         self.background.in_flight = true;
         Some(JobKind::Background(background_job, std::mem::take(&mut self.background.filed)))
     }
@@ -75,19 +81,36 @@ impl Store {
         self.catalog.segments.values().filter(|segment| !segment.id.is_pack).find_map(|segment| {
             let (id, (rolled_ms, lsn)) = (segment.id, segment.rolled?);
             if segment.index_is_damaged {
-                let origin = self.identity.origin;
-                let local = self.catalog.pieces_in(id.number).filter(|(stream, _)| stream.origin == origin);
-                let known = local.map(|(stream, piece)| (stream.lane, piece.bound.stream_state().position));
-                Some(BackgroundJob::Rescan(
-                    origin,
-                    Segment::rolled(id, segment.log_bytes, rolled_ms).with_extents_for(&self.options),
-                    known.collect(),
-                ))
+                Some(self.rescan_job(segment))
+            } else if segment.is_partly_read {
+                None
             } else {
                 let ready = segment.index_bytes.is_none() && lsn <= self.writer.durable && has_room;
                 ready.then(|| BackgroundJob::Index { id, rolled_ms, extents: segment.extents.clone() })
             }
         })
+    }
+
+    /// A read error may pass, so each segment that had one is tried again now and then.
+    fn plan_rescan(&mut self) -> Option<BackgroundJob> {
+        let (background, segments) = (&mut self.background, &self.catalog.segments);
+        if background.rescan_in_ms == 0 && background.rescans.is_empty() {
+            background.rescans =
+                segments.values().filter(|it| it.is_partly_read).map(|it| it.id.number).collect();
+            background.rescan_in_ms = RESCAN_MS;
+        }
+        let segment =
+            std::iter::from_fn(|| background.rescans.pop()).find_map(|number| segments.get(&number))?;
+        background.rescan_in_ms = RESCAN_MS;
+        Some(self.rescan_job(segment))
+    }
+
+    fn rescan_job(&self, segment: &Segment) -> BackgroundJob {
+        let (id, origin) = (segment.id, self.identity.origin);
+        let local = self.catalog.pieces_in(id.number).filter(|(stream, _)| stream.origin == origin);
+        let known = local.map(|(stream, piece)| (stream.lane, piece.bound.stream_state().position));
+        let blank = Segment::rolled(id, segment.log_bytes, segment.rolled_ms());
+        BackgroundJob::Rescan(origin, blank.with_extents_for(&self.options), known.collect())
     }
 
     fn plan_measure(&mut self) -> Option<BackgroundJob> {
@@ -119,10 +142,13 @@ impl Store {
                 self.count_rolled_bytes();
             }
             BackgroundOutcome::Rescanned(segment) => {
-                self.catalog.remove(segment.id.number);
+                let number = segment.id.number;
+                self.catalog.remove(number);
                 self.catalog.underlay(*segment);
-                // They name extents by numbers that may have changed.
-                self.catalog.streams.values_mut().for_each(|log| log.damaged.clear());
+                // They name its extents by numbers that may have changed. Those of other segments keep them from deletion.
+                for log in self.catalog.streams.values_mut() {
+                    log.damaged.retain(|piece| piece.extent.segment != number);
+                }
                 self.reads.rebuilds += 1;
             }
             BackgroundOutcome::TrimScanned(stream, Ok(trim)) => self.handle_trim_scanned(stream, *trim),

@@ -96,6 +96,7 @@ impl Store {
         let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files } =
             recover(disk, &identity, &options, wall_ms)?;
         replay.settings.iter().for_each(|settings| options.follow(settings));
+        options.fit_to(disk.capacity()?.total_bytes);
         let mut store = Self {
             space_tracker: SpaceTracker::new(disk, &options)?,
             archives: ArchiveStore::new(&options),

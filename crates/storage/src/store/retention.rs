@@ -258,17 +258,20 @@ impl Store {
     pub(super) fn deletable_segments(&self) -> impl Iterator<Item = &Segment> {
         let (is_short, pinned) = (self.space() != Space::Plenty, self.segments_with_damage());
         let (durable, fallback) = (self.checkpoints.durable, self.checkpoints.fallback);
+        let is_damage_certain = self.totals.read_errors == 0;
         self.catalog.segments.values().filter(move |it| {
             let is_cut = it.cut_ms.is_some() || it.surviving.is_some();
             let is_old =
                 || is_short || it.id.number < fallback || is_cut || self.catalog.has_trimmed_records(it);
             (it.id.is_pack || (it.id.number < durable && is_old()))
-                && (is_short || !pinned.contains(&it.id.number))
+                && ((is_short && is_damage_certain) || !pinned.contains(&it.id.number))
+                && !it.is_partly_read
         })
     }
 
     /// The segments that have a damaged record of which there is no other copy here. Readers of its other
-    /// shards still use it, and a read error may pass. So they stay, unless space is short.
+    /// shards still use it, and a read error may pass. So they stay, unless space is short and the disk has
+    /// never failed a read.
     fn segments_with_damage(&self) -> BTreeSet<u64> {
         self.catalog
             .streams

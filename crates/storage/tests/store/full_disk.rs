@@ -111,3 +111,27 @@ fn a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full() {
     rig.pass(100);
     assert_eq!(rig.store.space(), Space::Plenty);
 }
+
+#[test]
+fn a_small_disk_that_has_filled_frees_what_is_released() {
+    for reserve_bytes in [Options::default().reserve_bytes, 1 << 20] {
+        let disk = MemoryDisk::new();
+        disk.set_capacity(16 << 20);
+        let mut rig = Rig::open(disk, Options { reserve_bytes, ..Options::default() }, 0);
+        let (mut random, mut last) = (fastrand::Rng::with_seed(1), 0);
+        while rig.store.space() != Space::Exhausted {
+            last += 1;
+            // Two streams share every segment, and neither compresses.
+            for stream in [REMOTE, Stream { lane: Lane(1), ..REMOTE }] {
+                let (mut chunks, data) = (ChunksBuilder::default(), (0..16_000).map(|_| random.u8(..)));
+                chunks.add(Shard(0), clock(stream, last), None, data.collect());
+                rig.store.add(Record::build(header(stream, last), b"", &mut chunks));
+            }
+            rig.pass(1);
+        }
+        rig.store.release(REMOTE, 1..=last);
+        (0..90).for_each(|_| rig.pass(1000));
+        assert_eq!(rig.store.space(), Space::Plenty);
+        assert!(rig.store.report().free_bytes > 6 << 20, "{:?}", rig.store.report());
+    }
+}

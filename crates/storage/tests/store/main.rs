@@ -10,6 +10,7 @@ mod full_disk;
 mod hostile;
 mod model;
 mod reading;
+mod real_faults;
 mod release;
 mod retention;
 mod rig;

@@ -1,0 +1,232 @@
+//! Faults that pass must not cost records.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use sennit_storage::*;
+
+use crate::rig::*;
+
+/// Fails the reads of some files, as a path to a network disk does while it is down. Writes still work.
+#[derive(Default)]
+struct Flaky {
+    disk: MemoryDisk,
+    failing: Mutex<(Vec<String>, Range<u64>)>,
+    errors: AtomicU64,
+}
+
+impl Flaky {
+    fn fail_reads(&self, names: Vec<String>) {
+        self.fail_reads_in(names, 0..u64::MAX);
+    }
+
+    fn fail_reads_in(&self, names: Vec<String>, range: Range<u64>) {
+        *self.failing.lock().unwrap() = (names, range);
+    }
+}
+
+macro_rules! pass_on {
+    ($($name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($argument: $type),*) -> io::Result<$result> { self.disk.$name($($argument),*) })*
+    };
+}
+
+impl Disk for Flaky {
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let (names, range) = self.failing.lock().unwrap().clone();
+        if names.iter().any(|it| it == name)
+            && offset < range.end
+            && range.start < offset + buffer.len() as u64
+        {
+            self.errors.fetch_add(1, Relaxed);
+            return Err(rustix::io::Errno::IO.into());
+        }
+        self.disk.read_at(name, offset, buffer)
+    }
+
+    fn read_errors(&self) -> u64 {
+        self.errors.load(Relaxed)
+    }
+
+    pass_on! {
+        list() -> Vec<(String, u64)>;
+        create(name: &str) -> ();
+        create_or_reuse(name: &str) -> ();
+        recycle(name: &str) -> ();
+        allocate(name: &str, length: u64) -> ();
+        write_at(name: &str, offset: u64, bytes: &[u8]) -> ();
+        sync(name: &str) -> ();
+        remove(name: &str) -> ();
+        sync_folder() -> ();
+        capacity() -> Capacity;
+    }
+}
+
+/// Segments with and without an index, trims, an attachment and a hard state.
+fn with_every_kind_of_file() -> Rig<Flaky> {
+    let mut rig = Rig::open(Flaky::default(), small(), 0);
+    rig.store.set_attachments(LANE, [(1, vec![1; 100_000].into())]);
+    rig.fill(LOCAL, 1..=30);
+    rig.trim(LOCAL, 10);
+    rig.roll();
+    rig.fill(LOCAL, 31..=33);
+    rig.store.set_hard_state("the vote".into());
+    rig.pass(100);
+    rig.restart()
+}
+
+#[test]
+fn no_read_error_at_start_up_loses_anything() {
+    let kept = |mut rig: Rig<Flaky>| {
+        let attachments = rig.recovered.lanes[&LANE].attachments.len();
+        (
+            rig.held(LOCAL),
+            rig.read(LOCAL, 11).len(),
+            rig.store.last(LANE),
+            attachments,
+            rig.recovered.hard_state,
+        )
+    };
+    let prepare = || {
+        let mut rig = with_every_kind_of_file();
+        rig.fill(LOCAL, 34..=36);
+        rig.store.set_hard_state("a later vote".into());
+        rig.pass(100);
+        rig
+    };
+    let (files, expected) = (prepare().disk.list().unwrap(), kept(prepare().restart()));
+    let mut losses = Vec::new();
+    for (name, bytes) in files {
+        // The whole file, and then each block. A segment is scanned only if its index fails too.
+        let blocks = (0..bytes.min(40 << 10)).step_by(4096).map(|start| start..start + 4096);
+        for range in std::iter::once(0..u64::MAX).chain(blocks) {
+            let mut rig = prepare();
+            if name.ends_with(".log") {
+                rig.disk.remove(&name.replace(".log", ".index")).unwrap();
+            }
+            rig.disk.fail_reads_in(vec![name.clone()], range.clone());
+            // It may refuse to start. If it does start, it goes on to write a checkpoint and to delete.
+            if let Ok((store, _)) = Store::open(&rig.disk, IDENTITY, small(), 7, 7) {
+                rig.store = store;
+                (0..5).for_each(|_| rig.pass(100));
+            }
+            rig.disk.fail_reads(Vec::new());
+            if kept(rig.restart()) != expected {
+                losses.push((name.clone(), range));
+            }
+        }
+    }
+    assert_eq!(losses, []);
+}
+
+#[test]
+fn read_errors_that_pass_do_not_delete_an_old_segment() {
+    for restarts in [true, false] {
+        let mut rig = Rig::open(Flaky::default(), small(), 0);
+        rig.fill(REMOTE, 1..=40);
+        rig.disk.fail_reads([rig.files(".log"), rig.files(".index")].concat());
+        assert_eq!(rig.read(REMOTE, 1), []);
+        rig.pass(100);
+        assert_ne!(rig.gaps(REMOTE), [], "peers must be asked for what cannot be read");
+        rig.disk.fail_reads(Vec::new());
+        if restarts {
+            assert_eq!(rig.restart().read(REMOTE, 1), records(REMOTE, 1..=40));
+        } else {
+            rig.pass(60_000);
+            assert_eq!(rig.read(REMOTE, 1)[..10], records(REMOTE, 1..=10));
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_under_a_damaged_index_leaves_the_other_records_readable() {
+    let mut rig = Rig::open(Flaky::default(), small(), 0);
+    rig.fill(REMOTE, 1..=40);
+    rig.disk.remove(&rig.files(".index")[0]).unwrap();
+    rig.disk.fail_reads_in(rig.files(".log")[..1].to_vec(), 3 * 4096..4 * 4096);
+    let mut rig = rig.restart();
+    rig.pass(60_000);
+    assert_eq!(rig.gaps(REMOTE), [(3, 3)]);
+    rig.disk.fail_reads(Vec::new());
+    assert_eq!(rig.restart().gaps(REMOTE), []);
+}
+
+/// A store that has taken all the records of its first segment for damaged, since it could not read them.
+fn after_errors_in_the_first_segment() -> Rig<Flaky> {
+    let mut rig = Rig::open(Flaky::default(), small(), 0);
+    rig.fill(REMOTE, 1..=40);
+    rig.disk.fail_reads(rig.files(".log")[..1].to_vec());
+    (1..=10).for_each(|index| drop(rig.read(REMOTE, index)));
+    rig.disk.fail_reads(Vec::new());
+    assert_ne!(rig.gaps(REMOTE), []);
+    rig
+}
+
+#[test]
+fn a_full_disk_does_not_delete_what_it_once_could_not_read() {
+    let mut rig = after_errors_in_the_first_segment();
+    rig.disk.disk.set_capacity(rig.disk.disk.used_bytes());
+    (0..3).for_each(|_| rig.pass(1000));
+    let space = rig.store.space();
+    assert_eq!((rig.restart().gaps(REMOTE), space), (vec![], Space::Exhausted));
+}
+
+#[test]
+fn rebuilding_one_index_does_not_delete_another_segment() {
+    let mut rig = after_errors_in_the_first_segment();
+    let index = &rig.files(".index")[2];
+    rig.disk.create(index).unwrap();
+    rig.read(REMOTE, 12);
+    rig.pass(100);
+    assert_eq!(rig.restart().gaps(REMOTE), []);
+}
+
+/// A real folder that is full for one write, while the background thread recycles a segment.
+struct BrieflyFull {
+    disk: FileDisk,
+    is_armed: AtomicBool,
+}
+
+impl Disk for BrieflyFull {
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if name.ends_with(".log") && offset == 0 && self.is_armed.swap(false, Relaxed) {
+            self.disk.write_at(name, 0, &[])?;
+            self.disk.create("old").and_then(|()| self.disk.recycle("old"))?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.disk.write_at(name, offset, bytes)
+    }
+
+    pass_on! {
+        list() -> Vec<(String, u64)>;
+        create(name: &str) -> ();
+        create_or_reuse(name: &str) -> ();
+        recycle(name: &str) -> ();
+        allocate(name: &str, length: u64) -> ();
+        read_at(name: &str, offset: u64, buffer: &mut [u8]) -> usize;
+        sync(name: &str) -> ();
+        remove(name: &str) -> ();
+        sync_folder() -> ();
+        capacity() -> Capacity;
+    }
+}
+
+/// The retry renames the spare over the segment, and must not go on writing to the file that this unlinked.
+#[test]
+fn a_segment_that_is_created_twice_has_its_synced_records() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || BrieflyFull { disk: FileDisk::open(folder.path()).unwrap(), is_armed: false.into() };
+    let mut rig = Rig::open(open(), small(), 0);
+    rig.disk.is_armed.store(true, Relaxed);
+    let mut last = 0;
+    while rig.disk.is_armed.load(Relaxed) {
+        last += 1;
+        rig.fill(LOCAL, last..=last);
+    }
+    rig.fill(LOCAL, last + 1..=last + 3);
+    assert_eq!(rig.store.durable(), rig.store.written());
+    drop(rig);
+    assert_eq!(Rig::open(open(), small(), 1).store.last(LANE).index, last + 3);
+}
