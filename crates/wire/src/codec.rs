@@ -59,6 +59,17 @@ pub trait Wire: Sized {
         Decoder { version, ..Decoder::new(bytes) }.finish(Self::decode)
     }
 
+    /// The same, for bytes from a stranger. It fails as soon as the value's lists would take more than
+    /// `max_list_bytes` of memory, before it has decoded their items. Otherwise it says how much they take.
+    fn from_bytes_within(
+        bytes: Bytes,
+        version: u32,
+        max_list_bytes: usize,
+    ) -> Result<(Self, usize), Malformed> {
+        let input = Decoder { version, room_bytes: max_list_bytes, ..Decoder::new(bytes) };
+        input.finish(|input| Ok((Self::decode(input)?, max_list_bytes - input.room_bytes)))
+    }
+
     /// Encodes at `version`, with a label that says so.
     fn to_versioned_bytes(&self, version: u32) -> Bytes {
         let mut out = Encoder::default();
@@ -270,11 +281,13 @@ pub struct Decoder {
     bytes: Bytes,
     at: usize,
     version: u32,
+    /// How much more memory the items of lists may take.
+    room_bytes: usize,
 }
 
 impl Decoder {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, at: 0, version: BASE_VERSION }
+        Self { bytes, at: 0, version: BASE_VERSION, room_bytes: usize::MAX }
     }
 
     #[inline]
@@ -349,11 +362,19 @@ impl Decoder {
 
     /// Like a `Vec`'s own decoder, for items that take far more memory than their bytes do.
     pub fn list_of_at_most<T: Wire>(&mut self, max_items: usize) -> Result<Vec<T>, Malformed> {
-        let length = self.length()?;
+        let length = self.length_of::<T>()?;
         if length > max_items {
             return Err(Malformed("too many items"));
         }
         (0..length).map(|_| T::decode(self)).collect()
+    }
+
+    /// Takes the length of a list, and room for its items.
+    fn length_of<T>(&mut self) -> Result<usize, Malformed> {
+        let length = self.length()?;
+        let room_bytes = self.room_bytes.checked_sub(length.saturating_mul(size_of::<T>()));
+        self.room_bytes = room_bytes.ok_or(Malformed("it would take too much memory"))?;
+        Ok(length)
     }
 
     fn length(&mut self) -> Result<usize, Malformed> {
@@ -541,7 +562,7 @@ impl<T: Wire> Wire for Vec<T> {
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let length = input.length()?;
+        let length = input.length_of::<T>()?;
         let mut items = Vec::with_capacity(length.min(RESERVE_ITEMS));
         for _ in 0..length {
             items.push(T::decode(input)?);
@@ -565,7 +586,7 @@ macro_rules! sequences {
             #[inline]
             fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
                 let mut items = Self::new();
-                for _ in 0..input.length()? {
+                for _ in 0..input.length_of::<T>()? {
                     items.$add(T::decode(input)?);
                 }
                 Ok(items)
@@ -598,7 +619,7 @@ macro_rules! maps {
             }
 
             fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-                (0..input.length()?).map(|_| Wire::decode(input)).collect()
+                (0..input.length_of::<(K, V)>()?).map(|_| Wire::decode(input)).collect()
             }
         }
     )*};

@@ -33,6 +33,9 @@ pub struct SharedCutoff {
 }
 
 impl SharedCutoff {
+    /// The most that the SDK puts in one request, which is well within what [a node decodes](crate::Request::from_client).
+    pub const MAX_IN_REQUEST: usize = 1024;
+
     /// Gathers ascending shards that have the same place, and leaves out those at the beginning.
     pub fn group(places: impl Iterator<Item = (Shard, PerOrigin<Stamp>)>) -> Vec<Self> {
         let mut groups = BTreeMap::<Vec<_>, Self>::new();

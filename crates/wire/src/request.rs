@@ -102,6 +102,15 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Decodes a client's request, and says how much memory its lists take. An item can take a hundred times its bytes,
+    /// so they may have only 1 MiB, and four bytes for each of the request's. A list of distinct shards needs less.
+    pub fn from_client(message: Bytes, version: u32) -> Result<(Self, usize), crate::Malformed> {
+        let max_list_bytes = (1 << 20) + 4 * message.len();
+        Self::from_bytes_within(message, version, max_list_bytes)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Response {
     /// Sent when a client connects, and whenever the routes change.

@@ -114,8 +114,12 @@ impl TrimShards {
             let cutoffs =
                 SharedCutoff::group(shards.iter().map(|(shard, place)| (*shard, place.lowest(end))));
             for lane in self.lanes_like(ctx.view, *local_lane) {
-                let request = |id| Request::Trim { id, lane, cutoffs: cutoffs.clone() };
-                calls.push((lane, ctx.ask(Target::Head(lane), request)));
+                // Even a trim of nothing is sent, so that the token's grant is checked.
+                let nothing = cutoffs.is_empty().then_some(&[][..]);
+                for some in cutoffs.chunks(SharedCutoff::MAX_IN_REQUEST).chain(nothing) {
+                    let request = |id| Request::Trim { id, lane, cutoffs: some.to_vec() };
+                    calls.push((lane, ctx.ask(Target::Head(lane), request)));
+                }
             }
         }
         Ok(calls)

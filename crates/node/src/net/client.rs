@@ -303,17 +303,20 @@ impl Clients {
     /// refused here. The permits come first, or many connections could each have a turn's requests in memory without
     /// any.
     async fn handle_request(&self, client: &ClientConnection, message: Bytes) -> Result<(), Malformed> {
-        let (shared, message_bytes) = (&self.worker.shared, message.len());
-        let request = Request::from_bytes_at(message, client.version)?;
-        client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message_bytes));
+        let shared = &self.worker.shared;
+        let (request, list_bytes) = Request::from_client(message.clone(), client.version)?;
+        client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message.len()) + list_bytes);
+        let refusal = client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin));
+        // Every connection may be waiting here, and only their messages' bytes are bounded. So a request with long lists
+        // is dropped, and decoded again once it has permits.
+        let request = Some(request).filter(|_| list_bytes <= CREDIT_BYTES);
         self.acquire_owed(client, CREDIT_BYTES).await;
-        if let Some(refusal) =
-            client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin))
-        {
+        if let Some(refusal) = refusal {
             shared.metrics.forbidden.inc();
             self.queue(client, self.worker.frames_at(client.version, [refusal]), Outbox::push);
             return Ok(());
         }
+        let request = request.map_or_else(|| Request::from_bytes_at(message, client.version), Ok)?;
         client.latency_samples.borrow_mut().start(&request);
         let input = Input::Request {
             from: client.id,

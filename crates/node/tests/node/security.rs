@@ -299,3 +299,18 @@ async fn the_node_refuses_a_retention_that_would_drop_a_snapshot() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_request_that_would_decode_to_many_megabytes_is_not_decoded() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let monitor = fixture.add_token("monitor", "none", "none");
+    let fixture = fixture.started();
+    let trim = |count| Request::Trim { id: 1, lane: Lane(0), cutoffs: vec![Default::default(); count] };
+    let mut client = Raw::client(&fixture, Some(&monitor)).await.unwrap();
+    assert!(is_forbidden(&mut client, &trim(1024)).await);
+    for request in [trim(20_000), read(Selection::Only(vec![Shard(0); 1_000_000]))] {
+        let mut client = Raw::client(&fixture, Some(&monitor)).await.unwrap();
+        client.send(&request).await;
+        assert_eq!(client.answer().await, None);
+    }
+}
