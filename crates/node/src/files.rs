@@ -1,8 +1,8 @@
-//! Writes a cluster's files, with permissions that suit their contents.
+//! Replaces and locks the small files that commands keep, such as a cluster's, or a bookmark's.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use crate::error::NodeError;
@@ -12,17 +12,55 @@ use crate::resources::random;
 pub enum Secrecy {
     Public = 0o644,
     Secret = 0o600,
+    /// Whatever the umask allows.
+    Usual = 0o666,
 }
 
-/// Replaces a file all at once, since a running node may be reading it.
+/// Like [`replace`], and makes any folder that is missing.
 pub fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<(), NodeError> {
-    let draft = path.with_extension(format!("{:08x}.draft", u32::from_le_bytes(random())));
     let write = || {
-        path.parent().map(fs::create_dir_all).transpose()?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(secrecy as u32).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
+        let folder = std::path::absolute(folder_of(path))?;
+        let missing = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&folder)?;
+        folder.ancestors().take(missing).try_for_each(sync_folder_of)?;
+        replace(path, text, secrecy)
     };
     write().map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
+}
+
+/// Replaces a file all at once, since another process may be reading it. A power cut cannot undo that afterwards.
+pub fn replace(path: &Path, text: &str, secrecy: Secrecy) -> io::Result<()> {
+    let draft = path.with_extension(format!("{:08x}.draft", u32::from_le_bytes(random())));
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(secrecy as u32).open(&draft)?;
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    sync_folder_of(path)
+}
+
+/// Makes the creation, renaming or removal of `path` durable.
+pub fn sync_folder_of(path: &Path) -> io::Result<()> {
+    File::open(folder_of(path))?.sync_all()
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Waits for any other command that is changing the file, and keeps others waiting until the result is dropped.
+/// The caller then reads the file, and replaces it at most once.
+pub fn lock(path: &Path) -> io::Result<File> {
+    loop {
+        // NFS locks only a file that is open for writing. But replacing one needs no permission to write it.
+        let file = OpenOptions::new().write(true).open(path).or_else(|_| File::open(path))?;
+        file.lock()?;
+        // Whoever had the lock before may have put another file in this one's place.
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
+/// Like [`lock`], for one of a cluster's files.
+pub fn lock_file(path: &Path) -> Result<File, NodeError> {
+    lock(path).map_err(|cause| NodeError::Unreadable { path: path.into(), cause })
 }

@@ -32,7 +32,8 @@ mod config;
 mod dispatch;
 mod engine;
 mod error;
-mod files;
+#[doc(hidden)]
+pub mod files;
 mod http;
 mod metrics;
 mod net;

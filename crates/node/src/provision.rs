@@ -22,7 +22,7 @@ use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Re
 
 use crate::config::{NodeConfig, RegionConfig, TlsConfig, read_cluster};
 use crate::error::{NodeError, read_text};
-use crate::files::{Secrecy, write_file};
+use crate::files::{Secrecy, lock_file, write_file};
 use crate::resources::random;
 use crate::security::tls;
 use crate::security::tokens::TokensFile;
@@ -101,11 +101,16 @@ pub fn init(
 pub fn founding_settings(cluster_file: &Path) -> Result<Option<RegionConfig>, NodeError> {
     let path = cluster_file.with_file_name(FOUNDING_FILE);
     let read = || toml::from_str(&read_text(&path)?).map_err(|error| NodeError::mistake(&path, error));
-    path.exists().then(read).transpose()
+    exists(&path)?.then(read).transpose()
+}
+
+/// An error is not taken for absence, or a cluster's authority could be overwritten.
+fn exists(path: &Path) -> Result<bool, NodeError> {
+    path.try_exists().map_err(|cause| NodeError::Unreadable { path: path.into(), cause })
 }
 
 pub fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
-    if folder.join(CLUSTER_FILE).exists() || folder.join(AUTHORITY_KEY_FILE).exists() {
+    if exists(&folder.join(CLUSTER_FILE))? || exists(&folder.join(AUTHORITY_KEY_FILE))? {
         return Err(NodeError::mistake(folder, "there is already a cluster here; choose another folder"));
     }
     Ok(())
@@ -149,6 +154,7 @@ pub fn secure(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
 /// Adds a node to a region that [`init`] made, or to a new region.
 pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeInfo, NodeError> {
     let folder = cluster_file.parent().unwrap_or(Path::new(""));
+    let _lock = lock_file(cluster_file)?;
     let mut cluster = read_cluster(cluster_file)?;
     let node =
         enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;

@@ -12,7 +12,7 @@ use sennit_storage::{Bucket, FileDisk, Identity, Lost, RegionFolder, read_manife
 use sennit_wire::{Cluster, Epoch, Lane, Layout, Origin, Region, RegionSettings, Shard, Stream};
 
 use crate::error::NodeError;
-use crate::files::{Secrecy, write_file};
+use crate::files::{Secrecy, sync_folder_of, write_file};
 use crate::provision::{self, DATA_FOLDER, Site};
 use crate::resources::random;
 use crate::timeouts::RESTORE_PROGRESS_INTERVAL;
@@ -112,7 +112,9 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams, &settings));
         seeded.map_err(|cause| NodeError::Unwritable { path, cause })?;
     }
-    fs::remove_file(&unfinished).map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
+    // Were a power cut to bring it back, running this again would wipe nodes that had since taken appends.
+    let finished = fs::remove_file(&unfinished).and_then(|()| sync_folder_of(&unfinished));
+    finished.map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
     let point = |(origin, region): (Origin, &Region)| {
         let own =
             || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);

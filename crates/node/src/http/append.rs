@@ -132,7 +132,11 @@ pub fn parse_metadata(key: Option<String>, headers: &HeaderMap) -> Result<Metada
 }
 
 fn parse_key(header: &HeaderValue) -> Result<AppendKey, Problem> {
-    match header.to_str().map(|text| text.trim_matches('"')) {
+    // The standard puts a key in quotes. Any other quote is part of the key.
+    let unquoted = header
+        .to_str()
+        .map(|text| text.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(text));
+    match unquoted {
         Ok(text) if text.len() <= MAX_KEY_BYTES => Ok(AppendKey::from_text(text)?),
         _ => Err(Problem::bad_request("an Idempotency-Key is 1 to 1024 ASCII characters")),
     }

@@ -175,6 +175,11 @@ impl<State: Sync> FromRequestParts<State> for HttpCaller {
 
     async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Problem> {
         let caller: Self = parts.extensions.remove().unwrap_or_else(|| Err(Problem::unauthenticated()))?;
+        if !parts.uri.query().is_none_or(is_utf8) {
+            return Err(Problem::bad_request(
+                "every parameter must be UTF-8; use an SDK for other keys and tags",
+            ));
+        }
         // A follower's bookmark can come in this header instead.
         let resumed = parts.headers.get("last-event-id").map_or(0, HeaderValue::len);
         let url_bytes = parts.uri.query().map_or(0, str::len) + resumed;
@@ -184,4 +189,22 @@ impl<State: Sync> FromRequestParts<State> for HttpCaller {
         }
         Ok(caller)
     }
+}
+
+/// Whether a query is UTF-8 once its escapes are decoded. If not, the parser would put U+FFFD in place of each bad byte.
+fn is_utf8(query: &str) -> bool {
+    let digit = |byte: &u8| char::from(*byte).to_digit(16).map(|digit| digit as u8);
+    let (mut rest, mut decoded) = (query.as_bytes(), Vec::with_capacity(query.len()));
+    while let [first, after @ ..] = rest {
+        let escaped = match after {
+            [high, low, after @ ..] if *first == b'%' => {
+                digit(high).zip(digit(low)).map(|(high, low)| (high << 4 | low, after))
+            }
+            _ => None,
+        };
+        let (byte, after) = escaped.unwrap_or((*first, after));
+        decoded.push(byte);
+        rest = after;
+    }
+    str::from_utf8(&decoded).is_ok()
 }

@@ -126,9 +126,12 @@ pub async fn follow(
         parameters.bookmark = Some(String::from_utf8_lossy(last.as_bytes()).into());
     }
     let until = if parameters.caught_up { Until::End } else { Until::Forever };
+    let is_from_oldest = parameters.bookmark.is_none() && parameters.start.as_deref() == Some("oldest");
     let reading = Reading::open(caller, parameters, until).await?;
     // A follower that is cut off before its first entry must still have a place to resume from.
-    let start = Event::default().event("start").id(reading.reader.bookmark().to_string()).data("{}");
+    // Where the oldest entry is, is not yet known. An empty id has that follower look for it again.
+    let place = if is_from_oldest { String::new() } else { reading.reader.bookmark().to_string() };
+    let start = Event::default().event("start").id(place).data("{}");
     let rest = stream::unfold(Some(reading), async |reading| {
         let mut reading = reading?;
         Some(match reading.next_event().await.transpose()? {

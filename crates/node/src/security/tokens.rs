@@ -13,7 +13,7 @@ use tracing::{error, info};
 
 use super::authorization::{Authorization, Fingerprint};
 use crate::error::{NodeError, read_text};
-use crate::files::{Secrecy, write_file};
+use crate::files::{Secrecy, lock_file, write_file};
 use crate::resources::random;
 
 /// The contents of `tokens.toml`: the tokens that are in force.
@@ -46,6 +46,7 @@ impl TokensFile {
 
     /// Like [`Self::add`], with the grants in words of the caller's, which can name topics.
     pub fn add_noted(path: &Path, name: &str, grants: Grants, note: String) -> Result<Token, NodeError> {
+        let _lock = lock_file(path)?;
         let mut file = Self::read(path)?;
         if file.tokens.iter().any(|entry| entry.name == name) {
             return Err(NodeError::mistake(path, format!("there is already a token named {name:?}")));
@@ -60,6 +61,7 @@ impl TokensFile {
     }
 
     pub fn revoke(path: &Path, name: &str) -> Result<(), NodeError> {
+        let _lock = lock_file(path)?;
         let mut file = Self::read(path)?;
         if file.tokens.extract_if(.., |entry| entry.name == name).count() == 0 {
             return Err(NodeError::mistake(path, format!("there is no token named {name:?}")));
@@ -94,9 +96,9 @@ impl Tokens {
         if !self.are_required() {
             return Some(Authorization { fingerprint: Fingerprint::default(), grants: Grants::everything() });
         }
-        let authorization =
-            Authorization { fingerprint: fingerprint(token?), grants: token?.parse::<Token>().ok()?.grants };
-        self.is_valid(&authorization.fingerprint).then_some(authorization)
+        // Only a token that was issued is decoded.
+        let fingerprint = Some(fingerprint(token?)).filter(|it| self.is_valid(it))?;
+        Some(Authorization { fingerprint, grants: token?.parse::<Token>().ok()?.grants })
     }
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {

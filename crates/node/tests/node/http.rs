@@ -829,3 +829,37 @@ async fn extreme_numbers_fail_only_their_own_request() {
         assert_eq!(answer(port.get(&format!("/v1/read?{query}"))).await.0, status, "{query}");
     }
 }
+
+#[tokio::test]
+async fn no_parameter_or_key_is_changed_in_silence() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.request(Method::PUT, "/v1/topics/accounts?shards=8")).await;
+    for bad in ["key=%FF%01", "tag=%c3", "tag=a&guard=%E2%82"] {
+        let (status, problem) = answer(port.append(&format!("topic=accounts&{bad}"), "data")).await;
+        assert_eq!((status, text(&problem["outcome"])), (400, "refused"), "{bad}");
+    }
+    success(port.append("topic=accounts&key=%E2%82%AC%EF%BF%BD%25FF", "data")).await;
+    let entries = &success(port.get("/v1/read?topic=accounts")).await["entries"];
+    assert_eq!((entries.as_array().unwrap().len(), text(&entries[0]["key"])), (1, "€\u{fffd}%FF"));
+
+    let keyed = async |key| success(port.append("shards=3", "same").header("idempotency-key", key)).await;
+    assert_eq!(keyed("5").await["stamp"], keyed("\"5\"").await["stamp"]);
+    assert_ne!(keyed("5").await["stamp"], keyed("5\"").await["stamp"]);
+}
+
+#[tokio::test]
+async fn a_follower_from_the_oldest_can_resume_from_its_start() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.append("shards=1", "old")).await;
+    let page = success(port.get("/v1/read?shards=1")).await;
+    let trim = format!("/v1/trim?shards=1&before={}", text(&page["bookmark"]));
+    success(port.request(Method::POST, &trim)).await;
+    success(port.append("shards=1", "new")).await;
+    let follow = || port.get("/v1/follow?shards=1&start=oldest");
+    let (start, _) = Events::of(follow()).await.next().await.unwrap();
+    let mut resumed = Events::of(follow().header("last-event-id", start)).await;
+    resumed.next().await.unwrap();
+    assert_eq!(resumed.next().await.unwrap().1["data"], "new");
+}

@@ -1,0 +1,29 @@
+# BUG-320: A node destroyed its own good copy for a passing read error or a full disk
+
+Date: 2027-01-02. Severity: high. Status: fixed.
+
+**How it showed.** In a review, with a disk that fails reads for a while. Peers repair all of this, so it loses entries on the last replica.
+
+**The causes.** The store reads a sector that fails as zeros, so that checksums find every kind of damage in one way. It then acted on the zeros:
+
+- At start-up, an unreadable newest segment seemed torn, and was removed. One unreadable block hid the records or the vote in it, and the next checkpoint made that final. An unreadable attachment was removed.
+- An unreadable index was rebuilt from what could be read of the log. The rest was left out for good, and a segment with nothing left was deleted as unused.
+- Records that had failed a read kept their segment from deletion, but not on a full disk, nor once the index of any other segment was rebuilt.
+
+Two more had other causes. After ENOSPC at a roll, the retry renamed the spare over the new segment, and wrote on through its handle to the unlinked file.
+And no folder was synced after a configuration, tokens, bookmark or context file was renamed into place. The last two were not synced themselves either.
+
+**The fix.** Nothing is deleted or rewritten for a read error.
+
+- Start-up fails if it cannot read the identity, a segment that it replays, the trims or an attachment.
+- A segment whose scan met an error is *partly read*. What was read is served, and the rest is a gap for peers to fill. It is not indexed, compacted or deleted, and is scanned again each minute.
+- Once the disk has failed any read, a segment with damaged records stays even if space is short. A rebuilt index releases only its own segment.
+- A rename closes the handles to the name. One function replaces small files, and syncs the file and its folder. A restore syncs the removal of its marker, and `init` does not take an error for the absence of a cluster.
+
+**The tests.** `crates/storage/tests/store/real_faults.rs`, where `no_read_error_at_start_up_loses_anything` fails each block of each file in turn, and `a_replaced_file_and_its_folder_are_synced`,
+which traces the program's renames and fsyncs. Each failed before the fix. Mutants 520 and 640 to 642.
+
+**The cost.** A lasting bad sector in the newest segment now stops the node until an operator acts ([how](../docs/OPERATIONS.md#a-failing-disk)). One in an older segment can hold that segment's space.
+Each save of a bookmark or context file takes two fsyncs.
+
+**What is left.** A record that failed a read, or a pack that failed at start-up, is not tried again until a restart, so its last replica reports it lost meanwhile. The simulator's disks return no read errors.

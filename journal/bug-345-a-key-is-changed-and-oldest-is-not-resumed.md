@@ -1,0 +1,18 @@
+# BUG-345: HTTP changed a key in silence, and a read from `oldest` could not be resumed
+
+Date: 2027-01-02. Severity: medium. Status: fixed.
+
+**How it showed.** `key=%FF%01` was stored with U+FFFD for its first byte, on another shard than the SDKs choose. And `read --from oldest --bookmark FILE`, if it printed nothing, saved "the beginning",
+so every later run failed as trimmed. The `start` event of `/v1/follow?start=oldest` had the same place.
+
+**The causes.** The parser of queries replaces what is not UTF-8. An `Idempotency-Key` also lost every quote at either end, so `5"` was taken for a repeat of `5`.
+A reader from `oldest` finds its place only as it reads, and both interfaces took its bookmark before that.
+
+**The fix.** Every request whose query is not UTF-8 gets 400. Only one pair of quotes around a key is removed. The command saves its bookmark once the reader has given an entry or has reached the end.
+The `start` event has an empty id, so a follower that reconnects looks for the oldest entry again.
+
+**The tests.** `no_parameter_or_key_is_changed_in_silence`, `a_follower_from_the_oldest_can_resume_from_its_start` and `a_read_from_the_oldest_that_printed_nothing_is_resumed`. Each failed before the fix. Mutant 545.
+
+**The cost.** Binary keys and tags need an SDK. A key with a stray quote at one end is another key after the upgrade, so its retry across that moment is not recognized.
+
+**What is left.** In the SDKs, the bookmark of a reader from `oldest` that has neither given an entry nor ended is still the beginning. To resume from it skips nothing, but can fail as trimmed.
