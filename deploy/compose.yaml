@@ -2,7 +2,7 @@
 # every key. docs/INSTALL.md says how far this file has been tested.
 #
 #   docker compose -f deploy/compose.yaml up --build --detach
-#   docker compose -f deploy/compose.yaml run --rm cli admin found      # the first time only
+#   docker compose -f deploy/compose.yaml run --rm cli admin found --bucket none    # the first time only
 #   docker compose -f deploy/compose.yaml run --rm cli status --wait 60
 #   docker compose -f deploy/compose.yaml run --rm cli append --shard 3 hello
 #   docker compose -f deploy/compose.yaml run --rm cli read --shard 3 --region far

@@ -733,3 +733,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-303, test**. [The widening tests' relay stopped whenever the test's thread was busy](bug-303-the-widening-tests-relay-stopped-with-its-thread.md).
 - **BUG-304, test**. [A starved proxy ran out of files](bug-304-a-starved-proxy-ran-out-of-files.md).
 - **BUG-305, test**. [Tests shared addresses and ports by chance](bug-305-tests-shared-addresses-by-chance.md).
+- **BUG-320, high** (loss). [A node destroyed its own good copy for a passing read error or a full disk](bug-320-a-node-destroys-its-own-good-copy.md).
+- **BUG-342, high** (wrong answer). [A `--context` file lacked what its holder had seen](bug-342-a-context-file-lacks-what-was-seen.md).
+- **BUG-343, high** (wrong answer). [`sennit append` exited with "not appended" after appending](bug-343-append-says-not-appended-after-appending.md).
+- **BUG-345, medium** (wrong answer). [HTTP changed a key in silence, and a read from `oldest` could not be resumed](bug-345-a-key-is-changed-and-oldest-is-not-resumed.md).
+- **BUG-347, medium** (wrong answer). [Four `admin` commands claimed what they had not done](bug-347-commands-claim-success.md).
+- **BUG-366, high** (stall). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
+- **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
+- **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).

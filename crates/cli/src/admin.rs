@@ -39,7 +39,7 @@ enum Command {
         #[arg(long, requires = "bucket")]
         copied: bool,
     },
-    /// Take the region's bucket into use again after it was emptied, and fill it from the disks and other regions
+    /// Take the bucket of --region into use again after it was emptied, and fill it from the disks and other regions
     MarkBucket,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
@@ -49,11 +49,11 @@ enum Command {
     Enlist { node: String },
     /// Declare a node and its disk gone for good, so that nothing waits for it
     Forget { node: String },
-    /// Let a waiting lane of the region go on from the best log that it can find
+    /// Let a waiting lane of --region go on from the best log that it can find
     Overrule { lane: u16 },
     /// End a rolling upgrade: move every node to the newest protocol version. It cannot be rolled back after this
     Finalize,
-    /// Tell all the other regions that one is destroyed, so that retention stops waiting for it
+    /// Tell all the other regions that one is destroyed, so that retention stops waiting for it. It must not be running
     Retire {
         #[arg(value_name = "REGION")]
         destroyed: String,
@@ -68,12 +68,13 @@ impl Admin {
             Command::Found(flags) => found(target, flags, self.yes).await?,
             Command::Set { settings, copied } => set(target, settings, *copied).await?,
             Command::MarkBucket => {
+                let origin = named_region(target, &cluster)?;
                 self.confirm(
                     "the region will evict records to the bucket that its nodes see now. If that is another \
                      bucket, or a bare mount point, mend that instead"
                         .into(),
                 )?;
-                let client = connect(target.origin(&cluster)?).await?;
+                let client = connect(origin).await?;
                 mark_bucket(client).await.context("cannot mark the bucket")?;
                 eprintln!("every node finds the region's identity in the bucket");
             }
@@ -128,11 +129,12 @@ impl Admin {
                         "there is no lane {lane}; the last is the epoch lane, {epoch_lane}"
                     )));
                 }
+                let origin = named_region(target, &cluster)?;
                 self.confirm(format!(
                     "lane {lane} will go on without the replicas that it waits for, so acknowledged entries \
                      that only they hold are lost. Bring them back instead if you can"
                 ))?;
-                connect(target.origin(&cluster)?).await?.order(AdminCommand::Overrule(Lane(*lane))).await?;
+                connect(origin).await?.order(AdminCommand::Overrule(Lane(*lane))).await?;
                 eprintln!("lane {lane} is serving");
             }
             Command::Finalize => self.finalize(target).await?,
@@ -145,7 +147,7 @@ impl Admin {
                     "{destroyed} can never return, and whatever it has not shipped is lost. \
                      Retire a region only if it is destroyed, and not just cut off"
                 ))?;
-                retire(target.start_all()?, origin).await?;
+                retire(target, origin).await?;
             }
         }
         Ok(())
@@ -189,6 +191,28 @@ impl Admin {
     }
 }
 
+/// The region of an order that can do harm in the wrong one, so the default will do only if there is no other.
+fn named_region(target: &Target, cluster: &Cluster) -> anyhow::Result<Origin> {
+    if target.region.is_none() && cluster.regions.len() > 1 {
+        return Err(Exit::usage("this order is for one region; name it with --region"));
+    }
+    target.origin(cluster)
+}
+
+type Reports = Vec<(Origin, Vec<(NodeInfo, Option<Report>)>)>;
+
+/// The reports of every region, for a command that speaks of them all. It fails if some node knows of one more.
+async fn reports_of_all(clients: &[Client]) -> anyhow::Result<Reports> {
+    let reports =
+        futures::future::join_all(clients.iter().map(async |it| (it.origin(), it.reports().await))).await;
+    let answers = reports.iter().flat_map(|(_, nodes)| nodes).filter_map(|(_, report)| report.as_ref());
+    ensure!(
+        answers.map(|report| usize::from(report.routes.origins)).all(|regions| regions <= clients.len()),
+        "the cluster has a region that this cluster file lacks; use a newer one"
+    );
+    Ok(reports)
+}
+
 fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)> {
     let found = cluster.nodes().find(|(_, node)| node.name == name);
     found.map(|(origin, node)| (origin, node.id)).ok_or_else(|| {
@@ -199,13 +223,7 @@ fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)>
 
 /// Fails unless every node of every region answers, and all have programs that speak the same newest version.
 async fn newest_common_version(clients: &[Client]) -> anyhow::Result<u32> {
-    let reports =
-        futures::future::join_all(clients.iter().map(async |it| (it.origin(), it.reports().await))).await;
-    let answers = reports.iter().flat_map(|(_, nodes)| nodes).filter_map(|(_, report)| report.as_ref());
-    ensure!(
-        answers.map(|report| usize::from(report.routes.origins)).all(|regions| regions <= clients.len()),
-        "the cluster has a region that this cluster file lacks; use a newer one"
-    );
+    let reports = reports_of_all(clients).await?;
     let status = Status::from_reports(clients[0].cluster(), &reports);
     let names = |is_wanted: &dyn Fn(Option<u32>) -> bool| {
         let nodes = status.members().filter(|node| is_wanted(node.max_version));
@@ -316,8 +334,14 @@ fn first_settings<'a>(
     };
     let mut peers: Vec<_> = regions.filter_map(newest).filter(|settings| settings.revision > 0).collect();
     if peers.is_empty() {
-        let written = target.file().ok().map(|file| provision::founding_settings(&file)).transpose()?;
-        peers.push(written.flatten().unwrap_or_default().into());
+        let written =
+            target.file().ok().map(|file| provision::founding_settings(&file)).transpose()?.flatten();
+        ensure!(
+            written.is_some() || !flags.is_empty(),
+            "there is no founding.toml beside the cluster file, so the settings given to `sennit init` are not known; \
+             use that folder's cluster file, or give the settings as flags, such as `--bucket none`"
+        );
+        peers.push(written.unwrap_or_default().into());
     }
     peers.iter_mut().for_each(|settings| flags.apply(settings));
     ensure!(
@@ -338,7 +362,7 @@ async fn set(target: &Target, flags: &SettingsFlags, is_bucket_copied: bool) -> 
         let only = target.origin(&target.cluster()?)?;
         clients.retain(|client| client.origin() == only);
     } else {
-        let regions = Status::gather(&clients).await.regions;
+        let regions = Status::from_reports(clients[0].cluster(), &reports_of_all(&clients).await?).regions;
         clients.retain(|client| !regions[usize::from(client.origin().0)].retired);
     }
     let changes =
@@ -408,11 +432,39 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
     }
 }
 
+/// Whether the region may still acknowledge appends, which would never be shipped once it was retired.
+fn is_running(origin: Origin, reports: &Reports) -> bool {
+    let answers = |region: Origin| reports[usize::from(region.0)].1.iter().filter_map(|(_, it)| it.as_ref());
+    if answers(origin).next().is_some() {
+        return answers(origin).any(|it| it.controller.founded && it.routes.outage.is_none());
+    }
+    // It may be out of this machine's reach, and not out of theirs.
+    let mut views = reports.iter().flat_map(|(region, _)| answers(*region)).flat_map(|it| &it.regions);
+    views.any(|view| view.origin == origin && view.reachable && !view.is_recreated)
+}
+
 /// Tells every surviving region, even if one of them cannot be told.
-async fn retire(mut clients: Vec<Client>, destroyed: Origin) -> anyhow::Result<()> {
-    clients.retain(|client| client.origin() != destroyed);
-    let regions = Status::gather(&clients).await.regions;
-    let survivors = clients.iter().zip(&regions).filter(|(_, region)| !region.retired);
+async fn retire(target: &Target, destroyed: Origin) -> anyhow::Result<()> {
+    let clients = target.start_all()?;
+    // The others take a moment to miss a region that has just been stopped.
+    let deadline = Instant::now() + target.timeout.unwrap_or(ADMIN_TIMEOUT);
+    let reports = loop {
+        let reports = reports_of_all(&clients).await?;
+        if !is_running(destroyed, &reports) {
+            break reports;
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{} is running, and would go on acknowledging appends that no other region gets; stop its nodes first",
+            clients[0].region_name(destroyed)
+        );
+        tokio::time::sleep(POLL_EVERY).await;
+    };
+    // What it says of the others does not count.
+    let reports: Vec<_> = reports.into_iter().filter(|(origin, _)| *origin != destroyed).collect();
+    let regions = Status::from_reports(clients[0].cluster(), &reports).regions;
+    let others = clients.iter().filter(|client| client.origin() != destroyed);
+    let survivors = others.zip(&regions).filter(|(_, region)| !region.retired);
     let orders = survivors.map(async |(client, region)| {
         let outcome = client.order(AdminCommand::Retire(destroyed)).await;
         outcome.with_context(|| format!("run this again when {} answers", region.name))?;

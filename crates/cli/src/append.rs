@@ -1,18 +1,19 @@
 //! `sennit append`: one entry, or a pipeline of lines.
 //!
 //! ```text
-//! stdin ──lines──▶ submit ──pending appends──▶ print ──▶ stdout, then the context file
+//! stdin ──lines──▶ submit ──pending appends──▶ print ──▶ the context file, then stdout
 //! ```
 //!
 //! The first failure stops the submitting. Every append already submitted is still accounted for.
+//! A script may repeat the command after exit status 1 or 4, so those mean that nothing at all was appended.
 
 use std::ffi::OsString;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use sennit::{
@@ -31,6 +32,8 @@ use crate::target::Target;
 const MAX_PENDING: usize = 1 << 16;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
+
+const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
 /// Later failures are only counted, since one cause can fail a whole pipeline.
 const MAX_FAILURES_SHOWN: u64 = 10;
@@ -129,7 +132,7 @@ impl Append {
             }
         };
         let (input, ()) = tokio::join!(submitting, receipts.collect(pending));
-        receipts.finish().and(input)
+        receipts.finish(input)
     }
 
     fn conditions(&self) -> anyhow::Result<Conditions> {
@@ -165,7 +168,7 @@ impl Append {
             receipts.note(Ok(session
                 .append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions)
                 .await?));
-            receipts.finish()
+            receipts.finish(Ok(()))
         };
         tokio::select! {
             outcome = append => outcome,
@@ -229,7 +232,8 @@ async fn submit(
 
 /// The outcomes so far, in the order of the input.
 struct Receipts<'a> {
-    out: BufWriter<io::Stdout>,
+    /// Lines for stdout, which wait until the context file has their stamps.
+    out: Vec<u8>,
     json: bool,
     seen: Seen,
     /// Gives the context of the session or writer that appends.
@@ -246,7 +250,7 @@ struct Receipts<'a> {
 impl<'a> Receipts<'a> {
     fn new(seen: Seen, source: &'a dyn Fn() -> sennit::Context, json: bool) -> Self {
         Self {
-            out: BufWriter::new(io::stdout()),
+            out: Vec::new(),
             json,
             seen,
             source,
@@ -264,7 +268,7 @@ impl<'a> Receipts<'a> {
                 self.flush();
             }
             self.note(pending.await);
-            if appends.is_empty() {
+            if appends.is_empty() || self.out.len() >= OUTPUT_BUFFER_BYTES {
                 self.flush();
             }
             if self.refused + self.unknown > 0 || self.broken.is_some() {
@@ -283,7 +287,7 @@ impl<'a> Receipts<'a> {
                     true => writeln!(self.out, r#"{{"line": {line}, "stamp": "{stamp}"}}"#),
                     false => writeln!(self.out, "{stamp}"),
                 };
-                self.broken = self.broken.take().or(printed.context("cannot write to stdout").err());
+                printed.expect("memory can be written to");
             }
             Err(error) => {
                 if self.refused + self.unknown < MAX_FAILURES_SHOWN {
@@ -295,24 +299,30 @@ impl<'a> Receipts<'a> {
         }
     }
 
+    /// Each of the two is told what was appended, even if the other is broken.
     fn flush(&mut self) {
-        if self.broken.is_none() {
-            let flushed = self.out.flush().context("cannot write to stdout");
-            self.broken = flushed.and_then(|()| self.seen.save(&(self.source)())).err();
-        }
+        let (saved, mut stdout) = (self.seen.save(&(self.source)()), io::stdout());
+        let printed = stdout.write_all(&self.out).and_then(|()| stdout.flush());
+        self.out.clear();
+        self.broken = self.broken.take().or(saved.and(printed.context("cannot write to stdout")).err());
     }
 
-    fn finish(mut self) -> anyhow::Result<()> {
+    /// `input` is how the reading of the lines ended.
+    fn finish(mut self, input: anyhow::Result<()>) -> anyhow::Result<()> {
         self.flush();
         let Self { lines, refused, conflicts, unknown, .. } = self;
         let appended = lines - refused - unknown;
-        if unknown > 0 {
-            return Err(Exit::unknown(format!("{appended} appended, {refused} refused, {unknown} unknown")));
+        let error = if unknown > 0 {
+            Exit::unknown(format!("{appended} appended, {refused} refused, {unknown} unknown"))
         } else if refused > conflicts {
-            bail!("{appended} appended, {refused} refused");
+            anyhow!("{appended} appended, {refused} refused")
         } else if conflicts > 0 {
-            return Err(Exit::conflict(format!("{appended} appended, {conflicts} refused for a conflict")));
-        }
-        self.broken.map_or(Ok(()), |error| Err(error.context(format!("stopped, with {appended} appended"))))
+            Exit::conflict(format!("{appended} appended, {conflicts} refused for a conflict"))
+        } else if let Some(error) = self.broken.or(input.err()) {
+            error.context(format!("stopped, with {appended} appended"))
+        } else {
+            return Ok(());
+        };
+        Err(if appended > 0 { Exit::unknown(format!("{error:#}")) } else { error })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, 3 an append's outcome is unknown, \
+pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, 3 an append failed, but may have appended something, \
                         4 a conditional append met a conflict.";
 
 pub const FAILED: u8 = 1;

@@ -1,6 +1,5 @@
 //! Bookmark and context files, which a command reads at its start and then keeps up to date.
 
-use std::ffi::OsString;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -8,6 +7,7 @@ use std::{fs, io};
 
 use anyhow::Context as _;
 use sennit::Session;
+use sennit_node::files::{self, Secrecy};
 use sennit_wire::{Context, Stamp};
 
 /// A file that holds one value, and is only ever replaced whole. Without a path it does nothing.
@@ -16,7 +16,7 @@ pub struct Kept(pub Option<PathBuf>);
 impl Kept {
     /// A missing file may be a first use or a typing mistake, and only the user knows which.
     pub fn check_exists(&self, flag: &str, consequence: &str, must_exist: bool) -> anyhow::Result<()> {
-        if let Some(path) = self.0.as_ref().filter(|path| !path.exists()) {
+        if let Some(path) = self.0.as_ref().filter(|path| path.try_exists().is_ok_and(|exists| !exists)) {
             anyhow::ensure!(!must_exist, "the {flag} file {} does not exist", path.display());
             eprintln!("note: creating the {flag} file {}, so {consequence}", path.display());
         }
@@ -37,17 +37,26 @@ impl Kept {
         }
     }
 
-    /// Call this only once what the value covers has been flushed to stdout.
+    /// The value is durable when this returns. An empty file after a power cut would pass for a first use.
     pub fn save(&self, value: &impl Display) -> anyhow::Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
-        let mut draft = OsString::from(path);
-        draft.push(format!(".{}.new", std::process::id()));
-        let replaced = fs::write(&draft, format!("{value}\n")).and_then(|()| fs::rename(&draft, path));
+        let replaced = files::replace(path, &format!("{value}\n"), Secrecy::Usual);
         replaced.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Makes the file if it is missing, and keeps other commands from changing it until the result is dropped.
+    fn lock(&self) -> anyhow::Result<Option<fs::File>> {
+        let Some(path) = &self.0 else { return Ok(None) };
+        let locked = match fs::File::create_new(path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => files::lock(path),
+        };
+        locked.map(Some).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
-/// What the command's user has seen. The session's own context runs ahead of what has been printed.
+/// What the command's user has seen, or is about to. It is saved before it is printed: a context that is ahead only
+/// makes others wait for more, but one that is behind lets an effect overtake its cause.
 pub struct Seen {
     file: Kept,
     context: Context,
@@ -66,23 +75,38 @@ impl Seen {
             None => session.context(),
         };
         // A file that cannot be written is better found before anything has been done.
-        file.save(&context).map(|()| Self { file, context, is_saved: true })
+        let mut seen = Self { file, context, is_saved: false };
+        seen.save(&context).map(|()| seen)
     }
 
     pub fn note(&mut self, stamp: Stamp) {
         let newest = &mut self.context.seen[stamp.origin()];
+        self.is_saved &= stamp <= *newest;
         *newest = stamp.max(*newest);
-        self.is_saved = false;
+    }
+
+    /// Notes and saves all that a session has seen, which includes what its bookmarks had.
+    pub fn save_all(&mut self, source: &Context) -> anyhow::Result<()> {
+        source.seen.iter().for_each(|(_, stamp)| self.note(stamp));
+        self.save(source)
     }
 
     /// `source` is the context of whatever gave the stamps. Its anchors say which history they are from.
     pub fn save(&mut self, source: &Context) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.is_saved, true) {
+        if self.is_saved {
             return Ok(());
         }
         for (origin, anchor) in source.anchors.0.iter() {
             self.context.anchors.0[origin] = anchor;
         }
-        self.file.save(&self.context)
+        // Commands of one pipeline can share the file, so what another has added to it is kept.
+        let (_lock, mut merged) = (self.file.lock()?, self.context);
+        if let Some(theirs) = self.file.load::<Context>()?.filter(|it| it.cluster == merged.cluster) {
+            for (origin, stamp) in theirs.seen.iter().filter(|(origin, it)| *it > self.context.seen[*origin])
+            {
+                (merged.seen[origin], merged.anchors.0[origin]) = (stamp, theirs.anchors.0[origin]);
+            }
+        }
+        self.file.save(&merged).map(|()| self.is_saved = true)
     }
 }

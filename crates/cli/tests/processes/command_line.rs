@@ -106,7 +106,7 @@ async fn a_key_appends_once_and_a_reopened_writer_fences_the_old_one() {
     old.line().await.unwrap();
     rig.shell.run("append --shard 3 --writer billing new").await.succeeds();
     say(&mut old, "late\n").await;
-    assert_eq!((old.line().await, old.status().await), (None, Some(1)));
+    assert_eq!((old.line().await, old.status().await), (None, Some(3)), "its first line was appended");
     let entries = rig.shell.run("read --shard 3 --json").await.json();
     assert_eq!(entries.iter().map(|entry| &entry["data"]).collect::<Vec<_>>(), ["order", "early", "new"]);
 }
@@ -176,7 +176,7 @@ async fn no_command_panics_on_closed_pipes() {
     for (words, status) in [
         ("status", 0),
         ("status --region nowhere", 2),
-        ("append --shard 3 --context new x", 1),
+        ("append --shard 3 --context new x", 3),
         ("read --shard 3", 0),
         ("init --dir real east=10.0.0.1,10.0.0.2,10.0.0.3", 0),
         ("add-node --cluster real/cluster.toml east 10.0.0.4", 0),

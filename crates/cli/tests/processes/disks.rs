@@ -63,7 +63,7 @@ async fn a_reader_that_outlives_every_disk_is_told_and_gets_nothing_of_the_next_
 
     rig.destroy(EAST);
     rig.nodes(EAST).iter().for_each(|node| rig.restart(node));
-    rig.shell.run("admin found").await.succeeds();
+    rig.shell.run("admin found --bucket none").await.succeeds();
     rig.join(EAST).await;
     let newcomer = rig.client(EAST).session();
     let writing = async { while newcomer.append(0, "new").await.is_ok() {} };

@@ -12,6 +12,7 @@ mod damage;
 mod dev;
 mod disks;
 mod failover;
+mod files;
 mod groups;
 mod ledger;
 mod operations;

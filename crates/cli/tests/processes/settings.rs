@@ -2,7 +2,7 @@
 
 use sennit::Report;
 
-use crate::rig::{EAST, Rig};
+use crate::rig::{CENTRAL, EAST, Rig};
 
 #[tokio::test]
 async fn settings_are_changed_by_a_command_and_shown_by_status() {
@@ -51,4 +51,40 @@ async fn a_new_bucket_is_filled_at_once_and_an_emptied_one_on_an_order() {
     shell.run("admin mark-bucket --yes").await.succeeds();
     shell.run("status --wait 30").await.succeeds();
     rig.until(EAST, "the manifests", |_| has_manifests("second")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_that_cannot_be_carried_out_as_it_reads_is_refused() {
+    let mut rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        plan.nodes = 1;
+    })
+    .await;
+    let mut before = rig.cluster.cluster().clone();
+    before.regions.truncate(1);
+    std::fs::write(rig.shell.path("before.toml"), before.to_toml()).unwrap();
+    let mut answers = Vec::new();
+    for (words, refusal) in [
+        ("admin set --retain-age 7d --cluster before.toml", "a region that this cluster file lacks"),
+        ("admin mark-bucket --yes", "--region"),
+        ("admin overrule 0 --yes", "--region"),
+        ("admin retire central --yes --timeout 3s", "central is running"),
+    ] {
+        let ran = rig.shell.run(words).await;
+        answers.push((words, ran.status != Some(0) && ran.stderr.contains(refusal)));
+    }
+    assert!(answers.iter().all(|(_, is_refused)| *is_refused), "{answers:?}");
+    rig.shell.run("admin set --retain-age 7d --cluster before.toml --region east").await.succeeds();
+    rig.destroy(CENTRAL);
+    rig.shell.run("admin retire central --yes").await.succeeds();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_region_is_not_founded_without_its_settings() {
+    let mut rig = Rig::one_region(|plan| plan.nodes = 1).await;
+    rig.destroy(EAST);
+    rig.restart("east-1");
+    std::fs::copy(rig.shell.path(".sennit/cluster.toml"), rig.shell.path("copy.toml")).unwrap();
+    rig.shell.run("admin found --cluster copy.toml").await.fails(1, "founding.toml");
+    rig.shell.run("admin found --cluster copy.toml --bucket none").await.succeeds();
 }

@@ -268,8 +268,8 @@ impl<'a> RegionReports<'a> {
             let name = self.node_name(*node);
             if bucket.lacks_identity {
                 problems.push(format!(
-                    "the bucket that {name} sees does not bear {}'s identity: mount it, or if it was emptied, run \
-                     `sennit admin mark-bucket`",
+                    "the bucket that {name} sees does not bear {0}'s identity: mount it, or if it was emptied, run \
+                     `sennit admin mark-bucket --region {0}`",
                     self.name
                 ));
             }
