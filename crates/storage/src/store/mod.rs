@@ -96,9 +96,10 @@ impl Store {
         let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files } =
             recover(disk, &identity, &options, wall_ms)?;
         replay.settings.iter().for_each(|settings| options.follow(settings));
+        let space_tracker = SpaceTracker::new(disk, &options)?;
         options.fit_to(disk.capacity()?.total_bytes);
         let mut store = Self {
-            space_tracker: SpaceTracker::new(disk, &options)?,
+            space_tracker,
             archives: ArchiveStore::new(&options),
             identity,
             version: replay.version,

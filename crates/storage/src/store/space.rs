@@ -30,6 +30,8 @@ pub struct SpaceTracker {
     /// The packs, and the rolled segments with their indexes.
     rolled_bytes: u64,
     pub ballast: Ballast,
+    /// Before it was fitted to the disk. The ballast is for the writes in flight, which are no smaller on a small disk.
+    configured_segment_bytes: u64,
     pub has_ballast: bool,
     /// Space may have been freed since a write last found the disk full.
     pub may_retry: bool,
@@ -45,6 +47,7 @@ impl SpaceTracker {
             capacity,
             rolled_bytes: 0,
             ballast,
+            configured_segment_bytes: options.segment_bytes,
             has_ballast,
             may_retry: false,
             rolled_when_full: false,
@@ -52,6 +55,7 @@ impl SpaceTracker {
     }
 
     pub fn resize_ballast(&mut self, options: &Options) {
+        let options = Options { segment_bytes: self.configured_segment_bytes, ..options.clone() };
         (self.ballast, self.has_ballast) = (Ballast::for_segments_of(options.full_segment_bytes()), false);
     }
 }
