@@ -741,3 +741,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-366, high** (stall). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
 - **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
 - **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).
+- **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).

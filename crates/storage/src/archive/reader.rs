@@ -304,6 +304,13 @@ impl ArchiveReader {
     ) -> io::Result<(Vec<Object>, Option<Object>)> {
         let place = self.find(bucket, first)?;
         let is_adjacent = place.passed.last().map_or(0, Object::last) + 1 == first;
+        // A search through the lost object would need a listing, and nothing that needs one is evicted.
+        if !is_adjacent {
+            let before = self.find(bucket, first - 1)?;
+            if let Some(holder) = before.holder().copied().filter(|it| it.last() + 1 == first) {
+                return Ok((before.passed, Some(holder)));
+            }
+        }
         let cut_into = place.holder().or(place.path.last()).copied().filter(|_| !is_adjacent);
         Ok((place.passed, cut_into))
     }

@@ -1,0 +1,20 @@
+# A repair of the bucket stopped that stream's eviction for good
+
+| | |
+|---|---|
+| Date | 2027-01-02 |
+| Severity | High: the disks fill, and appends are then refused |
+| Status | Fixed |
+
+**How it showed.** The bucket lost one object, and the region replaced it from a disk. `status` was healthy again, but nothing of that stream was ever evicted.
+
+**The cause.** Only the lost object's directory named the objects just before it. Its replacement named the lost object, so a search for those records ended in a listing.
+A node evicts nothing that it finds by listing, and it evicts the oldest records first.
+
+**The fix.** A replacement names the object that ends just before it, and the way to that one. It does so even if the lost object's directory can still be read, since that may go next.
+
+**The test.** `eviction_goes_on_after_an_object_with_children_is_replaced`, and mutant 538.
+
+**The cost.** One more search for each replacement. No format changes.
+
+**What is left.** A stream that version 0.3.0 has already repaired in this way stays stuck until retention passes those records, or the region moves to a new bucket.
