@@ -132,7 +132,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.region }}'s bucket has lost objects, or some node sees another bucket. `sennit status` says which."
+          summary: "{{ $labels.region }}'s bucket has lost objects or does not match its log, or some node sees another bucket. `sennit status` says which."
 
       - alert: SennitDiskReadErrors
         expr: increase(sennit_disk_read_errors_total[1h]) > 0

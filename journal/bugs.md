@@ -742,3 +742,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
 - **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).
 - **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).
+- **BUG-331, critical.** [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
+- **BUG-332, critical.** [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).

@@ -30,11 +30,10 @@ None is known that breaks a promise. These can surprise:
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
 - Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
-- A wrong bucket that bears the marker is taken for the region's if most nodes see it: an old copy, or one that an operator has marked. So is the first that a new region sees. What is evicted to it must later be copied
-  to the true one by hand, and until then `status` calls it lost.
+- A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332). What is evicted to it must later be copied
+  to the true one by hand, and until then `status` calls that an old copy.
 - The order to mark a new bucket is not committed. If the epoch lane's head moves within a second of `admin set --bucket`, or the bucket is down then, `status` asks for `admin mark-bucket`.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
-- A bucket that is rolled back keeps its marker, so only the scrub or a read finds what it lacks, and its files of cutoffs are not written again until the next trim or change of head.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 - A disk from an earlier founding of a region, even one that committed nothing, can keep the region from forming a controller after a power cut, until an operator wipes or excludes it.
@@ -68,7 +67,7 @@ None is known that breaks a promise. These can surprise:
 - A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
 - In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
-- A restore needs one of the two copies of each lane's newest manifest. Lost manifests are written again within a minute, and `status` does not show that.
+- A restore needs one of the two copies of each lane's newest manifest. Lost manifests are noticed within 5 s, and written again.
 - The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
 - A restore gives every region the retention of the one whose bucket it read.

@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use sennit::{AdminCommand, Client, Cluster, Lane, NodeId, NodeInfo, Origin, RegionSettings, Report, Status};
 use sennit_node::provision;
+use sennit_wire::BucketMismatch;
 
 use crate::exit::Exit;
 use crate::progress::Progress;
@@ -39,7 +40,7 @@ enum Command {
         #[arg(long, requires = "bucket")]
         copied: bool,
     },
-    /// Take the bucket of --region into use again after it was emptied, and fill it from the disks and other regions
+    /// Take the bucket of --region into use again after it was emptied, rolled back or replaced by a copy, and fill it from the disks and other regions
     MarkBucket,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
@@ -376,7 +377,12 @@ async fn mark_bucket(client: Client) -> anyhow::Result<()> {
     loop {
         client.mark_bucket().await?;
         let reports = client.reports().await;
-        if !reports.iter().flat_map(|(_, report)| report).any(|it| it.bucket.lacks_identity) {
+        let buckets = || reports.iter().flat_map(|(_, report)| report).map(|it| &it.bucket);
+        ensure!(
+            !buckets().any(|it| matches!(it.mismatch, Some((_, BucketMismatch::Foreign)))),
+            "it has a backup that the region's log lacks, which no order overrides; see `sennit status`"
+        );
+        if !buckets().any(|it| it.lacks_identity) {
             return Ok(());
         }
         ensure!(

@@ -430,7 +430,7 @@ impl Scrape {
             ),
             (
                 "bucket_lacks_identity",
-                "Whether the bucket that it sees was emptied, is not mounted, or is another one",
+                "Whether the bucket that it sees was emptied, is not mounted, is another one, or does not match the log",
                 bucket.lacks_identity.into(),
             ),
             ("peak_memory_bytes", "The most memory that the process has held", *peak_rss_bytes as f64),

@@ -27,6 +27,9 @@ const ATTEMPTS: u32 = 3;
 /// This file is in the new cluster's folder while a restore writes there, and lets the next one write over it.
 const UNFINISHED_FILE: &str = "restore-is-unfinished";
 
+/// This one has the restore's random id until it is done, so that it may take the same buckets again, and no other may.
+const ID_FILE: &str = "restore-id";
+
 /// An error names this many losses.
 const LISTED_LOSSES: usize = 20;
 
@@ -88,12 +91,13 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     let plan = plan.map_err(explain).map_err(about(from))?;
 
     let bucket = provision::bucket_url(bucket)?;
+    let id = restore_id(&folder.join(ID_FILE))?;
     let (settings, mut targets) = (plan.settings(&bucket), Vec::new());
     for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
         let location = settings.bucket_in(&region.name).expect("a restored region has a bucket");
         let new = open(&location)?;
         expect_unused(&*new, &plan, origin)
-            .and_then(|()| plan.claim(origin, &*new))
+            .and_then(|()| plan.claim(origin, &*new, id))
             .map_err(about(&location))?;
         targets.push((origin, new));
     }
@@ -115,6 +119,7 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     // Were a power cut to bring it back, running this again would wipe nodes that had since taken appends.
     let finished = fs::remove_file(&unfinished).and_then(|()| sync_folder_of(&unfinished));
     finished.map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
+    fs::remove_file(folder.join(ID_FILE)).ok();
     let point = |(origin, region): (Origin, &Region)| {
         let own =
             || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);
@@ -137,6 +142,14 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         overtaken,
         cluster,
     })
+}
+
+fn restore_id(path: &Path) -> Result<u64, NodeError> {
+    if let Some(id) = fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok()) {
+        return Ok(id);
+    }
+    let id = u64::from_le_bytes(random());
+    write_file(path, &format!("{id}\n"), Secrecy::Public).map(|()| id)
 }
 
 /// Reads the whole backup, and ends each stream before its first loss. Returns all the losses.

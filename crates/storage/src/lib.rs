@@ -43,9 +43,9 @@ mod trim;
 mod writer;
 
 pub use archive::{
-    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, LaneFile, Lost, MAX_OBJECT_BYTES, Marker,
-    MemoryBucket, Object, Publication, RegionFolder, Upload, Verified, read_cutoffs, read_manifest, upload,
-    write_marker,
+    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, Expectation, FileIdentity, Lost, MAX_OBJECT_BYTES,
+    Marker, MemoryBucket, Object, Publication, RegionFolder, Standing, Upload, Verified, claim, read_cutoffs,
+    read_manifest, upload,
 };
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};

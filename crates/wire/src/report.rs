@@ -127,6 +127,18 @@ pub struct BucketReport {
     pub errors: u64,
     /// The last of those errors, if it was within ten seconds.
     pub error: Option<String>,
+    /// Why the region changes nothing in the bucket, and the first lane that shows it. `lacks_identity` is set too.
+    #[wire(since = 5)]
+    pub mismatch: Option<(Lane, BucketMismatch)>,
+}
+
+/// How a bucket differs from what a lane's log accounts for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub enum BucketMismatch {
+    /// It is an old copy of the region's bucket, or was rolled back.
+    Behind,
+    /// It has a backup of records that the log lacks.
+    Foreign,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

@@ -391,8 +391,18 @@ fn a_restore_gives_the_history_that_went_on() {
         world.outwait(|world| world.unfinished_operation());
         world.kill_client(world.client_of(session));
     };
-    let Excluded { mut world, kept, .. } =
+    let Excluded { mut world, absent, kept, .. } =
         exclude_the_only_copy_in(World::healthy(shape), 3, trim_everything);
+    // BUG-331: the bucket has the only backup of the other history, so the region says so, and needs a new one.
+    world.run_for(10 * SECOND);
+    let status = world.status();
+    assert!(status.problems.iter().any(|it| it.contains("has a backup that its log lacks")), "{status}");
+    assert!(has_cutoffs(&world) && status.regions[0].bucket.as_ref().unwrap().lag_ms > 0);
+    world.wipe(absent);
+    world.start(absent);
+    world.run_for(5 * SECOND);
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
+    world.bucket().objects().clear();
     world.outwait(|world| {
         let status = world.status();
         status.regions[0].bucket.as_ref().is_none_or(|it| it.lag_ms > 0).then(|| status.to_string())

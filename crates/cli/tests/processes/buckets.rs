@@ -100,6 +100,59 @@ async fn a_restore_says_what_is_lost_and_can_be_run_again() {
     shell.run(&restore).await.fails(1, "there is already a cluster here");
 }
 
+/// A region of which the folder `old` has a whole backup.
+async fn backed_up_to_a_folder(folder: &Scratch) -> Rig {
+    let bucket = folder.shell().path("old");
+    fs::create_dir(&bucket).unwrap();
+    let rig = Rig::one_region(|plan| {
+        plan.settings.bucket = Some(bucket.to_str().unwrap().into());
+        plan.set("tuning", "upload_after", "100ms");
+    })
+    .await;
+    rig.until(EAST, "the settings", |view| view.reports().all(|it| it.bucket.is_set)).await;
+    rig.actor(EAST).append(&[1]).await.unwrap();
+    until_uploaded(&rig, EAST).await;
+    rig
+}
+
+/// BUG-332.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_restore_to_one_prefix_is_refused() {
+    let folder = Scratch::new();
+    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(&folder).await);
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+    fs::create_dir(shell.path("new")).unwrap();
+    let restore = |dir| format!("restore --from old --bucket new --dir {dir} east=127.0.0.1:1");
+    shell.run(&restore("rehearsal")).await.succeeds();
+    shell.run(&restore("real")).await.fails(1, "another prefix");
+}
+
+/// BUG-332. The copy lacks nothing, so only the file system can tell it from the original.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_folder_is_taken_for_the_bucket_only_on_an_operators_word() {
+    let folder = Scratch::new();
+    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(&folder).await);
+    let nodes = rig.nodes(EAST);
+    nodes.iter().for_each(|node| rig.kill(node));
+    fs::rename(shell.path("old"), shell.path("true")).unwrap();
+    let copied =
+        std::process::Command::new("cp").arg("-a").args(["true", "old"].map(|it| shell.path(it))).status();
+    assert!(copied.unwrap().success());
+    nodes.iter().for_each(|node| rig.restart(node));
+    rig.until(EAST, "every node to notice", |view| {
+        view.reports().filter(|it| it.bucket.lacks_identity).count() == nodes.len()
+    })
+    .await;
+    rig.actor(EAST).append(&[1]).await.unwrap();
+    assert_eq!(bytes_under(&shell.path("old")), bytes_under(&shell.path("true")));
+    until("the bucket to be marked", async || {
+        rig.shell.run("admin mark-bucket --yes").await.status == Some(0)
+    })
+    .await;
+    until_uploaded(&rig, EAST).await;
+    rig.finish().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it needs versitygw; .ci/run runs it"]
 async fn s3_lets_a_split_outlast_the_disks() {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport, RegionSettings,
-    ReplicaReport, Report, Route,
+    BucketMismatch, Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport,
+    RegionSettings, ReplicaReport, Report, Route,
 };
 
 use super::{
@@ -17,6 +17,8 @@ use crate::machine::region_name;
 
 /// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
+
+const UNACCOUNTED: &str = "see \"A bucket that the log does not account for\" in docs/OPERATIONS.md";
 
 const TWO_HISTORIES: &str = "see \"Two histories in one region\" in docs/OPERATIONS.md";
 
@@ -264,11 +266,25 @@ impl<'a> RegionReports<'a> {
                 self.name
             ));
         }
+        let mut mismatches = buckets().filter_map(|it| it.mismatch);
+        if let Some((lane, _)) = mismatches.find(|(_, it)| *it == BucketMismatch::Foreign) {
+            problems.push(format!(
+                "{}'s bucket has a backup that its log lacks, in lane {lane}, and may have the only copy of those entries. \
+                 Nothing is uploaded, deleted or evicted. Restore from it, or keep it and give the region another; {UNACCOUNTED}",
+                self.name
+            ));
+        }
         for Report { node, bucket, .. } in self.reports() {
             let name = self.node_name(*node);
-            if bucket.lacks_identity {
+            if let Some((_, BucketMismatch::Behind)) = bucket.mismatch {
                 problems.push(format!(
-                    "the bucket that {name} sees does not bear {0}'s identity: mount it, or if it was emptied, run \
+                    "the bucket that {name} sees is an old copy of {}'s, or was rolled back. Nothing is uploaded, deleted \
+                     or evicted. Mount the right one, or finish copying it; {UNACCOUNTED}",
+                    self.name
+                ));
+            } else if bucket.lacks_identity && bucket.mismatch.is_none() {
+                problems.push(format!(
+                    "the bucket that {name} sees does not bear {0}'s identity: mount the original, not a copy, or if it was emptied, run \
                      `sennit admin mark-bucket --region {0}`",
                     self.name
                 ));

@@ -3,11 +3,11 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use sennit_storage::Bucket;
+use sennit_storage::{Bucket, FileIdentity};
 
 /// What a crash leaves of a write has this after its name, and so is deleted along with its neighbours.
 const DRAFT_SUFFIX: &str = ".draft";
@@ -75,6 +75,13 @@ impl Bucket for FolderBucket {
 
     fn folders(&self) -> io::Result<Vec<String>> {
         self.explain("", names_in(&self.root))
+    }
+
+    fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
+        let file = self.explain(path, fs::metadata(self.root.join(path)))?;
+        let changed_ns =
+            (file.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec() as u64);
+        Ok(Some(FileIdentity { location: self.root.display().to_string(), inode: file.ino(), changed_ns }))
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sennit_storage::Bucket;
+use sennit_storage::{Bucket, FileIdentity};
 
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
@@ -62,5 +62,9 @@ impl Bucket for RegionBucket {
 
     fn folders(&self) -> io::Result<Vec<String>> {
         self.opened()?.folders()
+    }
+
+    fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
+        self.opened()?.identify(path)
     }
 }

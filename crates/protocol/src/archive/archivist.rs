@@ -3,9 +3,7 @@
 //! O6: records that the bucket has lost are uploaded again in the same way, from any disk or other object that has
 //! them. If none has, the head first has them copied to its own, from another region.
 //!
-//! O8: a restore takes the manifest of the highest generation, but a history that the lane has gone on without can have
-//! higher ones. So a head deletes every manifest and file of cutoffs that is not of its own history. It first commits a
-//! record, which proves that what it had listed is not a successor's.
+//! O8: it does none of this unless the region's logs [account for](super::surveyor) the bucket.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -13,16 +11,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_storage::{
-    Archive, BucketOutcome, LaneFile, MAX_OBJECT_BYTES, Publication, Store, Ticket, Upload,
+    Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Standing, Store, Ticket, Upload,
 };
-use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
+use sennit_wire::{
+    Epoch, Generation, Index, Lane, NodeId, Origin, Position, Stream, StreamState, Time, Wire,
+};
 
 use super::marker::is_marker_shared;
+use super::surveyor::{Surveyor, expectation};
 use super::{LaneManifest, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
-use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState, LoggedAt};
+use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
 };
@@ -79,18 +80,8 @@ struct Publisher {
     next_at: Time,
     /// The manifest is written again at this time even if it has not changed, in case it was lost.
     rewrite_at: Time,
-    others: OtherFiles,
-}
-
-/// The files that a publication has left in the bucket, on their way to being deleted if they are of another history.
-#[derive(Default)]
-enum OtherFiles {
-    #[default]
-    Unknown,
-    Listed(Vec<LaneFile>),
-    /// They are abandoned if this head commits that record.
-    Foreign(Vec<LaneFile>, LoggedAt),
-    None,
+    /// What the published manifest is as of, and when it was in the bucket.
+    written: Option<(Position, Time)>,
 }
 
 #[derive(Default)]
@@ -135,7 +126,13 @@ impl Archivist {
         self.streams.values().map(since).chain(self.publisher.waiting_since).flatten().min()
     }
 
-    pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
+    pub fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        builder: &mut RecordBuilder,
+        surveyor: &Surveyor,
+    ) {
         for uploads in self.streams.values_mut() {
             // Records that retention takes first are never uploaded, but a restore stops at them until a manifest says so.
             let trimmed = log.state.retention.trimmed_through(uploads.stream.origin);
@@ -145,19 +142,20 @@ impl Archivist {
             let unpublished = &mut self.publisher.waiting_since[0];
             *unpublished =
                 [uploads.commit(ctx, log, builder), overtaken, *unpublished].into_iter().flatten().min();
-            uploads.tick(ctx, builder);
+            uploads.tick(ctx, log, builder);
             if ctx.store.options().retain_bytes.is_some() {
                 ctx.store.measure_archive(uploads.stream);
             }
         }
         let ids = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::id));
-        if !is_marker_shared(ctx) {
+        let is_lost =
+            self.publisher.written.is_some_and(|(as_of, at)| surveyor.misses_manifest(log.lane, as_of, at));
+        if is_lost || !may_write(ctx, log.lane) {
             self.publisher.forget(ctx.now);
             return;
         }
-        self.publisher.judge_other_files(ctx.now, log, builder);
         if ids(&builder.state) == ids(&log.state) {
-            self.publisher.tick(ctx, log, builder);
+            self.publisher.tick(ctx, log);
         }
     }
 
@@ -178,9 +176,9 @@ impl Archivist {
         }
     }
 
-    pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
-        let has_succeeded = matches!(outcome, BucketOutcome::Succeeded);
-        self.publisher.handle_outcome(ticket, outcome);
+    /// Returns whether the job was its own.
+    pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
+        let has_succeeded = matches!(outcome, BucketOutcome::Surveyed(Standing::Accounted { .. }));
         for uploads in self.streams.values_mut() {
             if let ArchiveStage::Checking { upload, ticket: awaited, .. } = &mut uploads.stage
                 && awaited.take_if(|awaited| *awaited == ticket).is_some()
@@ -189,8 +187,10 @@ impl Archivist {
                     true => uploads.stage = ArchiveStage::Checked(upload.clone()),
                     false => uploads.retry_at = now + UPLOAD_RETRY_INTERVAL,
                 }
+                return true;
             }
         }
+        self.publisher.handle_outcome(now, ticket, outcome)
     }
 }
 
@@ -201,7 +201,7 @@ impl StreamUploads {
         let (Stream { lane, origin }, object, upload) = (self.stream, upload.object, upload.clone());
         (self.stage, self.retry_at) = (ArchiveStage::Idle, ctx.now);
         // O7: the check may have found the object in a folder that was mounted since the upload began.
-        if !is_marker_shared(ctx) {
+        if !may_write(ctx, lane) {
             return None;
         }
         // O1: a former member may have records that the lane was overruled to go on without.
@@ -228,7 +228,7 @@ impl StreamUploads {
         Some(since)
     }
 
-    fn tick(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder) {
+    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &RecordBuilder) {
         let (stream, trimmed) = (self.stream, ctx.store.trim(self.stream).index());
         let covered = covered(&ctx.store, stream, builder.state.archives.get(&stream.origin));
         let is_waiting = is_waiting(ctx, stream, &covered);
@@ -241,7 +241,7 @@ impl StreamUploads {
             return;
         }
         match &mut self.stage {
-            ArchiveStage::Idle if is_marker_shared(ctx) => {
+            ArchiveStage::Idle if may_write(ctx, stream.lane) => {
                 let is_due = is_waiting
                     && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered));
                 let archive = builder.state.archives.get(&stream.origin);
@@ -261,12 +261,15 @@ impl StreamUploads {
                 self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
             }
             ArchiveStage::Checking { upload, ticket: None, since }
-                if ctx.now - *since >= UPLOAD_CHECK_TIMEOUT || upload.object.last() <= trimmed =>
+                if ctx.now - *since >= UPLOAD_CHECK_TIMEOUT
+                    || upload.object.last() <= trimmed
+                    || ctx.ranges.verdicts.mismatch().is_some() =>
             {
                 self.stage = ArchiveStage::Idle;
             }
             ArchiveStage::Checking { upload, ticket: ticket @ None, .. } => {
-                *ticket = Some(ctx.store.check_upload(stream, upload.object));
+                let expected = expectation(ctx, log);
+                *ticket = Some(ctx.store.check_upload(stream, upload.object, expected));
             }
             ArchiveStage::Idle | ArchiveStage::Checking { .. } | ArchiveStage::Checked(_) => {}
         }
@@ -304,6 +307,11 @@ impl StreamUploads {
         (self.stage, self.retry_at) =
             (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + UPLOAD_RETRY_INTERVAL);
     }
+}
+
+/// O7 and O8: whether this head may put anything in the bucket, or commit an object that is there.
+fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
+    is_marker_shared(ctx) && ctx.ranges.own_verdicts.is_accounted(lane) && RangeMap::may_change_bucket(ctx)
 }
 
 /// The oldest lost records that some disk of the region has, or some other object.
@@ -377,31 +385,11 @@ impl Publisher {
         *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
     }
 
-    /// The manifest that was written counts only if no other history's files are beside it.
-    fn judge_other_files(&mut self, now: Time, log: &Log, builder: &mut RecordBuilder) {
-        let OtherFiles::Listed(files) = &mut self.others else { return };
-        let history = &log.state.generation_history;
-        files.retain(|file| file.as_of.generation > builder.generation || history.contradicts(file.as_of));
-        if files.is_empty() {
-            (self.others, self.waiting_since[1]) = (OtherFiles::None, None);
-        } else {
-            tracing::warn!(lane = %log.lane, ?files, "the bucket has files of another history");
-            let others = OtherFiles::Foreign(std::mem::take(files), builder.prove_leadership());
-            self.forget(now);
-            self.others = others;
-        }
-    }
-
-    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &RecordBuilder) {
+    fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
         if self.running.is_some() || ctx.now < self.next_at {
             return;
         }
         let lane = log.lane;
-        let abandoned = match &self.others {
-            OtherFiles::Foreign(_, proof) if !builder.has_committed(ctx, *proof) => return,
-            OtherFiles::Foreign(files, _) => files.clone(),
-            _ => Vec::new(),
-        };
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
@@ -418,7 +406,7 @@ impl Publisher {
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
         let (tip, cutoffs) = (*ctx.tip(lane), log.state.retention.explicit_cutoffs());
         let publication = Publication {
-            lane,
+            expected: expectation(ctx, log),
             as_of: tip.position,
             id: ctx.random.u64(..),
             manifest: manifest.clone(),
@@ -426,8 +414,7 @@ impl Publisher {
                 .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_bytes(ctx.version()))),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
-            abandoned,
-            lists_cutoffs: !matches!(self.others, OtherFiles::None),
+            records_original: lane == ctx.layout.epoch_lane(),
         };
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
@@ -437,13 +424,18 @@ impl Publisher {
         self.waiting_since = [None, self.waiting_since[0]];
     }
 
-    fn handle_outcome(&mut self, ticket: Ticket, outcome: &BucketOutcome) {
-        let Some((_, published)) = self.running.take_if(|(awaited, _)| *awaited == ticket) else { return };
+    /// Returns whether the job was its own.
+    fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
+        let Some((_, published)) = self.running.take_if(|(awaited, _)| *awaited == ticket) else {
+            return false;
+        };
         let [unnamed, named] = self.waiting_since;
-        if let BucketOutcome::Published(files) = outcome {
-            (self.published, self.others) = (published, OtherFiles::Listed(files.clone()));
+        if let BucketOutcome::Surveyed(Standing::Accounted { manifest }) = outcome {
+            (self.published, self.written) = (published, manifest.map(|as_of| (as_of, now)));
+            self.waiting_since = [unnamed, None];
         } else {
             self.waiting_since = [named.or(unnamed), None];
         }
+        true
     }
 }

@@ -7,11 +7,13 @@
 //! - Most of the region's nodes know of no committed object, so it has no true bucket to be mistaken about.
 //! - An operator has just named a new bucket, or said that this one was emptied.
 //!
+//! On that order it also replaces the marker of a bucket that was rolled back.
+//!
 //! Even then the head may mark a folder that only it sees. So each marker is random, and a lane commits an object only
 //! while its head finds the same one as most nodes. See journal/172.
 
 use sennit_storage::{Marker, Ticket};
-use sennit_wire::Time;
+use sennit_wire::{BucketMismatch, Time};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::timeouts::{MARKER_INTERVAL, MARKER_RETRY_INTERVAL};
@@ -67,7 +69,14 @@ impl MarkerWatch {
             && is_majority(ctx)
             && !markers(ctx).any(Marker::is_present)
             && (is_ordered || is_new_to_buckets(ctx));
-        let id = is_to_be_written.then(|| ctx.random.u64(..));
+        // O9: a new marker is the operator's word that the bucket is the region's, whatever it lacks.
+        let is_behind = matches!(ctx.ranges.verdicts.mismatch(), Some((_, BucketMismatch::Behind)));
+        let is_to_be_replaced = leads_epoch_lane
+            && is_ordered
+            && is_behind
+            && is_marker_shared(ctx)
+            && ctx.ranges.verdicts.marker == ctx.store.marker();
+        let id = (is_to_be_written || is_to_be_replaced).then(|| ctx.random.u64(..));
         self.running = Some(ctx.store.check_marker(ctx.region_uuid(), id));
     }
 

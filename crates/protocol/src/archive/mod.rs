@@ -9,24 +9,27 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O8 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O10 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
 mod marker;
 pub mod restore;
 mod scrubber;
+mod surveyor;
 mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Standing, Ticket};
 use sennit_wire::{
-    BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp, Stream, Wire,
+    BucketMismatch, BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp,
+    Stream, Wire,
 };
 
 use self::archivist::Archivist;
 use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::Scrubber;
+use self::surveyor::Surveyor;
 use self::uploader::Uploader;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
@@ -73,6 +76,7 @@ pub(crate) struct Archiver {
     uploader: Uploader,
     scrubber: Scrubber,
     marker: MarkerWatch,
+    surveyor: Surveyor,
 }
 
 impl Archiver {
@@ -101,7 +105,13 @@ impl Archiver {
         self.uploader.handle_outcome(ctx, ticket, outcome);
         self.marker.handle_outcome(ctx, ticket);
         self.scrubber.handle_outcome(ctx, ticket, outcome);
-        self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx.now, ticket, outcome));
+        self.surveyor.handle_outcome(ctx.now, ticket, outcome);
+        for (lane, archivist) in &mut self.archivists {
+            let is_own = archivist.handle_outcome(ctx.now, ticket, outcome);
+            if is_own && matches!(outcome, BucketOutcome::Surveyed(Standing::Foreign(_) | Standing::Behind)) {
+                self.surveyor.doubt(*lane);
+            }
+        }
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
@@ -111,9 +121,11 @@ impl Archiver {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         if !ctx.store.options().has_bucket {
             *self = Self::default();
+            (ctx.ranges.own_verdicts, ctx.ranges.verdicts) = Default::default();
             return;
         }
         self.uploader.tick(ctx.now);
+        self.surveyor.tick(ctx, replicas);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {
             let is_active = replica.is_active(ctx);
             let Some((head, log)) = replica.head().filter(|_| is_active && !ctx.is_rolled_back()) else {
@@ -125,12 +137,14 @@ impl Archiver {
             let archivist =
                 self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, lane)));
             if let Some(builder) = head.builder_if_active(ctx) {
-                archivist.tick(ctx, log, builder);
+                archivist.tick(ctx, log, builder, &self.surveyor);
             }
         }
         if ctx.is_period_start(EVICT_INTERVAL) {
             self.marker.tick(ctx, self.archivists.contains_key(&ctx.layout.epoch_lane()));
             self.scrubber.tick(ctx, |stream| self.archivists.contains_key(&stream.lane));
+            // The other nodes go on evicting until they hear of a loss.
+            ctx.ranges.is_stale |= lost_records(ctx) > 0 && !RangeMap::has_loss_in_bucket(ctx);
             evict(ctx, replicas);
         }
     }
@@ -141,12 +155,19 @@ impl Archiver {
             Some(archivist) => archivist.waiting_since(ctx),
             None => (ctx.store.options().has_bucket && placement.head() == ctx.me).then_some(ctx.now),
         };
-        let oldest = ctx.map.placements().filter_map(waiting_since).min();
+        // Nor can one that has yet to list its objects say that the bucket has them.
+        let mut led = streams(ctx).filter(|stream| self.archivists.contains_key(&stream.lane));
+        let unlisted = led.any(|stream| !self.scrubber.has_listed(ctx, stream)).then_some(ctx.now);
+        let oldest = ctx.map.placements().filter_map(waiting_since).chain(unlisted).min();
+        // An old copy is one node's mount, so only those who see it say so.
+        let mismatch = ctx.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
+        let mismatch = mismatch.or(ctx.ranges.own_verdicts.mismatch());
         let lag = oldest.map(|since| ctx.now - since);
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
-            lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx),
+            lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx) || mismatch.is_some(),
+            mismatch,
             lost_records: lost_records(ctx),
             ..ctx.store.bucket_report()
         }
@@ -182,7 +203,9 @@ fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
     } else {
         (ctx.store.cache_limit_bytes(), room_bytes / 2)
     };
-    let is_verified = |stream: &Stream| replicas[usize::from(stream.lane.0)].is_verified(ctx);
+    let is_verified = |stream: &Stream| {
+        replicas[usize::from(stream.lane.0)].is_verified(ctx) && RangeMap::may_evict(ctx, stream.lane)
+    };
     let admitted: BTreeMap<_, _> =
         streams(ctx).filter(is_verified).map(|stream| (stream, admitted_clock(ctx, stream))).collect();
     let everywhere = RemoteRegions::shipped(ctx);

@@ -22,7 +22,7 @@ use std::io;
 use bytes::Bytes;
 use sennit_storage::{
     Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
-    Store, read_cutoffs, read_manifest, upload, write_marker,
+    Store, claim, read_cutoffs, read_manifest, upload,
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
@@ -320,9 +320,9 @@ impl Restore {
         &self.undone_trims
     }
 
-    /// Makes a bucket that of a region of the new cluster.
-    pub fn claim(&self, region: Origin, bucket: &dyn Bucket) -> io::Result<()> {
-        write_marker(bucket, self.folder_of(region), self.seed)
+    /// Makes a bucket that of a region of the new cluster, unless a restore with another `id` has taken it.
+    pub fn claim(&self, region: Origin, bucket: &dyn Bucket, id: u64) -> io::Result<()> {
+        claim(bucket, self.folder_of(region), id, self.seed)
     }
 
     /// Where a region of the new cluster keeps its objects.

@@ -2,6 +2,7 @@
 //!
 //! | What is read                         | By whom            | How often                          |
 //! |--------------------------------------|--------------------|------------------------------------|
+//! | The names of a stream's objects      | Its lane's head    | When it takes over, or finds a new marker |
 //! | A stream's oldest object             | Its lane's head    | Each minute                        |
 //! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
 //! | The objects after a lost one         | Whoever found that | At once                            |
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{BucketOutcome, Ticket};
+use sennit_storage::{BucketOutcome, Marker, Ticket};
 use sennit_wire::{Index, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
@@ -36,6 +37,10 @@ struct StreamScrub {
     suspect: Option<Index>,
     /// The marker has been missing, and there has been a suspect ever since.
     may_be_emptied: bool,
+    /// The marker of the bucket whose objects this node has listed as the head.
+    listed: Marker,
+    /// The records that had no object then, and that have yet to be looked for. The oldest are last.
+    unlisted: Vec<RangeInclusive<Index>>,
     oldest_at: Time,
     /// After the bucket has failed.
     retry_at: Time,
@@ -53,6 +58,8 @@ struct Cursor {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Check {
     Suspect,
+    Listing(Marker),
+    Unlisted,
     Oldest,
     Lost,
     All,
@@ -78,6 +85,16 @@ impl Scrubber {
         self.streams.values().any(|scrub| scrub.may_be_emptied)
     }
 
+    /// Whether this head knows of every object that is missing from the stream. What is lost is known only in memory, so
+    /// this is how it outlives a power cut, and how a bucket that was copied or filled in part is found out.
+    pub fn has_listed(&self, ctx: &NodeContext, stream: Stream) -> bool {
+        let is_done = |scrub: &StreamScrub| {
+            scrub.listed.is_present() && scrub.listed == ctx.store.marker() && scrub.unlisted.is_empty()
+        };
+        ctx.store.archived(stream) <= ctx.store.trim(stream).index()
+            || self.streams.get(&stream).is_some_and(is_done)
+    }
+
     pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
         for scrub in self.streams.values_mut() {
@@ -99,12 +116,23 @@ impl StreamScrub {
         if ctx.store.marker().is_missing() {
             (self.may_be_emptied, self.suspect, self.running) = (true, Some(0), None);
         }
+        if ctx.store.marker().is_missing() || !is_head {
+            (self.listed, self.unlisted) = Default::default();
+        }
+        self.unlisted
+            .retain(|records| records.end() >= archived.start() && records.start() <= archived.end());
         self.all.next = self.all.next.filter(|_| is_head);
         if self.running.is_some() || ctx.now < self.retry_at || !ctx.store.marker().is_present() {
             return;
         }
+        if is_head && self.listed != ctx.store.marker() {
+            return self.running =
+                Some((ctx.store.find_unlisted(stream), Check::Listing(ctx.store.marker())));
+        }
         let (check, records) = if let Some(suspect) = self.suspect {
             (Check::Suspect, suspect..=*archived.end())
+        } else if let Some(records) = self.unlisted.last() {
+            (Check::Unlisted, records.clone())
         } else if ctx.now >= self.oldest_at && is_head {
             (Check::Oldest, 0..=*archived.start())
         } else if let Some(records) = self.next_lost(ctx, stream, is_head) {
@@ -138,6 +166,9 @@ impl StreamScrub {
 
     /// `sharing` is how many streams this node scrubs.
     fn handle_outcome(&mut self, now: Time, check: Check, outcome: &BucketOutcome, sharing: u32) {
+        if let (Check::Listing(marker), BucketOutcome::Unlisted(records)) = (check, outcome) {
+            return (self.listed, self.unlisted) = (marker, records.iter().rev().cloned().collect());
+        }
         let BucketOutcome::Verified(verified) = outcome else {
             return self.retry_at = now + BUCKET_SCRUB_RETRY_INTERVAL;
         };
@@ -145,7 +176,12 @@ impl StreamScrub {
         self.suspect = next.filter(|_| check != Check::Lost && !verified.lost.is_empty());
         self.may_be_emptied &= self.suspect.is_some();
         match check {
-            Check::Suspect => {}
+            Check::Suspect | Check::Listing(_) => {}
+            Check::Unlisted => {
+                let rest =
+                    self.unlisted.pop().map(|records| verified.next.max(*records.start())..=*records.end());
+                self.unlisted.extend(rest.filter(|records| !records.is_empty()));
+            }
             Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL,
             Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
             Check::All => {

@@ -7,7 +7,7 @@ use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
 use super::marker::is_marker_shared;
 use super::send;
-use crate::context::{NodeContext, ReadWaiter};
+use crate::context::{NodeContext, RangeMap, ReadWaiter};
 use crate::history::doubtful_end;
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
 use crate::replica::Replica;
@@ -68,7 +68,9 @@ impl Uploader {
     ) {
         let (stream, id) = (request.stream, request.id);
         if self.uploads.get(&stream).is_none_or(|upload| upload.request.id != id) {
-            let is_able = is_marker_shared(ctx) && is_trusted(ctx, replicas, stream);
+            let is_able = is_marker_shared(ctx)
+                && RangeMap::may_change_bucket(ctx)
+                && is_trusted(ctx, replicas, stream);
             let stage =
                 if is_able { UploadStage::Queued } else { UploadStage::Ended(UploadProgress::Failed) };
             self.uploads
@@ -167,7 +169,7 @@ impl PendingUpload {
             return None;
         };
         let UploadRequest { stream, ref archive, first, .. } = self.request;
-        if records.is_empty() || !is_trusted(ctx, replicas, stream) {
+        if records.is_empty() || !RangeMap::may_change_bucket(ctx) || !is_trusted(ctx, replicas, stream) {
             self.end(ctx, UploadProgress::Failed);
             return None;
         }

@@ -13,7 +13,7 @@ use sennit_wire::{
 };
 
 use super::{NodeContext, RemoteRegions};
-use crate::state::{Holding, Inventory, Placement, RangeState};
+use crate::state::{Holding, Inventory, Placement, RangeState, Verdicts};
 
 #[derive(Default)]
 pub(crate) struct RangeMap {
@@ -25,6 +25,10 @@ pub(crate) struct RangeMap {
     pub is_stale: bool,
     /// Records that this node needs for its own work, and when it last did.
     pub needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
+    /// Which lanes this node has found to account for its bucket.
+    pub own_verdicts: Verdicts,
+    /// The last that it has heard of each lane, from any node that sees the same bucket.
+    pub verdicts: Verdicts,
 }
 
 pub(crate) struct NodeInventory {
@@ -112,6 +116,21 @@ impl RangeMap {
     pub fn has_loss_in_bucket(ctx: &NodeContext) -> bool {
         let mut holdings = Self::live(ctx).flat_map(|(_, holder)| holder.inventory.streams.values());
         holdings.any(|holding| !holding.lost_in_bucket.is_empty())
+    }
+
+    /// O8: whether the lane accounts for the bucket, and no lane is known not to. Before version 5 nodes do not tell
+    /// each other, so each goes by its own lanes.
+    pub fn may_evict(ctx: &NodeContext, lane: Lane) -> bool {
+        let verdicts = &ctx.ranges.verdicts;
+        verdicts.marker == ctx.store.marker()
+            && verdicts.mismatch().is_none()
+            && (verdicts.is_accounted(lane) || ctx.version() < 5)
+    }
+
+    /// O8: whether every lane accounts for the bucket. A restore needs all lanes, so one lane's retention could destroy
+    /// a backup of which only another lane lacks anything.
+    pub fn may_change_bucket(ctx: &NodeContext) -> bool {
+        ctx.layout.all_lanes().all(|lane| Self::may_evict(ctx, lane))
     }
 
     fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {

@@ -23,7 +23,7 @@ impl Inventory {
                 }
             }
         }
-        Self { streams, marker: ctx.store.marker() }
+        Self { streams, marker: ctx.store.marker(), verdicts: ctx.ranges.own_verdicts.clone() }
     }
 }
 

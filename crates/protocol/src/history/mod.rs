@@ -259,7 +259,9 @@ impl HistoryKeeper {
             // O2: records in the bucket need no vouchers, once this node has read them there.
             let archived = ctx.store.archived(stream).min(last);
             if first <= archived {
-                if ctx.store.look_for(stream, first..=archived) < archived {
+                if !RangeMap::may_evict(ctx, stream.lane)
+                    || ctx.store.look_for(stream, first..=archived) < archived
+                {
                     continue;
                 }
                 ctx.store.record_evicted(stream, first..=archived);

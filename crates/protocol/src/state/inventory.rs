@@ -3,13 +3,36 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::{HeldRange, Marker};
-use sennit_wire::{Generation, Index, Stream, StreamState, Wire};
+use sennit_wire::{BucketMismatch, Generation, Index, Lane, Stream, StreamState, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Inventory {
     pub streams: BTreeMap<Stream, Holding>,
     /// The marker of the bucket that it sees.
     pub marker: Marker,
+    /// What it has found in that bucket, for the lanes that it is a member of.
+    #[wire(since = 5)]
+    pub verdicts: Verdicts,
+}
+
+/// O8: which lanes' logs account for a bucket.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Verdicts {
+    /// Which bucket this is about.
+    pub marker: Marker,
+    /// None if the lane accounts for it. A lane of which that is not known is left out.
+    pub lanes: BTreeMap<Lane, Option<BucketMismatch>>,
+}
+
+impl Verdicts {
+    pub fn is_accounted(&self, lane: Lane) -> bool {
+        self.lanes.get(&lane) == Some(&None)
+    }
+
+    /// The worst, in the first lane that has it.
+    pub fn mismatch(&self) -> Option<(Lane, BucketMismatch)> {
+        self.lanes.iter().rev().filter_map(|(lane, it)| Some((*lane, (*it)?))).max_by_key(|(_, it)| *it)
+    }
 }
 
 /// One node's part of one stream.

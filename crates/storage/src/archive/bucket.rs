@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
+use sennit_wire::Wire;
 
 /// Objects, under paths such as `folder/name`. Every call blocks, and ends within some time limit.
 ///
@@ -26,6 +27,21 @@ pub trait Bucket: Send + Sync {
 
     /// The names of the folders at the top.
     fn folders(&self) -> io::Result<Vec<String>>;
+
+    /// What tells an object from a copy of it, if the bucket is a folder.
+    fn identify(&self, _path: &str) -> io::Result<Option<FileIdentity>> {
+        Ok(None)
+    }
+}
+
+/// What a file system knows of a file, and `cp` and `rsync` cannot preserve.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct FileIdentity {
+    /// The bucket, as the region's settings name it.
+    pub location: String,
+    pub inode: u64,
+    /// Its `ctime`.
+    pub changed_ns: u64,
 }
 
 /// A bucket for tests and the simulator.

@@ -7,9 +7,10 @@ use std::{fmt, io};
 use bytes::Bytes;
 use sennit_wire::{Index, Record};
 
+use super::marker::write_marker;
 use super::{
-    ArchiveReader, Bucket, LaneFile, Lost, Marker, Object, Publication, RegionFolder, Upload, Verified,
-    upload, write_marker,
+    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, Object, Publication, RegionFolder,
+    Standing, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -25,12 +26,20 @@ pub(crate) enum Task {
     Read(ArchiveReader, Query),
     TrimScan(ArchiveReader, Trim, TrimLimit),
     Sample(ArchiveReader, Index),
-    Upload { reader: ArchiveReader, id: u64, first: Index, records: Vec<Record> },
-    Check(ArchiveReader, Object),
+    Upload {
+        reader: ArchiveReader,
+        id: u64,
+        first: Index,
+        records: Vec<Record>,
+    },
+    Check(ArchiveReader, Object, Expectation),
+    Survey(Expectation),
+    FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
     FindMarker,
-    WriteMarker(u64),
+    /// With the id of the new one, and what it is to replace.
+    WriteMarker(u64, Marker),
 }
 
 pub(crate) enum Product {
@@ -39,7 +48,8 @@ pub(crate) enum Product {
     Samples(Vec<Object>),
     Upload(Upload),
     Verified(Verified),
-    Published(Vec<LaneFile>),
+    Surveyed(Standing),
+    Unlisted(Vec<RangeInclusive<Index>>),
     Nothing,
 }
 
@@ -86,9 +96,21 @@ impl Task {
                 marker.expect(bucket, folder)?;
                 upload(bucket, &reader, id, first, &records).map(Product::Upload)
             }
-            Self::Check(reader, object) => {
+            Self::Check(reader, object, expected) => {
                 marker.expect(bucket, folder)?;
-                reader.check(bucket, &object).map(|()| Product::Nothing)
+                let standing = expected.survey(bucket, folder, *marker)?;
+                if let Standing::Accounted { .. } = standing {
+                    reader.check(bucket, &object)?;
+                }
+                Ok(Product::Surveyed(standing))
+            }
+            Self::Survey(expected) => {
+                marker.expect(bucket, folder)?;
+                expected.survey(bucket, folder, *marker).map(Product::Surveyed)
+            }
+            Self::FindUnlisted(reader, first) => {
+                let unlisted = reader.find_unlisted(bucket, first)?;
+                marker.expect(bucket, folder).map(|()| Product::Unlisted(unlisted))
             }
             Self::Verify(reader, records) => {
                 let verified = reader.verify(bucket, records)?;
@@ -96,10 +118,10 @@ impl Task {
             }
             Self::Publish(publication) => {
                 marker.expect(bucket, folder)?;
-                publication.write(bucket, folder).map(Product::Published)
+                publication.write(bucket, folder, *marker).map(Product::Surveyed)
             }
-            Self::WriteMarker(id) => {
-                if marker.find(bucket, folder)? == Marker::Absent {
+            Self::WriteMarker(id, replaced) => {
+                if marker.find(bucket, folder)? == replaced {
                     write_marker(bucket, folder, id)?;
                 }
                 marker.expect(bucket, folder).map(|()| Product::Nothing)
@@ -142,6 +164,10 @@ impl Bucket for Metered<'_> {
     fn folders(&self) -> io::Result<Vec<String>> {
         self.bucket.folders()
     }
+
+    fn identify(&self, path: &str) -> io::Result<Option<FileIdentity>> {
+        self.bucket.identify(path)
+    }
 }
 
 impl fmt::Debug for BucketJob {
@@ -153,7 +179,9 @@ impl fmt::Debug for BucketJob {
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",
             Task::Verify(..) => "verify",
-            Task::FindMarker | Task::WriteMarker(_) => "marker",
+            Task::FindMarker | Task::WriteMarker(..) => "marker",
+            Task::Survey(..) => "standing",
+            Task::FindUnlisted(..) => "list",
             Task::Publish(..) => "publish",
         };
         write!(f, "BucketJob({kind})")

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! REGION-UUID/identity                            says that this is the region's bucket
+//! REGION-UUID/original                            in a folder: tells that file from a copy of it
+//! REGION-UUID/restores/ID                         the restore that filled this bucket
 //! REGION-UUID/LANE/ORIGIN/LAST-FIRST.ID           an object:  block…  directory  trailer
 //! REGION-UUID/LANE/manifests/GENERATION-INDEX     what a restore starts from
 //! REGION-UUID/LANE/cutoffs/EPOCH-GENERATION-INDEX the lane's explicit trims, as of that epoch
@@ -23,6 +25,7 @@ mod cache;
 pub(crate) mod job;
 mod marker;
 mod reader;
+mod standing;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -33,12 +36,13 @@ use sennit_wire::{
     StreamState, Wire,
 };
 
-pub use self::bucket::{Bucket, MemoryBucket};
+pub use self::bucket::{Bucket, FileIdentity, MemoryBucket};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
-pub use self::marker::{Marker, write_marker};
+pub use self::marker::{Marker, claim};
 pub use self::reader::{ArchiveReader, Lost, Verified};
-pub use self::writer::{LaneFile, MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
+pub use self::standing::{Expectation, Standing};
+pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Section;
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
@@ -231,6 +235,14 @@ impl RegionFolder {
 
     fn of_marker(self) -> String {
         format!("{}/identity", self.name())
+    }
+
+    fn of_original(self) -> String {
+        format!("{}/original", self.name())
+    }
+
+    fn of_restores(self) -> String {
+        format!("{}/restores", self.name())
     }
 
     fn of_stream(self, stream: Stream) -> String {

@@ -15,6 +15,7 @@ use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
 use crate::format::pack::Section;
 use crate::query::page_through;
+use crate::ranges::RangeSet;
 use crate::{Answer, Query, Trim, TrimLimit, Want};
 
 /// Bounds the requests behind one trim scan, one verification, or one search for what a lost directory named.
@@ -248,6 +249,22 @@ impl ArchiveReader {
     /// The names of the stream's objects, as far as the archive goes.
     fn list(&self, bucket: &dyn Bucket) -> io::Result<Vec<String>> {
         bucket.list(&self.folder.of_stream(self.stream), &sortable(self.archive.index() + 1))
+    }
+
+    /// The archive's records from `first` on that no object's name accounts for, ascending. It reads no object.
+    pub(super) fn find_unlisted(
+        &self,
+        bucket: &dyn Bucket,
+        first: Index,
+    ) -> io::Result<Vec<RangeInclusive<Index>>> {
+        let mut listed = RangeSet::default();
+        let names = self.list(bucket)?;
+        let whole = names.iter().filter(|name| name.split('.').count() == 2);
+        whole
+            .filter_map(|name| records_named(name))
+            .filter(|it| !it.is_empty())
+            .for_each(|records| listed.insert(records));
+        Ok(listed.gaps(first..=self.archive.index()).collect())
     }
 
     /// An intact object that has this record, whether or not any directory names it.

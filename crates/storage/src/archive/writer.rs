@@ -3,12 +3,12 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Generation, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
+use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
 use super::reader::unless_lost;
 use super::{
-    ArchiveReader, Bucket, NewestEntries, Object, ObjectDirectory, RegionFolder, Upload, children_among,
-    sortable,
+    ArchiveReader, Bucket, Expectation, Marker, NewestEntries, Object, ObjectDirectory, RegionFolder,
+    Standing, Upload, children_among, sortable,
 };
 use crate::format::pack::PackOutput;
 
@@ -19,7 +19,7 @@ pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
 const BLOCK_BYTES: usize = 2 << 20;
 
 /// Ends the name of the second copy of a manifest, or of a lane's cutoffs.
-const SECOND_COPY: &str = ".copy";
+pub(super) const SECOND_COPY: &str = ".copy";
 
 /// Makes an object of consecutive records, the first of which has the record `first`. It is a replacement if the
 /// reader's archive should have that record already. It returns only once the bucket has given the same bytes back.
@@ -97,11 +97,11 @@ pub(super) fn read_trailer(bytes: &Bytes) -> Option<Object> {
     Object::from_bytes(checked(bytes.slice(start..rest.len()))?).ok()
 }
 
-fn checksummed(body: Bytes) -> Bytes {
+pub(super) fn checksummed(body: Bytes) -> Bytes {
     (checksum(&body), body).to_bytes()
 }
 
-fn checked(bytes: Bytes) -> Option<Bytes> {
+pub(super) fn checked(bytes: Bytes) -> Option<Bytes> {
     let (sum, body) = <(u32, Bytes)>::from_bytes(bytes).ok()?;
     (sum == checksum(&body)).then_some(body)
 }
@@ -123,7 +123,7 @@ pub(super) fn damaged(path: &str) -> io::Error {
 /// What a lane's head puts in the bucket besides objects, and what it deletes.
 #[derive(Debug)]
 pub struct Publication {
-    pub lane: Lane,
+    pub expected: Expectation,
     /// The record that this is as of.
     pub as_of: Position,
     /// Random. Each file has a name of its own, so that a deposed head's cannot replace a newer one.
@@ -135,34 +135,27 @@ pub struct Publication {
     pub expired: Epoch,
     /// The streams with objects to delete, and each one's last trimmed record.
     pub trimmed: Vec<(Stream, Index)>,
-    /// Manifests and cutoffs of a history that the lane has gone on without. They are deleted.
-    pub abandoned: Vec<LaneFile>,
-    /// Whether to return the lane's files of cutoffs, besides its manifests.
-    pub lists_cutoffs: bool,
-}
-
-/// A manifest or a file of cutoffs.
-#[derive(Clone, Debug)]
-pub struct LaneFile {
-    path: String,
-    /// The record that it is as of.
-    pub as_of: Position,
-}
-
-impl LaneFile {
-    fn parse(folder: &str, name: &str) -> Option<Self> {
-        let mut numbers = name.rsplit('-').skip(1).map(|part| part.parse().ok());
-        let (index, generation) = (numbers.next()??, Generation(numbers.next()??));
-        Some(Self { path: format!("{folder}/{name}"), as_of: Position { generation, index } })
-    }
+    /// Whether to record which file the marker is. One lane does that.
+    pub records_original: bool,
 }
 
 impl Publication {
-    /// Returns the lane's files that are left.
-    pub(super) fn write(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Vec<LaneFile>> {
-        let Position { generation, index } = self.as_of;
-        let name = format!("{}-{}-{:016x}", sortable(generation.0), sortable(index), self.id);
-        let (manifests, cutoffs) = (folder.of_manifests(self.lane), folder.of_cutoffs(self.lane));
+    /// O8: changes nothing unless the bucket is as expected.
+    pub(super) fn write(
+        self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        marker: Marker,
+    ) -> io::Result<Standing> {
+        let standing = self.expected.survey(bucket, folder, marker)?;
+        if !matches!(standing, Standing::Accounted { .. }) {
+            return Ok(standing);
+        }
+        if self.records_original {
+            marker.record_as_original(bucket, folder)?;
+        }
+        let (lane, name) = (self.expected.lane, self.expected.name_file(self.as_of, self.id, marker));
+        let (manifests, cutoffs) = (folder.of_manifests(lane), folder.of_cutoffs(lane));
         if let Some((epoch, body)) = self.cutoffs {
             put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body)?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
@@ -170,25 +163,19 @@ impl Publication {
             }
         }
         put_twice(bucket, &format!("{manifests}/{name}"), self.manifest)?;
-        self.abandoned.iter().try_for_each(|file| bucket.delete(&file.path))?;
-        let mut left = Vec::new();
-        for listed in bucket.list(&manifests, "~")? {
-            if listed < name {
-                bucket.delete(&format!("{manifests}/{listed}"))?;
-            } else {
-                left.extend(LaneFile::parse(&manifests, &listed));
-            }
+        // Of two histories that both passed the survey, at least one now sees the other's manifest.
+        let names = bucket.list(&manifests, "~")?;
+        if let Some(as_of) = self.expected.first_foreign(&names) {
+            return Ok(Standing::Foreign(as_of));
         }
-        if self.lists_cutoffs {
-            left.extend(
-                bucket.list(&cutoffs, "~")?.iter().filter_map(|name| LaneFile::parse(&cutoffs, name)),
-            );
+        for older in names.iter().filter(|listed| **listed < name) {
+            bucket.delete(&format!("{manifests}/{older}"))?;
         }
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
         for (stream, last) in self.trimmed {
             delete_before(bucket, &folder.of_stream(stream), &sortable(last + 1))?;
         }
-        Ok(left)
+        Ok(Standing::Accounted { manifest: Some(self.as_of) })
     }
 }
 

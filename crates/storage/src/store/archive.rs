@@ -14,8 +14,8 @@ use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shar
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BucketDone, BucketJob, LaneFile, Lost, Marker, Object, ObjectCache, Publication,
-    RegionFolder, Upload, Verified,
+    Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
+    Publication, RegionFolder, Standing, Upload, Verified,
 };
 use crate::job::read::ReadSnapshot;
 use crate::ranges::RangeSet;
@@ -89,9 +89,12 @@ pub enum BucketOutcome {
     Uploaded(Box<Upload>),
     /// Of [`Store::verify_archive`].
     Verified(Verified),
-    /// Of [`Store::publish`], with the lane's files that it left.
-    Published(Vec<LaneFile>),
-    /// Of [`Store::check_upload`] or [`Store::check_marker`].
+    /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
+    /// bucket is accounted for.
+    Surveyed(Standing),
+    /// Of [`Store::find_unlisted`].
+    Unlisted(Vec<RangeInclusive<Index>>),
+    /// Of [`Store::check_marker`].
     Succeeded,
     /// Of any but the first.
     Failed,
@@ -235,10 +238,10 @@ impl Store {
         self.archives.marker
     }
 
-    /// Looks for the region's marker, and writes one with `new_id` if there is none. No job below may begin before it is found.
+    /// Looks for the region's marker, or writes one with `new_id` in place of what it last found. No job below may begin before it is found.
     pub fn check_marker(&mut self, region_uuid: RegionUuid, new_id: Option<u64>) -> Ticket {
         self.archives.folder = self.folder(region_uuid);
-        self.submit_for_caller(new_id.map_or(Task::FindMarker, Task::WriteMarker))
+        self.submit_for_caller(new_id.map_or(Task::FindMarker, |id| Task::WriteMarker(id, self.marker())))
     }
 
     /// Uploads consecutive records, from `first` on, to follow the archive or to replace some of it. `id` must be random.
@@ -249,8 +252,18 @@ impl Store {
     }
 
     /// Finds out whether this node can read an object that another has uploaded.
-    pub fn check_upload(&mut self, stream: Stream, object: Object) -> Ticket {
-        self.submit_for_caller(Task::Check(self.archive_reader(stream), object))
+    pub fn check_upload(&mut self, stream: Stream, object: Object, expected: Expectation) -> Ticket {
+        self.submit_for_caller(Task::Check(self.archive_reader(stream), object, expected))
+    }
+
+    /// Finds out whether a lane's log accounts for the bucket.
+    pub fn survey(&mut self, expected: Expectation) -> Ticket {
+        self.submit_for_caller(Task::Survey(expected))
+    }
+
+    /// Lists the stream's objects, to find the untrimmed records that none of them has.
+    pub fn find_unlisted(&mut self, stream: Stream) -> Ticket {
+        self.submit_for_caller(Task::FindUnlisted(self.archive_reader(stream), self.trim(stream).index() + 1))
     }
 
     /// Writes a lane's manifest, and then deletes the objects that are trimmed.
@@ -421,7 +434,8 @@ impl Store {
                 return None;
             }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
-            (_, Ok(Product::Published(files))) => BucketOutcome::Published(files),
+            (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
+            (_, Ok(Product::Unlisted(records))) => BucketOutcome::Unlisted(records),
             (_, Ok(_)) => BucketOutcome::Succeeded,
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);

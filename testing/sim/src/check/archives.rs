@@ -5,6 +5,8 @@
 //! O2        is H2, but for the records whose objects the node has itself read
 //! O3        no object is deleted before its lane has trimmed all of it
 //! O6        a loss that some disk or region can repair is repaired, though nobody reads it
+//! O8        no manifest is written beside one that has more, and a cluster on old disks changes nothing
+//! O9        is O1: an object that is committed to an old copy is not in the bucket
 //! settled   the bucket has every closed and admitted epoch, and no object that is wholly trimmed
 //! restored  every region reads, in order, the entries inside the cut but for those that had expired or were trimmed
 //!           inside it, and the cut is closed under links
@@ -27,7 +29,7 @@ use sennit_wire::{
 use super::cutoffs;
 use super::holdings::streams;
 use super::kept::{Entry, Trim};
-use crate::{Restored, World};
+use crate::{Death, Restored, World};
 
 /// A node evicts on the strength of a read for this long.
 const JUST_READ: Duration = Duration::from_secs(1);
@@ -179,6 +181,64 @@ impl Archives {
                 *records.end() <= self.trimmed[key],
                 "O3: an object was deleted that retention must keep: {path}"
             );
+        }
+    }
+}
+
+/// O8, whatever has become of the writer's disks: a manifest never has less than one of another generation beside it.
+pub fn judge_put(bucket: &MemoryBucket, path: &str) {
+    let Some((folder, name)) = path.rsplit_once('/').filter(|(folder, _)| folder.ends_with("/manifests"))
+    else {
+        return;
+    };
+    let own = as_of(name);
+    for other in bucket.list(folder, "~").expect("it does not fail").iter().map(|name| as_of(name)) {
+        assert!(
+            other.0 == own.0 || (other.0 < own.0 && other.1 < own.1),
+            "O8: {path} was written beside a manifest that its log lacks: {other:?}"
+        );
+    }
+}
+
+/// The generation and the index in a manifest's name.
+fn as_of(name: &str) -> (u64, Index) {
+    let mut numbers =
+        name.split('-').map(|it| it.parse().expect("a manifest's name begins with two numbers"));
+    (numbers.next().expect("it has a generation"), numbers.next().expect("it has an index"))
+}
+
+/// O8: starts a running cluster on disks from a moment ago. No region whose backup is newer may change that.
+pub fn judge_old_disks(world: &mut World) {
+    let nodes = Vec::from_iter(world.regions().into_iter().flat_map(|region| world.nodes_of(region)));
+    let nodes = Vec::from_iter(nodes.into_iter().filter(|node| world.server(*node).is_some()));
+    let disks = Vec::from_iter(nodes.iter().map(|node| (*node, world.disk(*node).clone())));
+    let lane = world.cluster.layout().epoch_lane();
+    let last_of = |region| {
+        let servers = world.nodes_of(region).into_iter().filter_map(|node| world.server(node));
+        (region, servers.map(|server| server.store().last(lane).index).max().unwrap_or(0))
+    };
+    let lasts = Vec::from_iter(world.regions().into_iter().map(last_of));
+    judge_new_life(world);
+    world.run_for(2 * world.shape.tuning.upload_after + Duration::from_secs(1));
+    world
+        .regions()
+        .into_iter()
+        .for_each(|it| world.clients_of(it).into_iter().for_each(|it| world.kill_client(it)));
+    nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    // The jobs of dead processes still end.
+    world.run_for(Duration::from_millis(100));
+    let before = world.bucket().objects().clone();
+    world.roll_back(&disks);
+    world.run_for(Duration::from_secs(4));
+    let after = world.bucket().objects().clone();
+    for (region, last) in lasts {
+        let is_own = |path: &&String| path.starts_with(&format!("{}-", region.0));
+        let manifests =
+            before.keys().filter(is_own).filter_map(|it| it.split_once(&format!("/{}/manifests/", lane.0)));
+        if manifests.into_iter().any(|(_, name)| as_of(name).1 > last) {
+            let mut paths = before.keys().chain(after.keys()).filter(is_own);
+            let changed = paths.find(|path| before.get(*path) != after.get(*path));
+            assert!(changed.is_none(), "O8: a region on old disks changed its backup: {changed:?}");
         }
     }
 }

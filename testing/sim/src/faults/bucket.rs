@@ -3,12 +3,14 @@
 //!
 //! In half of those the bucket also loses things: it is emptied, an object is lost or damaged, or one node or every
 //! node sees another bucket. During the faults that may take the last copy, so the objects are put back when they end. Once the cluster
-//! has settled, it loses some that can be repaired, and for good.
+//! has settled, it loses some that can be repaired, and for good, or is rolled back. A third of the restored
+//! clusters are at last started on old disks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use sennit_storage::MemoryBucket;
 use sennit_wire::{Index, NodeId, Origin, Stream, Time};
 
 use super::Faults;
@@ -85,6 +87,9 @@ impl BucketFaults {
     pub fn lose_for_good(&mut self, world: &mut World, faults: &Faults) -> BTreeMap<&'static str, u64> {
         let Some(mut losses) = self.losses.take() else { return BTreeMap::new() };
         losses.lose_for_good(world, faults);
+        if let Some(earlier) = self.snapshot.as_ref().filter(|it| !it.was_harmed) {
+            losses.roll_back(world, faults, &earlier.bucket);
+        }
         losses.counts
     }
 
@@ -93,7 +98,11 @@ impl BucketFaults {
         let source = self.random.pick(&world.regions());
         let earlier = self.snapshot.filter(|_| !self.random.one_in(3));
         let snapshot = earlier.unwrap_or_else(|| snapshot(world, true));
-        archives::judge_restore(world, &snapshot, source)
+        let restored = archives::judge_restore(world, &snapshot, source);
+        if world.is_restored && self.random.one_in(3) {
+            archives::judge_old_disks(world);
+        }
+        restored
     }
 }
 
@@ -183,6 +192,36 @@ impl Losses {
                 }
                 has_copy
             });
+            let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
+            archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
+        });
+    }
+
+    /// O9: the bucket goes back to an earlier moment, if all that it then lacks can be repaired.
+    fn roll_back(&mut self, world: &mut World, faults: &Faults, earlier: &MemoryBucket) {
+        let region = self.random.pick(&world.regions());
+        let is_safe = |stream, index| {
+            let is_keeper = |node| !Archives::has_just_read(world, node, stream, index);
+            has_other_copy(world, region, stream, index, is_keeper)
+        };
+        let marker = world.paths_of(region).into_iter().find(|path| path.ends_with("/identity"));
+        let has_same_marker =
+            marker.is_some_and(|it| earlier.objects().get(&it) == world.bucket().objects().get(&it));
+        let is_repairable = (world.checks.archives.objects_of(region)).all(|(path, stream, mut records)| {
+            (earlier.objects().contains_key(path) && !world.checks.archives.is_harmed(path))
+                || records.all(|it| is_safe(stream, it))
+        });
+        if !has_same_marker || !is_repairable {
+            return;
+        }
+        world.roll_back_bucket(region, earlier);
+        self.count("buckets rolled back");
+        world.outwait(|world| {
+            world.run_for(ms(500));
+            liveness::attend(world, faults);
+            if world.status().problems.iter().any(|it| it.contains("is an old copy")) {
+                world.mark_bucket(region);
+            }
             let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
             archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
         });

@@ -14,7 +14,7 @@ use sennit_storage::{Bucket, BucketDone, BucketJob, Lost, MemoryBucket, MemoryDi
 use sennit_wire::{NodeId, Origin, Shard};
 
 use super::{DAWN_MS, Event, NodeRole, World};
-use crate::check::archives::Archives;
+use crate::check::archives::{self, Archives};
 use crate::rng::{RngExt, ms};
 use crate::shape::BUCKET_URL;
 
@@ -85,8 +85,24 @@ impl World {
 
     /// The node sees an empty bucket that no other does, like the bare mount point of a folder that failed to mount.
     pub fn give_other_bucket(&mut self, node: NodeId) {
+        self.give_bucket(node, MemoryBucket::default());
+    }
+
+    /// The same, with any contents.
+    pub fn give_bucket(&mut self, node: NodeId, bucket: MemoryBucket) {
         trace!("n{node} sees another bucket");
-        self.other_buckets.insert(node, MemoryBucket::default());
+        self.other_buckets.insert(node, bucket);
+    }
+
+    /// The region's part of the bucket goes back to what `earlier` has, as when a file server fails over to a replica
+    /// that lags. Objects that were deleted since do not come back.
+    pub fn roll_back_bucket(&mut self, region: Origin, earlier: &MemoryBucket) {
+        let later = self.paths_of(region).into_iter().filter(|path| !earlier.objects().contains_key(path));
+        later.for_each(|path| self.harm_object(&path, ObjectHarm::Delete));
+        let prefix = format!("{}-", region.0);
+        let mut manifests = earlier.objects().clone();
+        manifests.retain(|path, _| path.starts_with(&prefix) && path.contains("/manifests/"));
+        self.bucket.objects().extend(manifests);
     }
 
     /// The node sees the shared bucket again. Returns how many files it had put in the other.
@@ -202,7 +218,7 @@ impl World {
         let living: Vec<_> = self.cluster.origins().filter(|it| !restore.backup().is_retired(*it)).collect();
         let target = MemoryBucket::default();
         let targets: Vec<_> = living.iter().map(|region| (*region, &target as &dyn Bucket)).collect();
-        living.iter().try_for_each(|region| restore.claim(*region, &target))?;
+        living.iter().try_for_each(|region| restore.claim(*region, &target, 0))?;
         let copy = |stream| Ok((stream, restore.copy(stream, backup, &targets, |_| {})?));
         let streams = restore.backup().streams().map(copy).collect::<io::Result<BTreeMap<_, _>>>()?;
 
@@ -279,6 +295,7 @@ impl Faulty<'_> {
 impl Bucket for Faulty<'_> {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.may_fail()?;
+        archives::judge_put(self.bucket, path);
         if !self.is_damaging() {
             self.bucket.put(path, self.may_damage(bytes))?;
         }

@@ -72,7 +72,7 @@ pub struct World {
     /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
     pub(crate) is_checked: bool,
     /// Its regions were founded by a restore, so no operator founds them.
-    is_restored: bool,
+    pub(crate) is_restored: bool,
     /// How many of the shape's regions the cluster file lists. The rest have yet to be [added](Self::add_region).
     listed_regions: usize,
     settings_due_at: Time,

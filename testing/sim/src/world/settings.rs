@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use sennit_protocol::Input;
-use sennit_wire::{Origin, Principal, RegionSettings, Request, Response, SettingsRefusal, Time};
+use sennit_wire::{
+    BucketMismatch, Origin, Principal, RegionSettings, Request, Response, SettingsRefusal, Time,
+};
 
 use super::inject::OPERATOR;
 use super::{Event, World};
@@ -69,7 +71,8 @@ impl World {
         refusal.map_or(Ok(*settings), Err)
     }
 
-    /// Begins what `sennit admin mark-bucket` does, which is to repeat its order until the bucket has a marker.
+    /// Begins what `sennit admin mark-bucket` does, which is to repeat its order until the bucket has a marker, and is
+    /// not taken for an old copy.
     pub fn mark_bucket(&mut self, region: Origin) {
         trace!("region {region} is told to mark its bucket");
         self.send_to_all(region, Request::MarkBucket { id: 0 });
@@ -77,7 +80,10 @@ impl World {
     }
 
     pub(super) fn mark_bucket_unless_marked(&mut self, region: Origin) {
-        if !self.paths_of(region).iter().any(|path| path.ends_with("/identity")) {
+        let mut servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
+        let is_behind =
+            servers.any(|it| matches!(it.report().bucket.mismatch, Some((_, BucketMismatch::Behind))));
+        if is_behind || !self.paths_of(region).iter().any(|path| path.ends_with("/identity")) {
             self.mark_bucket(region);
         }
     }

@@ -1,0 +1,136 @@
+//! Whether a lane's log accounts for what the bucket has of that lane (O8 and O9).
+//!
+//! It takes one listing, since a manifest's name says enough:
+//!
+//! ```text
+//! GENERATION-INDEX-ID.MARKER.VERSIONS
+//! the record that it is as of, the bucket's marker then, and how many objects each origin's archive had taken
+//! ```
+//!
+//! Version 0.3 wrote no marker and no versions, and ignores them.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use sennit_wire::{Generation, Lane, Position, Stream};
+
+use super::writer::SECOND_COPY;
+use super::{Bucket, Marker, Object, RegionFolder, sortable};
+
+/// What a lane's committed state says that the bucket must look like.
+#[derive(Clone)]
+pub struct Expectation {
+    pub lane: Lane,
+    /// Whether a record is in the lane's log.
+    pub is_in_log: Arc<dyn Fn(Position) -> bool + Send + Sync>,
+    /// The [version](super::Archive::version) of each origin's archive.
+    pub versions: Vec<u64>,
+    /// The object that each stream took last, unless that is trimmed.
+    pub latest: Vec<(Stream, Object)>,
+    /// Whether to judge the lane's files of cutoffs too, of which there may be many.
+    pub lists_cutoffs: bool,
+}
+
+/// How a bucket compares with an [`Expectation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The log accounts for it. `manifest` is what the newest manifest under the present marker is as of.
+    Accounted { manifest: Option<Position> },
+    /// It has a file as of this record, which is not in the log.
+    Foreign(Position),
+    /// It lacks a committed object, and so does its manifest. A bucket that has lost an object still has the manifest.
+    Behind,
+}
+
+/// The name of a manifest, or of a file of cutoffs.
+struct LaneFile {
+    as_of: Position,
+    marker: Marker,
+    versions: Vec<u64>,
+}
+
+impl LaneFile {
+    fn parse(name: &str) -> Option<Self> {
+        let mut parts = name.trim_end_matches(SECOND_COPY).rsplit('-');
+        let tags = parts.next()?;
+        let (index, generation) = (parts.next()?.parse().ok()?, Generation(parts.next()?.parse().ok()?));
+        let (marker, versions) = Self::parse_tags(tags).unwrap_or_default();
+        Some(Self { as_of: Position { generation, index }, marker, versions })
+    }
+
+    fn parse_tags(tags: &str) -> Option<(Marker, Vec<u64>)> {
+        let (marker, versions) = tags.split_once('.')?.1.split_once('.')?;
+        let versions = versions.split('_').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        Some((Marker::Present(u32::from_str_radix(marker, 16).ok()?), versions))
+    }
+}
+
+impl Expectation {
+    pub(super) fn name_file(&self, as_of: Position, id: u64, marker: Marker) -> String {
+        let Marker::Present(marker) = marker else { unreachable!("O1: nothing is written without a marker") };
+        let versions = Vec::from_iter(self.versions.iter().map(u64::to_string)).join("_");
+        format!(
+            "{}-{}-{id:016x}.{marker:08x}.{versions}",
+            sortable(as_of.generation.0),
+            sortable(as_of.index)
+        )
+    }
+
+    /// Only reads. `marker` is the one that the bucket has now.
+    pub(super) fn survey(
+        &self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        marker: Marker,
+    ) -> io::Result<Standing> {
+        let cutoffs =
+            if self.lists_cutoffs { bucket.list(&folder.of_cutoffs(self.lane), "~")? } else { Vec::new() };
+        let mut names = bucket.list(&folder.of_manifests(self.lane), "~")?;
+        if let Some(as_of) = self.first_foreign(&names).or_else(|| self.first_foreign(&cutoffs)) {
+            return Ok(Standing::Foreign(as_of));
+        }
+        for (stream, object) in &self.latest {
+            if self.is_unnamed(&names, marker, *stream) && !exists(bucket, &folder.path_of(*stream, object))?
+            {
+                // A head may have named the object since the listing, and then trimmed it.
+                names = bucket.list(&folder.of_manifests(self.lane), "~")?;
+                if self.is_unnamed(&names, marker, *stream) {
+                    return Ok(Standing::Behind);
+                }
+            }
+        }
+        Ok(Standing::Accounted { manifest: under(marker, &names).map(|file| file.as_of).last() })
+    }
+
+    pub(super) fn first_foreign(&self, names: &[String]) -> Option<Position> {
+        let files = names.iter().filter_map(|name| LaneFile::parse(name));
+        files.map(|file| file.as_of).find(|as_of| !(self.is_in_log)(*as_of))
+    }
+
+    /// Whether there are manifests, and all are from before the stream's latest object. Those from before an operator
+    /// last marked the bucket do not count, which is how a bucket that was rolled back comes into use again.
+    fn is_unnamed(&self, names: &[String], marker: Marker, stream: Stream) -> bool {
+        let version = |versions: &[u64]| versions.get(usize::from(stream.origin.0)).copied().unwrap_or(0);
+        let named = under(marker, names).map(|file| version(&file.versions)).max();
+        named.is_some_and(|named| named < version(&self.versions))
+    }
+}
+
+/// The files that were written while the bucket had this marker, oldest first.
+fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = LaneFile> {
+    names.iter().filter_map(|name| LaneFile::parse(name)).filter(move |file| file.marker == marker)
+}
+
+fn exists(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
+    match bucket.get(path, Some(0..1)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+        _ => Ok(true),
+    }
+}
+
+impl fmt::Debug for Expectation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Expectation(lane {}, versions {:?})", self.lane, self.versions)
+    }
+}

@@ -1,0 +1,34 @@
+# A region destroyed a backup that was newer than its disks
+
+| | |
+|---|---|
+| Date | 2027-01-02 |
+| Severity | Critical: lost data |
+| Status | Fixed |
+
+**How it showed.** After three of five disks died, `status` advised an overrule. Before it a restore gave every entry, and after it none of that lane's. A region that was started from disk snapshots
+did the same. So did a copy of an old data folder, which also deleted the live region's objects by its old retention.
+
+**The cause.** A head deleted every manifest that was not of its own history. That was the fix for BUG-209, and it assumed that whoever is running is right.
+
+**The fix.** That deletion is gone. A manifest as of a record that the log lacks now stops every upload, deletion and eviction in the region ([O8](../docs/PROTOCOL.md#object-storage)), and `status` says so.
+All lanes stop, since a restore needs them all, and an intact lane's retention could otherwise empty the backup. BUG-209 stays fixed: such a bucket is never said to have everything.
+[The runbook](../docs/OPERATIONS.md#a-bucket-that-the-log-does-not-account-for) has the two ways on.
+
+**The tests.** `an_overruled_lane_stops_every_lane_from_changing_the_backup`, `a_region_on_old_disks_leaves_the_backup_alone_and_goes_on_with_a_new_bucket`, and mutants 314, 315 and 531.
+The simulator checks every manifest that is written, and seeds start restored clusters on old disks. `a_restore_gives_the_history_that_went_on` demanded the deletion. It now demands that the old backup stays, and
+makes its other checks of the new bucket.
+
+**The cost.**
+
+- A region that has lost uploaded records needs an operator, and a new bucket. Its disks fill meanwhile.
+- A node that has just started uploads nothing until every lane has served.
+- Each head lists its manifests every 5 s, before it commits an object, and before it writes a manifest. Each follower does after its lane commits one, at most once a second.
+- Inventories and reports have a new field at version 5. A manifest's name is longer, and 0.3.0 still reads it.
+
+**What is left.**
+
+- Until an upgrade is finalized, only the nodes that lead the lane know, so other lanes may go on.
+- A copy of a data folder whose log accounts for all of an idle region's bucket cannot be told from that region after a power cut. It takes the bucket, and the live region then stops using it and says so.
+  The runbook therefore gives such a copy read-only access.
+- Two histories that begin to write within the same few seconds may each get some lanes' manifests in before both stop. A restore does not notice that.

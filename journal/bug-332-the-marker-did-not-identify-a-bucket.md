@@ -1,0 +1,28 @@
+# The marker did not identify a bucket
+
+| | |
+|---|---|
+| Date | 2027-01-02 |
+| Severity | Critical: lost data |
+| Status | Fixed, but for a perfect copy |
+
+**How it showed.** Two restores to one prefix both succeeded, and the rehearsal's retention deleted the real history. Nodes that mounted an old copy of the bucket evicted to it, with `status` healthy.
+
+**The cause.** A restore looked only for manifests, which a cluster writes once it starts. A copy has the same marker as its original.
+
+**The fix.**
+
+- A restore writes its id into the new folder, and refuses one that has another's, or a marker without its own ([O10](../docs/PROTOCOL.md#object-storage)). Two clusters that share a prefix anyway meet O8.
+- A manifest's name says how many objects each stream had. A bucket that lacks a stream's latest object, and has no manifest that names it, is an old copy (O9). The region changes nothing there, and evicts nothing.
+  A bucket that has only lost the object still has the manifest, and is repaired as before.
+- In a folder, the region records the marker's inode and `ctime`. A marker at the same location in which both differ is a copy, even if it lacks nothing, and counts as absent.
+- `admin mark-bucket` takes either kind of copy into use, by writing a new marker.
+
+**The tests.** `a_second_restore_to_one_prefix_is_refused`, `a_copy_of_the_folder_is_taken_for_the_bucket_only_on_an_operators_word`, `nothing_is_evicted_to_an_old_copy_of_the_bucket`,
+`a_region_is_not_healthy_while_a_follower_sees_an_old_copy_of_the_bucket`, and mutant 532. Seeds roll buckets back.
+
+**The cost.** Moving a folder to a new file server under the same path needs `mark-bucket`. So does the loss of an object in the seconds between its commit and the next manifest. One node on an old copy stops the region's uploads.
+A failed restore must be run again with the same `--dir`, or with a new prefix. There are two new kinds of file in a bucket, which 0.3.0 ignores. Each job on a folder reads one more file.
+
+**What is left.** A block-level snapshot or an S3 replica that lacks nothing is the same as the original in every way that a node can see. If a lane's head sees it, the region uses it, and the original becomes the old copy.
+Any node that sees the original then says so. A bucket of 0.3.0 has neither protection until this version has written a manifest there.

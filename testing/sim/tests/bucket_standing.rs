@@ -1,0 +1,255 @@
+//! A region changes a bucket only if its log accounts for what is there: O8 to O10 of docs/PROTOCOL.md.
+
+use std::time::Duration;
+
+use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Shape, World};
+use sennit_storage::{MemoryBucket, MemoryDisk};
+use sennit_wire::{AdminCommand, Lane, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
+const SECOND: Duration = Duration::from_secs(1);
+const FOREIGN: &str = "has a backup that its log lacks";
+const OLD_COPY: &str = "is an old copy";
+
+/// The disks keep everything if `local_bytes` is None.
+fn world_with(mut shape: Shape, local_bytes: Option<u64>) -> World {
+    (shape.storage.has_bucket, shape.storage.local_bytes) = (true, local_bytes);
+    shape.tuning.upload_after = SECOND / 10;
+    World::healthy(shape)
+}
+
+/// By a client that then dies, so that it is no witness to these entries.
+fn append(world: &mut World, shard: u32, count: usize) -> Vec<AppendId> {
+    let session = world.new_session(EAST);
+    let one = |_| {
+        let append = world.append(session, &[shard]);
+        world.await_append(append).unwrap();
+        world.run_for(SECOND / 50);
+        append
+    };
+    let appends = (0..count).map(one).collect();
+    world.kill_client(world.client_of(session));
+    appends
+}
+
+fn is_backed_up(world: &World) -> bool {
+    let status = world.status();
+    status.healthy && status.regions[0].bucket.as_ref().is_some_and(|it| it.lag_ms == 0)
+}
+
+fn await_uploads(world: &mut World) {
+    world.outwait(|world| (!is_backed_up(world)).then(|| world.status().to_string()));
+}
+
+#[track_caller]
+fn assert_problem(world: &World, words: &str) {
+    assert!(world.status().problems.iter().any(|it| it.contains(words)), "{}", world.status());
+}
+
+#[track_caller]
+fn assert_same(bucket: &MemoryBucket, before: &MemoryBucket) {
+    let (now, then) = (bucket.objects().clone(), before.objects().clone());
+    let changed = now.keys().chain(then.keys()).find(|path| now.get(*path) != then.get(*path));
+    assert_eq!(changed, None, "the bucket was changed");
+}
+
+fn replace_contents(world: &mut World, contents: &MemoryBucket) {
+    *world.bucket().objects() = contents.objects().clone();
+}
+
+fn holders(world: &World, index: u64) -> usize {
+    let servers = world.nodes_of(EAST).into_iter().filter_map(|node| world.server(node));
+    servers.filter(|server| server.store().holds(STREAM, index..=index)).count()
+}
+
+fn tip(world: &World) -> u64 {
+    world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap().store().tip(STREAM).position.index
+}
+
+fn objects(world: &World) -> Vec<String> {
+    world.paths_of(EAST).into_iter().filter(|path| path.contains("/0/0/")).collect()
+}
+
+fn restored(world: &mut World, backup: &MemoryBucket) -> Vec<AppendId> {
+    assert!(world.restore_cluster(backup, EAST).unwrap().losses.is_empty());
+    await_uploads(world);
+    world.replay(EAST, &[0])
+}
+
+fn power_cut(world: &mut World) {
+    world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+}
+
+/// The simulator has one bucket, whatever its URL, so the new one's contents are put in its place.
+fn move_to(world: &mut World, contents: &MemoryBucket, is_copied: bool) {
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.change_settings(EAST, is_copied, |it| it.bucket = Some("s3://new".into())).unwrap();
+    replace_contents(world, contents);
+    world.set_bucket_fault(EAST, BucketFault::default());
+}
+
+/// BUG-331. The other lanes are intact, and their own manifests show nothing wrong.
+#[test]
+fn an_overruled_lane_stops_every_lane_from_changing_the_backup() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
+    let appends = append(&mut world, 0, 50);
+    await_uploads(&mut world);
+    let members = world.replicas(EAST, STREAM.lane);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.run_for(10 * SECOND);
+    for _ in 0..20 {
+        (0..5).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
+        world.run_for(SECOND / 5);
+    }
+    let backup = world.bucket().clone();
+    (0..4).for_each(|shard| drop(append(&mut world, shard, 20)));
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    world.mark_bucket(EAST);
+    world.run_for(10 * SECOND);
+    assert_same(world.bucket(), &backup);
+    assert_problem(&world, FOREIGN);
+    power_cut(&mut world);
+    world.run_for(10 * SECOND);
+    assert_same(world.bucket(), &backup);
+    assert_problem(&world, FOREIGN);
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// BUG-331. The way on is the runbook's: a new bucket, with a copy of the old one's objects if they are needed.
+#[test]
+fn a_region_on_old_disks_leaves_the_backup_alone_and_goes_on_with_a_new_bucket() {
+    for local_bytes in [None, Some(0)] {
+        let mut world = world_with(Shape::plain(1), local_bytes);
+        let early = append(&mut world, 0, 200);
+        await_uploads(&mut world);
+        let snapshots = world.back_up_region(EAST);
+        let late = append(&mut world, 0, 50);
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        let backup = world.bucket().clone();
+        world.roll_back(&snapshots);
+        world.run_for(5 * SECOND);
+        let first = tip(&world) + 1;
+        let other = append(&mut world, 0, 200);
+        assert_same(world.bucket(), &backup);
+        assert_problem(&world, FOREIGN);
+        assert_eq!(holders(&world, first), 3);
+
+        let new = backup.clone();
+        new.objects().retain(|path, _| local_bytes.is_some() && !path.contains("/manifests/"));
+        move_to(&mut world, &new, local_bytes.is_some());
+        await_uploads(&mut world);
+        let new = world.bucket().clone();
+        assert_eq!(restored(&mut world, &new), [early.clone(), other].concat());
+        assert_eq!(restored(&mut world, &backup), [early, late].concat());
+    }
+}
+
+/// BUG-332.
+#[test]
+fn nothing_is_evicted_to_an_old_copy_of_the_bucket() {
+    for has_power_cut in [false, true] {
+        let mut world = world_with(Shape::plain(1), Some(0));
+        let mut appends = append(&mut world, 0, 20);
+        await_uploads(&mut world);
+        let copy = world.bucket().clone();
+        appends.extend(append(&mut world, 0, 20));
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        world.nodes_of(EAST).into_iter().for_each(|node| world.give_bucket(node, copy.clone()));
+        if has_power_cut {
+            power_cut(&mut world);
+        }
+        world.run_for(if has_power_cut { 5 * SECOND } else { Duration::ZERO });
+        let first = tip(&world) + 1;
+        appends.extend(append(&mut world, 0, 200));
+        assert_eq!(holders(&world, first), 3);
+        assert_problem(&world, OLD_COPY);
+
+        world.take_other_buckets();
+        await_uploads(&mut world);
+        assert_eq!(world.replay(EAST, &[0]), appends);
+        let backup = world.bucket().clone();
+        assert_eq!(restored(&mut world, &backup), appends);
+    }
+}
+
+/// BUG-332. A follower that evicts nothing has no other reason to look.
+#[test]
+fn a_region_is_not_healthy_while_a_follower_sees_an_old_copy_of_the_bucket() {
+    let mut world = world_with(Shape::of(&[5], 1, 1), None);
+    append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let (copy, epoch_head) = (world.bucket().clone(), world.replicas(EAST, Lane(1))[0]);
+    let follower = *world.replicas(EAST, STREAM.lane)[1..].iter().find(|it| **it != epoch_head).unwrap();
+    append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.give_bucket(follower, copy);
+    append(&mut world, 0, 20);
+    world.run_for(10 * SECOND);
+    assert_problem(&world, OLD_COPY);
+    world.take_other_buckets();
+    await_uploads(&mut world);
+    world.finish();
+}
+
+/// BUG-332 and BUG-337.
+#[test]
+fn a_bucket_that_was_rolled_back_is_filled_again_on_an_operators_word() {
+    let mut world = world_with(Shape::plain(1), None);
+    let mut appends = append(&mut world, 0, 600);
+    await_uploads(&mut world);
+    let copy = world.bucket().clone();
+    appends.extend(append(&mut world, 0, 20));
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    world.roll_back_bucket(EAST, &copy);
+    world.run_for(6 * SECOND);
+    assert_problem(&world, OLD_COPY);
+    assert_same(world.bucket(), &copy);
+    world.mark_bucket(EAST);
+    await_uploads(&mut world);
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// BUG-333 and BUG-337. The scrub would take minutes to come to the object.
+#[test]
+fn a_missing_object_is_not_forgotten_in_a_power_cut_or_a_move() {
+    for is_moved in [false, true] {
+        let mut world = world_with(Shape::plain(1), Some(0));
+        append(&mut world, 0, 1500);
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        let path = objects(&world)[100].clone();
+        world.harm_object(&path, ObjectHarm::Delete);
+        match is_moved {
+            true => {
+                let copy = world.bucket().clone();
+                move_to(&mut world, &copy, true);
+                world.run_for(SECOND / 100);
+            }
+            false => power_cut(&mut world),
+        }
+        assert!(!world.run_at_most(10 * SECOND, is_backed_up), "{}", world.status());
+        assert_problem(&world, "has lost");
+        world.put_back_objects();
+        await_uploads(&mut world);
+    }
+}
+
+/// BUG-337.
+#[test]
+fn lost_manifests_are_written_again_within_seconds() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 0, 10);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    world.bucket().objects().retain(|path, _| !path.contains("/0/manifests/"));
+    world.run_for(6 * SECOND);
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}
