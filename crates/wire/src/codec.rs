@@ -443,6 +443,17 @@ impl Rope {
         &self.0
     }
 
+    /// Up to `max_bytes` from `offset` on.
+    pub fn part(&self, mut offset: usize, mut max_bytes: usize) -> Self {
+        let slices = self.0.iter().filter_map(|piece| {
+            let start = offset.min(piece.len());
+            let bytes = max_bytes.min(piece.len() - start);
+            (offset, max_bytes) = (offset - start, max_bytes - bytes);
+            (bytes > 0).then(|| piece.slice(start..start + bytes))
+        });
+        Self(slices.collect())
+    }
+
     /// It copies nothing if there is only one piece, as there is after decoding.
     pub fn into_bytes(self) -> Bytes {
         if let [only] = &self.0[..] { only.clone() } else { self.0.concat().into() }

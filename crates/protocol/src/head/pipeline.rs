@@ -278,7 +278,7 @@ impl Pipeline {
     pub fn catch_up(
         &mut self,
         ctx: &mut NodeContext,
-        log: &Log,
+        log: &mut Log,
         node: NodeId,
         theirs: &LogStatus,
         catch_ups: u32,

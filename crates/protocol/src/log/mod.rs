@@ -2,6 +2,7 @@
 //!
 //! A head adds to it through a [`RecordBuilder`], which stamps entries from the lane's [clock].
 
+mod catch_up_parts;
 mod clock;
 mod key_fetch;
 mod pending;
@@ -15,6 +16,7 @@ use sennit_wire::{
     Stream, Wire,
 };
 
+pub(crate) use self::catch_up_parts::CatchUpParts;
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
@@ -40,6 +42,7 @@ pub(crate) struct Log {
     /// The trims that a member has told of, which may be newer than the state's.
     heard_trims: PerOrigin<Index>,
     fetcher: RunFetcher,
+    pub parts: CatchUpParts,
 }
 
 impl Log {
@@ -48,9 +51,17 @@ impl Log {
         recovered: Option<RecoveredLane>,
         ctx: &NodeContext,
     ) -> Result<Self, Malformed> {
-        let (state, heard_trims, fetcher) = Default::default();
-        let mut log =
-            Self { lane, state, commit_seen: 0, diverged: false, verified: None, heard_trims, fetcher };
+        let (state, heard_trims, fetcher, parts) = Default::default();
+        let mut log = Self {
+            lane,
+            state,
+            commit_seen: 0,
+            diverged: false,
+            verified: None,
+            heard_trims,
+            fetcher,
+            parts,
+        };
         if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
@@ -294,7 +305,7 @@ impl Log {
     }
 
     pub fn send_catch_up(
-        &self,
+        &mut self,
         ctx: &mut NodeContext,
         to: NodeId,
         generation: Generation,
@@ -307,6 +318,9 @@ impl Log {
         let has_tip = shared.is_some()
             || theirs.committed >= tip.position.index
             || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
+        if !has_tip && let Some(offer) = self.parts.repeat_offer(to, generation) {
+            return self.send(ctx, to, generation, offer);
+        }
         let catch_up = CatchUp {
             generation_history: self.state.generation_history.clone(),
             tip,
@@ -314,7 +328,8 @@ impl Log {
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
             admitted: self.admitted_histories(ctx),
         };
-        self.send(ctx, to, generation, ReplicationMessage::CatchUp(Box::new(catch_up)));
+        let message = self.parts.begin(ctx, to, generation, catch_up);
+        self.send(ctx, to, generation, message);
     }
 
     /// Takes the state and nothing uncommitted, so that this node can hold and verify the lane's old records.

@@ -49,6 +49,24 @@ pub enum ReplicationMessage {
         body: Option<Bytes>,
     },
     Retention(RetentionMessage),
+    /// Takes the place of a `CatchUp` whose state is large.
+    #[wire(since = 5)]
+    CatchUpPart(CatchUpPart),
+    #[wire(since = 5)]
+    CatchUpPartRequest {
+        id: u64,
+        offset: u64,
+    },
+}
+
+/// Some of an encoded [`CatchUp`]. One with no bytes offers it.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct CatchUpPart {
+    /// Drawn at random for each catch-up.
+    pub id: u64,
+    pub total_bytes: u64,
+    pub offset: u64,
+    pub bytes: Rope,
 }
 
 /// Asks a follower whose acks have stopped whether it has lost a record. It is sent behind those records on the same

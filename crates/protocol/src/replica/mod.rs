@@ -229,6 +229,18 @@ impl Replica {
                 ReplicationMessage::CommitInfo(Box::new(log.commit_info(ctx))),
             ),
             (ReplicationMessage::CommitInfo(info), Role::Idle) => log.handle_commit_info(ctx, *info),
+            (ReplicationMessage::CatchUpPartRequest { id, offset }, _) => {
+                if let Some(part) = log.parts.handle_request(ctx, from, id, offset) {
+                    log.send(ctx, from, generation, part);
+                }
+            }
+            (ReplicationMessage::CatchUpPart(part), _) => match log.parts.handle_part(ctx, from, part) {
+                Some(body @ ReplicationMessage::CatchUp(_)) => {
+                    self.handle(ctx, from, ReplicaMessage { generation, body })
+                }
+                Some(request) => log.send(ctx, from, generation, request),
+                None => {}
+            },
             (ReplicationMessage::KeyRunRequest(name), _) => log.send_key_run(ctx, from, generation, name),
             (ReplicationMessage::KeyRun { name, body }, _) => log.handle_key_run(&mut ctx.store, name, body),
             (ReplicationMessage::Retention(message), _) => self.handle_retention(ctx, from, message),
@@ -311,7 +323,7 @@ impl Replica {
             "R3: lane {lane} has a sealed role"
         );
         if let Role::Recovering(recovery) = &mut self.role
-            && let Some(head) = recovery.advance(ctx, &self.log)
+            && let Some(head) = recovery.advance(ctx, &mut self.log)
         {
             self.role = Role::Head(Box::new(head));
         }
@@ -326,6 +338,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
+        self.log.parts.tick(ctx);
         self.log.tick_keys(ctx, self.generation);
         match &mut self.role {
             Role::Idle => self.query_commits(ctx),

@@ -83,7 +83,7 @@ impl Recovery {
     }
 
     /// Becomes the head once this replica's own log is known to be complete.
-    pub fn advance(&mut self, ctx: &mut NodeContext, log: &Log) -> Option<Head> {
+    pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Head> {
         let mine = log.status(ctx);
         self.handle_status(ctx.now, ctx.me.node, mine.clone());
         let (holder, best) = self.best();

@@ -20,6 +20,7 @@ mod inventory;
 mod keys;
 mod lane;
 mod paged_map;
+mod paged_queue;
 mod retention;
 mod seeded_map;
 mod successions;

@@ -34,7 +34,7 @@ const ROW_WEIGHT: usize = 16;
 pub const MAX_OPEN_WEIGHT: usize = 1 << 16;
 
 /// Only a checksum stands between a page and its reader, as with a record's changes.
-const SOUND: &str = "a replica writes only valid pages";
+pub const SOUND: &str = "a replica writes only valid pages";
 
 pub trait Row: Wire + Clone {
     /// Whether version 4 encodes it as a page does.

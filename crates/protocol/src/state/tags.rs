@@ -3,19 +3,20 @@
 //! Every replica keeps a [`TagLog`]: a queue of the newest tags that were written, which costs a
 //! follower no lookup. Only the head builds a [`TagIndex`] over it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use rustc_hash::FxHashMap;
 use sennit_wire::{Guard, Lane, Refusal, Shard, Stamp, Tag, Tagging, Wire};
 
 use super::agreements::Attempt;
+use super::paged_queue::PagedQueue;
 use super::seeded_map::SeededMap;
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct TagLog {
     /// In the order that they were logged, which for atomic entries is not quite stamp order.
-    recent: VecDeque<(Tag, Stamp)>,
+    recent: PagedQueue<(Tag, Stamp)>,
     /// Each shard's newest stamp that has left `recent`. It is an entry of that very shard, so a reader
     /// can always get past it, however quiet the shard is.
     evicted: BTreeMap<Shard, Stamp>,
@@ -64,8 +65,8 @@ impl TagLog {
             TagChange::Release(coordinator, attempt) => drop(self.reserved.remove(&(coordinator, attempt))),
             TagChange::Write { tags, stamp, capacity } => {
                 let excess = self.excess(&tags, capacity);
-                self.recent.extend(tags.into_iter().map(|tag| (tag, stamp)));
-                for (tag, stamp) in self.recent.drain(..excess) {
+                tags.into_iter().for_each(|tag| self.recent.push_back((tag, stamp)));
+                for (tag, stamp) in std::iter::from_fn(|| self.recent.pop_front()).take(excess) {
                     let evicted = self.evicted.entry(tag.shard).or_default();
                     *evicted = stamp.max(*evicted);
                 }
@@ -91,7 +92,8 @@ pub(crate) struct TagIndex {
 impl TagIndex {
     pub fn of(log: &TagLog) -> Self {
         let mut index = Self::default();
-        log.recent.iter().for_each(|(tag, stamp)| index.raise(*tag, *stamp));
+        index.newest.reserve(log.recent.len());
+        log.recent.iter().for_each(|(tag, stamp)| index.raise(tag, stamp));
         log.reserved.values().for_each(|tagging| index.locks.add(tagging));
         index
     }
@@ -104,9 +106,9 @@ impl TagIndex {
                 self.locks.remove(&log.reserved[&(*coordinator, *attempt)])
             }
             TagChange::Write { tags, stamp, capacity } => {
-                for (tag, evicted) in log.recent.range(..log.excess(tags, *capacity)) {
-                    if self.newest.get(tag) == Some(evicted) {
-                        self.newest.remove(tag);
+                for (tag, evicted) in log.recent.iter().take(log.excess(tags, *capacity)) {
+                    if self.newest.get(&tag) == Some(&evicted) {
+                        self.newest.remove(&tag);
                     }
                 }
                 tags.iter().for_each(|tag| self.raise(*tag, *stamp));

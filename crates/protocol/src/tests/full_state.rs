@@ -2,17 +2,22 @@
 //!
 //! The *work* of an encoding is the bytes that it makes afresh. Those that it shares cost the protocol thread nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use sennit_storage::Scratch;
 use sennit_wire::{
-    Append, AppendId, Encoder, Epoch, Lane, Origin, PROTOCOL_VERSION, Principal, Sequence, Stamp,
-    WRITER_WINDOW, Wire, WriterId,
+    Append, AppendId, Encoder, Epoch, Lane, NodeId, Origin, PROTOCOL_VERSION, Principal, Sequence, Shard,
+    Stamp, Tag, WRITER_WINDOW, Wire, WriterId,
 };
 
+use super::process::{Effect, Event, Process, announcement, cluster, member, open, place};
 use super::requests::batch;
 use crate::config::Tuning;
-use crate::state::{AppendOutcome, Change, LaneState};
+use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest};
+use crate::messages::{Message, ReplicaMessage};
+use crate::state::{AppendOutcome, Change, ClusterMap, LaneState, Member, TagChange, TagLog};
+use crate::timeouts::TICK;
 
 const ME: Principal = Principal(0x1234_5678_9abc_def0);
 
@@ -121,4 +126,137 @@ fn many_names_with_all_of_their_numbers_are_little_work() {
 fn numbers_that_rise_evenly_take_no_room() {
     let bytes = Filler::new().names(100, WRITER_WINDOW, 1).state.to_versioned_bytes(PROTOCOL_VERSION).len();
     assert!(bytes <= 100 * 200, "{bytes} bytes");
+}
+
+#[test]
+fn a_full_queue_of_tags_is_little_work() {
+    let (mut filler, capacity) = (Filler::new(), Tuning::default().remembered_tags);
+    for _ in 0..capacity + 1000 {
+        let (tags, stamp) = (vec![Tag { shard: Shard(0), hash: filler.random.u64(..) }], filler.stamp());
+        filler.apply(Change::Tags(TagChange::Write { tags, stamp, capacity }));
+    }
+    assert_is_little_work(&filler.state);
+}
+
+/// One lane, whose first head wrote a full state to its disk as release 0.3.0 would have, and was then restarted.
+struct FullLane {
+    nodes: Vec<Process>,
+    map: ClusterMap,
+    queue: VecDeque<(u16, Event)>,
+    largest_message_bytes: usize,
+    parts: usize,
+    /// In a hundred: how many offers, parts and requests for parts are lost, and how many are repeated or overtaken.
+    faults: u32,
+    random: fastrand::Rng,
+}
+
+impl FullLane {
+    fn new(filler: Filler, faults: u32) -> Self {
+        let cluster = cluster(3, 1);
+        let start = |node| Process::start(&cluster, member(node, 0), Default::default()).0;
+        let (nodes, map, queue) = ((0..3).map(start).collect(), ClusterMap::default(), VecDeque::new());
+        let mut lane =
+            Self { nodes, map, queue, largest_message_bytes: 0, parts: 0, faults, random: filler.random };
+        lane.place(vec![member(0, 0)]);
+
+        let state = LaneState { dedup: filler.state.dedup, ..lane.state(0).clone() };
+        let disk = lane.nodes[0].disk.clone();
+        let (mut store, _) = open(&cluster, NodeId(0), &disk);
+        store.checkpoint(vec![(Lane(0), Bytes::new())]);
+        store.install(Lane(0), *lane.nodes[0].server.parts().0.tip(Lane(0)), state.to_bytes());
+        while let Some(job) = store.poll_job() {
+            store.handle_done(job.run(&disk, &mut Scratch::default())).unwrap();
+        }
+        lane.nodes[0] = Process::start(&cluster, member(0, 1), disk).0;
+        lane
+    }
+
+    fn state(&mut self, node: usize) -> &LaneState {
+        &self.nodes[node].server.parts().1[0].log().state
+    }
+
+    /// Returns once the new generation has committed a record.
+    fn place(&mut self, members: Vec<Member>) {
+        let head = usize::from(members[0].node.0);
+        place(&mut self.map, Lane(0), members);
+        self.queue.extend((0..3).map(|node| (node, announcement(&self.map))));
+        for _ in 0..1000 {
+            while let Some((node, event)) = self.queue.pop_front() {
+                self.happen(node, event);
+            }
+            let generation = self.map.lanes[0].generation();
+            if self.nodes[head].server.parts().0.tip(Lane(0)).position.generation == generation {
+                self.map.lanes[0].confirm(generation);
+                return;
+            }
+            self.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+        }
+        panic!("the generation never opened");
+    }
+
+    fn happen(&mut self, node: u16, event: Event) {
+        for effect in self.nodes[usize::from(node)].step(event) {
+            let Effect::Send(to, message @ Message::Replica(..)) = effect else { continue };
+            let bytes = message.to_versioned_rope(PROTOCOL_VERSION).len();
+            self.largest_message_bytes = self.largest_message_bytes.max(bytes);
+            let is_of_parts = matches!(
+                &message,
+                Message::Replica(_, ReplicaMessage { body: CatchUpPart(_) | CatchUpPartRequest { .. }, .. })
+            );
+            self.parts += usize::from(is_of_parts && bytes > 100);
+            let delivery = (to.0, Event::Peer(NodeId(node), message));
+            if is_of_parts && self.random.u32(..100) < self.faults {
+                self.queue.push_front(delivery.clone());
+            }
+            if !is_of_parts || self.random.u32(..100) >= self.faults {
+                self.queue.push_back(delivery);
+            }
+        }
+        if self.nodes[usize::from(node)].has_jobs() {
+            self.queue.push_back((node, Event::Sync));
+        }
+    }
+}
+
+#[test]
+fn a_new_head_and_a_new_follower_get_a_large_state_in_small_messages() {
+    for faults in [0, 30] {
+        let filler = Filler::new().names(600, WRITER_WINDOW, 1 << 30);
+        let (table, bytes) =
+            (filler.state.dedup.to_bytes(), filler.state.to_versioned_rope(PROTOCOL_VERSION).len());
+        let mut lane = FullLane::new(filler, faults);
+        lane.place(vec![member(1, 0), member(2, 0)]);
+        assert!((1..3).all(|node| lane.state(node).dedup.to_bytes() == table));
+        assert!(lane.largest_message_bytes <= 2 << 20, "a message had {} bytes", lane.largest_message_bytes);
+        assert!(faults > 0 || lane.parts == 2 * bytes.div_ceil(1 << 20), "{} parts were sent", lane.parts);
+    }
+}
+
+/// Appends wait while a checkpoint or a new member's state is written, and a lane waits while that state is sent.
+#[test]
+#[ignore = "open bug: BUG-361"]
+fn open_bug_a_checkpoint_does_not_grow_with_the_numbers_of_named_writers() {
+    let bytes = |names| {
+        Filler::new().names(names, WRITER_WINDOW, 1000).state.to_versioned_rope(PROTOCOL_VERSION).len()
+    };
+    let (few, many) = (bytes(300), bytes(1200));
+    assert!(many < few + MAX_WORK_BYTES, "{few} bytes became {many}");
+}
+
+#[test]
+#[ignore = "open bug: BUG-361"]
+fn open_bug_a_checkpoint_does_not_grow_with_writers_and_their_receipts() {
+    let bytes = Filler::new().writers(81_000, 16).state.to_versioned_rope(PROTOCOL_VERSION).len();
+    assert!(bytes <= 2 * MAX_WORK_BYTES, "it has {bytes} bytes");
+}
+
+/// A sixteenth of the shards of a full catalogue.
+#[test]
+#[ignore = "open bug: BUG-361"]
+fn open_bug_tables_with_a_row_for_each_shard_are_little_work() {
+    let mut filler = Filler::new();
+    let shards: BTreeMap<_, _> = (0..640_000).map(|shard| (Shard(shard), filler.stamp())).collect();
+    filler.state.tags = TagLog::having_forgotten(shards.clone());
+    filler.state.retention.raise_explicit_cutoffs([(Origin(0), shards)].into());
+    assert_is_little_work(&filler.state);
 }

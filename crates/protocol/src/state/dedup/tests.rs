@@ -203,3 +203,17 @@ fn many_quiet_principals_share_what_is_spared_and_take_nothing_from_a_busy_one()
     }
     assert!((5400 - 639..=5400).all(|tick| writers.lookup(ME, &lone(tick)) == stamped(tick)));
 }
+
+#[test]
+fn lanes_that_fill_together_do_not_forget_in_one_step() {
+    let first_pass = |lane| {
+        let mut writers = DedupTable::default();
+        (1..).find(|tick| {
+            let stamp = Stamp::new(Epoch(1), *tick, Lane(lane), Origin(0));
+            writers.record(&AppendOutcome::new(ME, &lone(*tick), stamp, None), 1024);
+            assert!(writers.writers.len() as u64 >= 1024.min(*tick));
+            writers.writers_forgotten > Stamp::ZERO
+        })
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..16).map(first_pass)).len(), 16);
+}
