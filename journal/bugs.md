@@ -744,3 +744,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).
 - **BUG-331, critical.** [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
 - **BUG-332, critical.** [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).
+- **BUG-383, high** (memory). [An HTTP follower held 150 MB that no pool counted, and outlived its token](bug-383-a-follower-holds-hundreds-of-megabytes.md).

@@ -1,8 +1,7 @@
-"""Each HTTP follower can hold hundreds of MB, where SECURITY.md says "a few MiB". A node admits 256 of them.
+"""One HTTP follower can hold hundreds of MB.
 
-A reader has a cursor for each part of its bookmark, each cursor fetches at least one record, and no pool counts those.
-A follower that does not read is never polled, so it has no timeout, and outlives the revocation of its token.
-The script stops opening followers once the node has grown by LIMIT_MB. Nothing in the node would stop it there.
+A reader has a cursor for each part of its bookmark, and each cursor fetches at least one record. The node counts those
+cursors, and so admits only a few such followers, but it does not bound what one of them holds.
 """
 from hostile_cluster import *
 
@@ -24,6 +23,8 @@ def open_bug_http_followers_take_gigabytes():
             connection = dev.connection("east-1")
             connection.request("GET", f"/v1/follow?shards=0-{SHARDS - 1}&bookmark={bookmark}", headers={"Authorization": "Bearer " + reader})
             response = connection.getresponse()
+            if response.status == 429 and followers:
+                break
             assert response.status == 200, response.read()
             followers.append((connection, response))  # It reads no further.
             time.sleep(1)
@@ -31,8 +32,4 @@ def open_bug_http_followers_take_gigabytes():
         grown = megabytes(pid) - before
         print(f"{len(followers)} followers, with a bookmark of {len(bookmark)} bytes: the node grew from {before} MB by {grown} MB,")
         print(f"which is {grown // len(followers)} MB each.")
-        dev.must("token", "revoke", "reader")
-        time.sleep(40)
-        pools = [line for line in dev.http("east-1", "GET", "/metrics")[1].decode().splitlines() if line.startswith("sennit_pool_used") and "http" in line]
-        print(f"40 s after their token was revoked, the node has {megabytes(pid)} MB, and its pools say:", *pools, sep="\n")
         return grown / len(followers) > 32

@@ -74,6 +74,8 @@ pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
 pub const HTTP_CALLER_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often a connection's token is checked. It is closed at the second failure, so a caller that reads is told why first.
+pub const HTTP_REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
 /// How long a request may take. Most proxies wait longer, so the caller gets our answer and not theirs.
 pub const HTTP_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A handler that has not answered by now is dropped. It is longer than the timeouts of an append's steps together.

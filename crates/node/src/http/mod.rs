@@ -15,7 +15,7 @@ mod read;
 mod snapshots;
 mod topics;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -46,7 +46,9 @@ use crate::net::handshakes::{self, HandshakeSlot};
 use crate::resources::file_limit;
 use crate::shared::Shared;
 use crate::shared::pool::{Permit, Pool};
-use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, TOKENS_RELOAD_INTERVAL};
+use crate::timeouts::{
+    HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, HTTP_REVOCATION_INTERVAL, TOKENS_RELOAD_INTERVAL,
+};
 
 pub const THREAD_NAME: &str = "http";
 
@@ -145,6 +147,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
     let permit = RefCell::new(None::<Permit>);
+    let latest_token = Cell::new(None);
     let service = service_fn(|mut request: Request<_>| {
         let caller = HttpCaller::identify(&state, request.headers(), &abort).and_then(|caller| {
             if let Some(filter) = &state.cross_site {
@@ -161,6 +164,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
             }
             Ok(caller)
         });
+        latest_token.set(caller.as_ref().ok().map(|caller| caller.authorization.fingerprint));
         let is_stranger = caller.is_err() || permit.borrow().is_none();
         // A snapshot may be of any size. Each piece of it has a timeout of its own.
         let is_upload = request.method() == Method::PUT && request.uri().path().starts_with("/v1/snapshots/");
@@ -185,5 +189,21 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
     server.timer(TokioTimer::new()).header_read_timeout(HTTP_CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     // A page must not be copied out of the buffer that holds its permits.
     server.writev(true);
-    Abortable::new(server.serve_connection(TokioIo::new(socket), service), eviction).await.ok();
+    // A response that its caller does not take is never polled, and so cannot itself notice a revocation.
+    let revocation = async {
+        let mut revoked = None;
+        loop {
+            sleep(HTTP_REVOCATION_INTERVAL).await;
+            let now_revoked = latest_token.get().filter(|token| !state.shared.tokens.is_valid(token));
+            if std::mem::replace(&mut revoked, now_revoked).is_some_and(|before| Some(before) == now_revoked)
+            {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = Abortable::new(server.serve_connection(TokioIo::new(socket), service), eviction) => {}
+        () = revocation => {}
+    }
 }

@@ -233,3 +233,46 @@ async fn strangers_from_one_address_are_closed_and_do_not_hold_up_the_listen_que
     };
     assert!(idlers.iter().filter(is_open).count() <= 1024);
 }
+
+#[tokio::test]
+async fn a_follower_that_does_not_read_is_closed_when_its_token_is_revoked() {
+    let (fixture, hog) = node_and_hog("none", "all").await;
+    // JSON spells each of these bytes with six, so the kernel cannot take them all.
+    for _ in 0..12 {
+        success(Port::of(&fixture, "east-1", &fixture.admin).append("shards=0", vec![1; MIB])).await;
+    }
+    let mut follower = Raw::http(&fixture, &hog, "GET /v1/follow?shards=0", 0).await;
+    assert_eq!(follower.status().await, 200);
+    eventually(async || metric(&fixture, "sennit_pool_used", "http_body_bytes").await > 0).await;
+    fixture.revoke("hog");
+    eventually(async || metric(&fixture, "sennit_pool_used", "http_connections").await <= 1).await;
+    eventually(async || metric(&fixture, "sennit_pool_used", "http_readers").await == 0).await;
+}
+
+#[tokio::test]
+async fn the_parts_of_a_followers_bookmark_count_as_readers() {
+    use sennit_wire::{Bookmark, BookmarkPart, Epoch, Lane, Origin, ShardSet, Stamp};
+
+    let (fixture, hog) = node_and_hog("none", "all").await;
+    let client = fixture.client("east", &fixture.admin).await;
+    let admin = Port::of(&fixture, "east-1", &fixture.admin);
+    success(admin.request(reqwest::Method::PUT, "/v1/topics/wide?shards=128")).await;
+    let parts =
+        ShardSet::from(&client.topic("wide").await.unwrap()).known_shards().zip(1..).map(|(shard, tick)| {
+            let mut part = BookmarkPart { shards: vec![(shard, shard)], ..BookmarkPart::default() };
+            part.began[Origin(0)] = Stamp::new(Epoch(1), tick, Lane(0), Origin(0));
+            part
+        });
+    let bookmark = Bookmark::from_parts(fixture.cluster.id, parts).unwrap();
+    let (request, mut held) = (format!("GET /v1/follow?topic=wide&bookmark={bookmark}"), Vec::new());
+    loop {
+        let mut follower = Raw::http(&fixture, &hog, &request, 0).await;
+        match follower.status().await {
+            200 => held.push(follower),
+            status => break assert_eq!(status, 429),
+        }
+        assert!(held.len() <= 8, "each of these followers can hold 128 entries");
+    }
+    assert!(!held.is_empty());
+    assert_others_are_served(&fixture).await;
+}

@@ -107,7 +107,7 @@ impl Raw {
         loop {
             if let Front::Message(message) = frame::take(&mut self.received, frame::MAX_FRAME_BYTES).unwrap()
             {
-                return Some(T::from_bytes(message).unwrap());
+                return Some(T::from_bytes_at(message, PROTOCOL_VERSION).unwrap());
             }
             patiently(self.stream.read_buf(&mut self.received)).await.ok().filter(|bytes| *bytes > 0)?;
         }

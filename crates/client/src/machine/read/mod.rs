@@ -137,6 +137,10 @@ impl ReaderCore {
         self.mailbox
     }
 
+    pub fn extra_cursors(&self) -> usize {
+        self.merge.local.len().saturating_sub(self.lanes.len()) * usize::from(self.merge.origins)
+    }
+
     /// The place just after the last entry that was taken.
     pub fn bookmark(&self) -> Bookmark {
         self.bookmark.clone().simplified()
