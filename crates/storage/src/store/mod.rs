@@ -319,7 +319,10 @@ impl Store {
             self.version
         );
         self.version = version;
-        self.writer.put_meta(&MetaRecord::Version(version));
+        // Before the first checkpoint there is nowhere to write it, and that checkpoint's label will have it.
+        if self.writer.open_segment().is_some() {
+            self.writer.put_meta(&MetaRecord::Version(version));
+        }
     }
 
     /// The region's settings as this node last learned them, which may have been before it started.

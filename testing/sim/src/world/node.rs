@@ -121,12 +121,13 @@ impl World {
         }
         trace!("n{id} starts");
         let (identity, cluster) = (self.identity(id), self.cluster_file(self.region_of(id)));
+        let is_new = !self.is_restored && !self.checks.commits.has_any(identity.origin);
         let node = &mut self.nodes[usize::from(id.0)];
         // A monotonic clock begins anywhere, and a real one begins at zero with its process.
         node.clock_lead = self.random.up_to(ms(100_000));
         node.is_silent = false;
         let now = node.clocks(self.now);
-        let (store, recovered) = match Store::open(
+        let (mut store, recovered) = match Store::open(
             &node.disk,
             identity,
             self.shape.node_storage(),
@@ -136,6 +137,10 @@ impl World {
             Ok(opened) if !node.disk.is_dead() => opened,
             opened => return self.exit(id, &opened.err()),
         };
+        // A new cluster begins at the newest version, as `admin found` arranges.
+        if is_new && store.version() < PROTOCOL_VERSION {
+            store.raise_version(PROTOCOL_VERSION);
+        }
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
         let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
         node.process = Some(Process {
@@ -156,9 +161,7 @@ impl World {
         self.checks.record_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
         // An operator repeats the order until a lane has committed a record, and never after that.
-        let is_new = !self.is_restored && !self.checks.commits.has_any(self.region_of(id));
         if self.node(id).role == NodeRole::Impostor || is_new {
-            self.give_order(id, AdminCommand::Finalize(PROTOCOL_VERSION));
             self.give_order(id, AdminCommand::Found);
         }
         self.notify(Notice::Recovering { node: id, moments: 1 });
