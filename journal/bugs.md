@@ -745,3 +745,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-331, critical.** [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
 - **BUG-332, critical.** [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).
 - **BUG-383, high** (memory). [An HTTP follower held 150 MB that no pool counted, and outlived its token](bug-383-a-follower-holds-hundreds-of-megabytes.md).
+- **BUG-315, critical** (loss). [A trim behind a snapshot deleted entries that a group had yet to process](bug-315-a-trim-behind-a-snapshot-passed-groups.md).
+- **BUG-316, critical** (loss). [A state machine trimmed behind a snapshot that it could not decode](bug-316-a-snapshot-could-not-be-decoded.md).
+- **BUG-317, critical** (loss). [The guide's counter lost orders in a long outage](bug-317-the-guides-counter-lost-orders.md).
+- **BUG-318, critical** (loss). [A member did not go back after some of its own errors](bug-318-a-member-did-not-go-back-after-its-own-errors.md).
+- **BUG-319, critical** (loss). [Ctrl-C in a Python read dropped a whole batch](bug-319-ctrl-c-dropped-a-batch.md).
+- **BUG-344, high** (wrong answer). [`update` swallowed an exception from `apply`](bug-344-an-update-swallowed-a-failure-of-apply.md).
+- **BUG-367, high** (stall). [A forked Python child could hang for ever](bug-367-a-forked-child-hung.md).
+- **BUG-368, high** (stall). [An HTTP member that had gone back got only empty batches](bug-368-an-http-member-got-only-empty-batches.md).
+- **BUG-385, high** (security). [A stranger's group stopped an administrator's trim](bug-385-a-strangers-group-stopped-a-trim.md).
+- **BUG-410, high** (wrong answer). [A member with an end could stop before it, after a commit whose outcome was unknown](bug-410-a-member-ended-early.md).

@@ -6,7 +6,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 None is known that breaks a promise. These can surprise:
 
-- A trim behind a snapshot overtakes a group whose `_group.NAME` its token may not read, or that the region has yet to hear of. The group is told `Trimmed`; the trim's caller is not told.
 - A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 
@@ -22,8 +21,8 @@ None is known that breaks a promise. These can surprise:
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
-- Any token that may create a group can name another's topic in it, and so hold back an administrator's `snapshot trim` until the group is deleted. The trim does not say which group held it.
-- A forged record can stop its own group or snapshot name for good, as with the last generation or a floor that nothing covers. Other names are unaffected.
+- A forged record can stop its own snapshot name for good, as with a floor that nothing covers. Other names are unaffected.
+- Any token's group keeps a token that may not read it from trimming behind snapshots ([BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md)).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - An append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why. The SDK refuses such an append before it is sent ([192](192-lanes-know-which-topics-exist.md)).
 - Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.

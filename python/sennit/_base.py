@@ -2,13 +2,15 @@
 
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Generic, TypeAlias, TypeVar
 
 from . import _native
 from ._native import Snapshot
+from .errors import SnapshotError
 
 Shards: TypeAlias = int | _native.Topic | Iterable[int | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
@@ -183,11 +185,23 @@ class SnapshotWriter:
 @dataclass(eq=False, repr=False)
 class SnapshotReader:
     _native: _native.SnapshotReader
+    _is_broken: bool = False
 
     @property
     def snapshot(self) -> Snapshot:
         """What is being loaded. Its bookmark is the place to read on from."""
         return self._native.snapshot()
+
+    @contextmanager
+    def _breaks_on_error(self) -> Iterator[None]:
+        """A call that fails may have dropped pieces, and the rest alone would still pass the checksum."""
+        if self._is_broken:
+            raise SnapshotError("an earlier read of this snapshot failed or was interrupted; load it again", True)
+        try:
+            yield
+        except BaseException as error:
+            self._is_broken |= not isinstance(error, GeneratorExit)
+            raise
 
 
 @dataclass(eq=False, repr=False)

@@ -8,13 +8,14 @@ from __future__ import annotations
 
 import asyncio
 import json
-from collections.abc import AsyncIterator, Callable, Generator, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
 from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
+from .errors import SennitError
 
 __all__ = [
     "Client",
@@ -183,7 +184,10 @@ class Session(_base.Session):
         return None if reader is None else SnapshotReader(reader)
 
     async def trim_behind_snapshot(self, name: str, shards: Shards) -> Snapshot | None:
-        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot."""
+        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot.
+
+        Its `left_for` names the groups that the trim stopped at. If it cannot tell what they need, it raises SnapshotError.
+        """
         return await _finish(self._native.trim_behind_snapshot(name, shards))
 
     async def state_machine(
@@ -243,6 +247,7 @@ class Pending(_base.Pending):
         return ready[0] if (ready := task.peek()) else (yield from _finish(task).__await__())
 
 
+# Each read puts back what Ctrl-C keeps it from returning, as in `sennit.blocking`.
 class Reader(_base.Reader):
     """An asynchronous iterator of entries. It ends at an error that is not retryable."""
 
@@ -250,42 +255,81 @@ class Reader(_base.Reader):
         return self
 
     async def __anext__(self) -> Entry:
-        for entry in await _finish(self._native.take(False)):
-            return entry
+        task = self._native.take(False)
+        try:
+            for entry in await _finish(task):
+                return entry
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
         raise StopAsyncIteration
 
     async def batch(self) -> list[Entry]:
         """Waits for an entry, and returns all that are ready: none at the end."""
-        return await _finish(self._native.take(True))
+        task = self._native.take(True)
+        try:
+            return await _finish(task)
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
 
 
 class Member(_base.Member):
     """A member of a consumer group, and an asynchronous iterator of its shards' entries.
 
     After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    The next commit covers every entry that it has returned, so call `rewind` if you drop work for any other reason.
     """
 
     def __aiter__(self) -> Member:
         return self
 
     async def __anext__(self) -> Entry:
-        for entry in await _finish(self._native.take(1)):
-            return entry
+        task = self._native.take(1)
+        try:
+            for entry in await _finish(task):
+                return entry
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
         raise StopAsyncIteration
 
     async def batch(self, *, limit: int = 1000) -> list[Entry]:
         """Waits for an entry, and returns up to `limit` that are ready: none at the end."""
-        return await _finish(self._native.take(limit))
+        task = self._native.take(limit)
+        try:
+            return await _finish(task)
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
 
     async def commit(self) -> None:
         """Stores the place after every entry that it has returned. If this fails, they come again."""
         await _finish(self._native.commit())
 
-    async def commit_with(
+    def commit_with(
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
-    ) -> Stamp:
+    ) -> Coroutine[Any, Any, Stamp]:
         """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
-        return await _finish(self._native.commit_with(shards, data, key, _base.pairs(headers)))
+
+        async def commit() -> Stamp:
+            try:
+                return await _finish(self._native.commit_with(shards, data, key, _base.pairs(headers)))
+            except Exception:
+                self.rewind()
+                raise
+
+        # This is outside the coroutine, which may be cancelled before it begins.
+        self._native.expect_result()
+        return commit()
 
     async def leave(self) -> None:
         """Hands its shards to the other members at once. It commits nothing."""
@@ -317,11 +361,13 @@ class SnapshotReader(_base.SnapshotReader):
     """
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        while (piece := await _finish(self._native.take())) is not None:
-            yield piece
+        with self._breaks_on_error():
+            while (piece := await _finish(self._native.take())) is not None:
+                yield piece
 
     async def read_to_end(self) -> bytes:
-        return b"".join([piece async for piece in self])
+        with self._breaks_on_error():
+            return b"".join([piece async for piece in self])
 
 
 class StateMachine(_base.StateMachine[State]):
@@ -367,12 +413,12 @@ _waiters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictio
 async def _finish(task: Task[_T]) -> _T:
     loop, number = asyncio.get_running_loop(), id(task)
     waiters = _waiters.get(loop) or _waiters.setdefault(loop, _Waiters(loop))
-    while (output := task.poll(waiters.bell, number)) is None:
-        future = waiters.futures[number] = loop.create_future()
-        try:
+    try:
+        while (output := task.poll(waiters.bell, number)) is None:
+            future = waiters.futures[number] = loop.create_future()
             await future
-        except BaseException:
-            waiters.futures.pop(number, None)
-            task.cancel()
-            raise
+    except BaseException:
+        task.cancel()
+        waiters.futures.pop(number, None)
+        raise
     return output[0]

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from . import _base
 from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Entry, Snapshot, Stamp, Topic
+from .errors import SennitError
 
 
 def connect(
@@ -180,7 +181,10 @@ class Session(_base.Session):
         return None if reader is None else SnapshotReader(reader)
 
     def trim_behind_snapshot(self, name: str, shards: Shards) -> Snapshot | None:
-        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot."""
+        """In this region, trims these shards behind the newest snapshot, but not past their groups. Returns that snapshot.
+
+        Its `left_for` names the groups that the trim stopped at. If it cannot tell what they need, it raises SnapshotError.
+        """
         return self._native.trim_behind_snapshot(name, shards).wait()
 
     def state_machine(
@@ -249,6 +253,8 @@ class Pending(_base.Pending):
         return self._native.outcome().wait(timeout)
 
 
+# Ctrl-C can be raised after a native read has taken its entries, so each read puts them back (src/handout.rs).
+# No helper may do that for it, since Ctrl-C can be raised as the helper returns too.
 class Reader(_base.Reader):
     """An iterator of entries. It fetches only a bounded way ahead, and ends at an error that is not retryable."""
 
@@ -256,32 +262,61 @@ class Reader(_base.Reader):
         return self
 
     def __next__(self) -> Entry:
-        for entry in self._native.take(False).wait():
-            return entry
+        task = self._native.take(False)
+        try:
+            for entry in task.wait():
+                return entry
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
         raise StopIteration
 
     def batch(self, timeout: float | None = None) -> list[Entry]:
         """Waits for an entry, and returns all that are ready: none at the end. TimeoutError loses nothing."""
-        return self._native.take(True).wait(timeout)
+        task = self._native.take(True)
+        try:
+            return task.wait(timeout)
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
 
 
 class Member(_base.Member):
     """A member of a consumer group, and an iterator of its shards' entries.
 
     After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    The next commit covers every entry that it has returned, so call `rewind` if you drop work for any other reason.
     """
 
     def __iter__(self) -> Member:
         return self
 
     def __next__(self) -> Entry:
-        for entry in self._native.take(1).wait():
-            return entry
+        task = self._native.take(1)
+        try:
+            for entry in task.wait():
+                return entry
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
         raise StopIteration
 
     def batch(self, timeout: float | None = None, *, limit: int = 1000) -> list[Entry]:
         """Waits for an entry, and returns up to `limit` that are ready: none at the end."""
-        return self._native.take(limit).wait(timeout)
+        task = self._native.take(limit)
+        try:
+            return task.wait(timeout)
+        except SennitError:
+            raise
+        except BaseException:
+            self._native.put_back(task)
+            raise
 
     def commit(self) -> None:
         """Stores the place after every entry that it has returned. If this fails, they come again."""
@@ -291,7 +326,12 @@ class Member(_base.Member):
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
     ) -> Stamp:
         """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
-        return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()
+        self._native.expect_result()
+        try:
+            return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()
+        except Exception:
+            self.rewind()
+            raise
 
     def leave(self) -> None:
         """Hands its shards to the other members at once. It commits nothing."""
@@ -323,11 +363,13 @@ class SnapshotReader(_base.SnapshotReader):
     """
 
     def __iter__(self) -> Iterator[bytes]:
-        while (piece := self._native.take().wait()) is not None:
-            yield piece
+        with self._breaks_on_error():
+            while (piece := self._native.take().wait()) is not None:
+                yield piece
 
     def read_to_end(self) -> bytes:
-        return b"".join(self)
+        with self._breaks_on_error():
+            return b"".join(self)
 
 
 class StateMachine(_base.StateMachine[State]):
@@ -348,7 +390,8 @@ class StateMachine(_base.StateMachine[State]):
 
         If one has, it catches up and asks again. `decide` must not change the state. To append nothing, it returns
         None, and so does this, or it raises. `keys` must name all that it relies on, and each needs one region that
-        decides on it. At most one entry is appended. After OutcomeUnknown or Ctrl-C, that one may have been.
+        decides on it. At most one entry is appended. After OutcomeUnknown, Ctrl-C or an exception from `apply` or
+        `decode`, that one may have been.
         """
         return self._native.update(_base.key_list(keys), decide).wait()
 

@@ -204,7 +204,7 @@ impl Session {
         threads.task(async move {
             let options = GroupOptions { start, until, max_idle: max_idle.0 };
             let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
-            Ok(Member(Exclusive::new(member, session.client(), threads)))
+            Ok(Member::new(Exclusive::new(member, session.client(), threads)))
         })
     }
 
@@ -253,8 +253,8 @@ impl Session {
         self.1.task(StateMachine::open(session, name, topic, application, options, self.1))
     }
 
-    fn context(&self) -> String {
-        self.0.context().to_string()
+    fn context(&self) -> PyResult<String> {
+        self.1.check().map(|()| self.0.context().to_string())
     }
 
     fn trim(&self, shards: Shards, before: &str) -> PyResult<Task> {
@@ -309,8 +309,8 @@ impl Writer {
         Session(self.0.session(), self.1)
     }
 
-    fn context(&self) -> String {
-        self.0.context().to_string()
+    fn context(&self) -> PyResult<String> {
+        self.1.check().map(|()| self.0.context().to_string())
     }
 }
 

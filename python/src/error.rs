@@ -1,7 +1,8 @@
 //! The SDK's errors as the exceptions of `sennit/errors.py`.
 
 use pyo3::exceptions::PyValueError;
-use pyo3::{PyErr, import_exception};
+use pyo3::import_exception;
+use pyo3::prelude::*;
 use sennit::{AppendError, KeyedError, Refusal};
 
 use crate::value::Stamp;
@@ -81,6 +82,15 @@ pub fn from_state(error: sennit::StateError) -> PyErr {
     match error {
         sennit::StateError::NoKeys => PyValueError::new_err(error.to_string()),
         sennit::StateError::Application(raised) => *raised.downcast().expect("only Python's functions fail"),
+        sennit::StateError::AfterAppend { stamp, error } => {
+            let raised = from_state(sennit::StateError::Application(error));
+            let note = stamp.map_or("may be in the log".into(), |stamp| format!("is in the log, as {stamp}"));
+            // Python 3.10 has no notes.
+            Python::attach(|py| {
+                raised.value(py).call_method1("add_note", (format!("the update's entry {note}"),)).ok();
+            });
+            raised
+        }
         sennit::StateError::Snapshot(error) => from_snapshot(error),
         sennit::StateError::Read(error) => from_read(error),
         sennit::StateError::Append(error) => from_append(error),

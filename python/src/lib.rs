@@ -5,6 +5,7 @@
 mod client;
 mod error;
 mod group;
+mod handout;
 mod reader;
 mod snapshot;
 mod state_machine;

@@ -1,16 +1,17 @@
 //! A reader that can be asked for its bookmark, or closed, while someone else waits on it.
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use sennit::{Bookmark, Client, Until};
+use sennit::{Bookmark, Client, ReadError, Until};
 
 use crate::error;
+use crate::handout::Handout;
 use crate::task::{Task, Threads};
 use crate::value::Entry;
 
@@ -21,14 +22,22 @@ pub struct Reader {
     threads: Threads,
 }
 
-enum State {
+struct State {
+    source: Source,
+    handout: Handout<ReadError>,
+    /// The place just before the handout.
+    before: Bookmark,
+}
+
+enum Source {
     Open { reader: sennit::Reader, client: Client, waiting: Option<Waker> },
     Closed(Box<Bookmark>),
 }
 
 impl Reader {
     pub fn new(reader: sennit::Reader, client: Client, threads: Threads) -> Self {
-        Self { state: Arc::new(Mutex::new(State::Open { reader, client, waiting: None })), threads }
+        let (before, source) = (reader.bookmark(), Source::Open { reader, client, waiting: None });
+        Self { state: Arc::new(Mutex::new(State { source, handout: Handout::default(), before })), threads }
     }
 }
 
@@ -40,50 +49,76 @@ impl Reader {
             return Err(PyRuntimeError::new_err("another thread or task is waiting on this reader"));
         }
         let state = self.state.clone();
+        state.lock().handout.begin_read();
         self.threads.task(poll_fn(move |context| state.lock().poll_entries(context, batch)))
+    }
+
+    /// Ends the last `take`, and has the next give again whatever that gave.
+    fn put_back(&self, task: &Task) {
+        task.cancel();
+        self.state.lock().handout.put_back();
     }
 
     fn resume(&self, follow: bool) -> PyResult<()> {
         self.threads.check()?;
-        if let State::Open { reader, waiting, .. } = &mut *self.state.lock() {
+        if let State { source: Source::Open { reader, waiting, .. }, handout, .. } = &mut *self.state.lock() {
             reader.resume(if follow { Until::Forever } else { Until::End });
+            if handout.is_error() {
+                *handout = Handout::default();
+            }
             waiting.take().into_iter().for_each(Waker::wake);
         }
         Ok(())
     }
 
     fn bookmark(&self) -> String {
-        self.state.lock().bookmark().to_string()
+        let state = self.state.lock();
+        let after = state.source.bookmark();
+        if !state.handout.has_more() {
+            return after.to_string();
+        }
+        let mut place = state.before.clone();
+        for stamp in state.handout.given() {
+            place.delivered[stamp.origin()] = stamp;
+            place.anchors.0[stamp.origin()] = after.anchors.0[stamp.origin()];
+        }
+        place.simplified().to_string()
     }
 
     fn close(&self) {
-        let mut state = self.state.lock();
-        let closed = State::Closed(state.bookmark().into());
-        if let State::Open { waiting: Some(waker), .. } = std::mem::replace(&mut *state, closed) {
+        let source = &mut self.state.lock().source;
+        let closed = Source::Closed(source.bookmark().into());
+        if let Source::Open { waiting: Some(waker), .. } = std::mem::replace(source, closed) {
             waker.wake();
         }
     }
 }
 
-impl State {
+impl Source {
     fn bookmark(&self) -> Bookmark {
         match self {
             Self::Open { reader, .. } => reader.bookmark(),
             Self::Closed(bookmark) => Bookmark::clone(bookmark),
         }
     }
+}
 
-    fn poll_entries(&mut self, context: &mut Context<'_>, batch: bool) -> Poll<PyResult<Vec<Entry>>> {
-        let Self::Open { reader, client, waiting } = self else { return Poll::Ready(Ok(Vec::new())) };
-        // The SDK's calls lose nothing when they are dropped, so each poll can make a new one.
-        let polled = match batch {
-            true => pin!(reader.next_batch()).poll(context),
-            false => pin!(reader.next()).poll(context).map_ok(|entry| vec![entry]),
+impl State {
+    fn poll_entries(&mut self, context: &mut Context<'_>, batch: bool) -> Poll<PyResult<Vec<Py<Entry>>>> {
+        let Source::Open { reader, client, waiting } = &mut self.source else {
+            return Poll::Ready(Ok(Vec::new()));
         };
-        *waiting = polled.is_pending().then(|| context.waker().clone());
-        polled.map(|entries| {
-            let entries = entries.transpose().map_err(error::from_read)?.unwrap_or_default();
-            Ok(Python::attach(|py| entries.iter().map(|entry| Entry::new(py, entry, client)).collect()))
-        })
+        if !self.handout.has_more() {
+            let polled = reader.poll_output(context);
+            *waiting = polled.is_pending().then(|| context.waker().clone());
+            ready!(polled);
+            self.before = reader.bookmark();
+            let outcome = match batch {
+                true => reader.next_batch().now_or_never(),
+                false => reader.next().now_or_never().map(|next| Some(next?.map(|entry| vec![entry]))),
+            };
+            self.handout = Handout::new(outcome.expect("the reader has output"), client)?;
+        }
+        Poll::Ready(self.handout.give(if batch { usize::MAX } else { 1 }).map_err(error::from_read))
     }
 }

@@ -29,13 +29,16 @@ pub struct Snapshot {
     sha256: String,
     #[pyo3(get)]
     time: SystemTime,
+    /// From a trim behind it: the consumer groups whose places that stopped at.
+    #[pyo3(get)]
+    left_for: Vec<String>,
 }
 
 impl Snapshot {
     pub fn new(snapshot: sennit::Snapshot, client: &Client) -> Self {
-        let sennit::Snapshot { name, stamp, bookmark, bytes, sha256, time } = snapshot;
+        let sennit::Snapshot { name, stamp, bookmark, bytes, sha256, time, left_for } = snapshot;
         let (origin, bookmark) = (client.region_name(stamp.origin()), bookmark.to_string());
-        Self { name, origin, stamp, bookmark, bytes, sha256, time }
+        Self { name, origin, stamp, bookmark, bytes, sha256, time, left_for }
     }
 }
 

@@ -7,19 +7,24 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use sennit::{Functions, StateOptions};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::error::from_state;
 use crate::snapshot::Snapshot;
 use crate::task::{Exclusive, Task, Threads};
 use crate::value::{Data, Entry, Stamp};
 
-/// The state is held apart from the machine, so that it can be looked at while a task waits for entries.
-#[derive(Clone)]
-struct State(Arc<Mutex<Py<PyAny>>>);
+type State = Py<PyAny>;
 
-impl State {
-    fn get(&self, py: Python<'_>) -> Py<PyAny> {
-        self.0.lock().clone_ref(py)
+/// The machine's state as of its last call. It is held apart, so that it can be looked at while a task waits for entries.
+#[derive(Clone)]
+struct Shown(Arc<Mutex<State>>);
+
+impl Shown {
+    /// A restore replaces the state with another object.
+    fn set(&self, state: &State) {
+        // Dropping the old state can run Python code, so that is done outside the lock.
+        let _old = Python::attach(|py| std::mem::replace(&mut *self.0.lock(), state.clone_ref(py)));
     }
 }
 
@@ -27,7 +32,7 @@ impl State {
 pub type Application = (Py<PyAny>, Py<PyAny>, Py<PyAny>, Py<PyAny>);
 
 #[pyclass(frozen, module = "sennit._native")]
-pub struct StateMachine(Exclusive<sennit::StateMachine<State>>, State);
+pub struct StateMachine(Exclusive<sennit::StateMachine<State>>, Shown);
 
 impl StateMachine {
     pub async fn open(
@@ -38,57 +43,58 @@ impl StateMachine {
         options: StateOptions,
         threads: Threads,
     ) -> PyResult<Self> {
-        let state = State(Arc::new(Mutex::new(initial)));
-        let (client, held) = (session.client().clone(), state.clone());
+        let client = session.client().clone();
         let functions = Functions::<State> {
             apply: Box::new(move |state, entry| {
-                Python::attach(|py| {
-                    match apply.call1(py, (state.get(py), Entry::new(py, entry, &client)))? {
-                        nothing if nothing.is_none(py) => Ok(()),
-                        _ => {
-                            Err(PyTypeError::new_err("apply must change the state in place, and return None")
-                                .into())
-                        }
+                Python::attach(|py| match apply.call1(py, (&*state, Entry::new(py, entry, &client)))? {
+                    nothing if nothing.is_none(py) => Ok(()),
+                    _ => {
+                        Err(PyTypeError::new_err("apply must change the state in place, and return None")
+                            .into())
                     }
                 })
             }),
             encode: Box::new(move |state| {
-                Python::attach(|py| Ok(encode.call1(py, (state.get(py),))?.extract::<Data>(py)?.0))
+                Python::attach(|py| Ok(encode.call1(py, (state,))?.extract::<Data>(py)?.0))
             }),
             decode: Box::new(move |bytes| {
-                let decoded = Python::attach(|py| decode.call1(py, (PyBytes::new(py, bytes),)))?;
-                // Dropping the old state can run Python code, so that is done outside the lock.
-                let _old = std::mem::replace(&mut *held.0.lock(), decoded);
-                Ok(held.clone())
+                Ok(Python::attach(|py| decode.call1(py, (PyBytes::new(py, bytes),)))?)
             }),
         };
-        let machine = sennit::StateMachine::open(&session, &name, &topic, state.clone(), functions, options);
-        Ok(Self(Exclusive::new(machine.await.map_err(from_state)?, session.client(), threads), state))
+        let machine = sennit::StateMachine::open(&session, &name, &topic, initial, functions, options);
+        let machine = machine.await.map_err(from_state)?;
+        let shown = Shown(Arc::new(Mutex::new(Python::attach(|py| machine.state().clone_ref(py)))));
+        Ok(Self(Exclusive::new(machine, session.client(), threads), shown))
+    }
+
+    fn lock(&self) -> PyResult<OwnedMutexGuard<sennit::StateMachine<State>>> {
+        self.0.lock().inspect(|machine| self.1.set(machine.state()))
     }
 }
 
 #[pymethods]
 impl StateMachine {
     fn state(&self, py: Python<'_>) -> Py<PyAny> {
-        self.1.get(py)
+        self.lock().ok();
+        self.1.0.lock().clone_ref(py)
     }
 
     fn catch_up(&self) -> PyResult<Task> {
-        let mut machine = self.0.lock()?;
+        let mut machine = self.lock()?;
         self.0.threads.task(async move { machine.catch_up().await.map(drop).map_err(from_state) })
     }
 
     fn follow(&self) -> PyResult<Task> {
-        let mut machine = self.0.lock()?;
+        let mut machine = self.lock()?;
         self.0.threads.task(async move { machine.follow().await.map(drop).map_err(from_state) })
     }
 
     fn update(&self, keys: Vec<Data>, decide: Py<PyAny>) -> PyResult<Task> {
-        let mut machine = self.0.lock()?;
+        let (mut machine, shown) = (self.lock()?, self.1.clone());
         // The reason for making no entry is None, or what `decide` raised.
         let decide = move |state: &State| {
-            let decided =
-                Python::attach(|py| decide.call1(py, (state.get(py),))?.extract::<Option<Data>>(py));
+            shown.set(state);
+            let decided = Python::attach(|py| decide.call1(py, (state,))?.extract::<Option<Data>>(py));
             decided.map_err(Some)?.map(|data| data.0).ok_or(None)
         };
         self.0.threads.task(async move {
@@ -100,7 +106,7 @@ impl StateMachine {
     }
 
     fn save_snapshot(&self) -> PyResult<Task> {
-        let (mut machine, client) = (self.0.lock()?, self.0.client.clone());
+        let (mut machine, client) = (self.lock()?, self.0.client.clone());
         self.0.threads.task(async move {
             Ok(Snapshot::new(machine.save_snapshot().await.map_err(from_state)?, &client))
         })

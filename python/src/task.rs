@@ -144,7 +144,7 @@ impl Task {
         self.poll_with(Waker::noop())
     }
 
-    fn cancel(&self) {
+    pub fn cancel(&self) {
         drop(self.take());
     }
 }

@@ -192,7 +192,7 @@ impl Stamp {
 /// One entry, as a reader gives it.
 #[pyclass(frozen, module = "sennit")]
 pub struct Entry {
-    stamp: sennit::Stamp,
+    pub stamp: sennit::Stamp,
     /// The name of the region that it was appended in.
     #[pyo3(get)]
     origin: String,

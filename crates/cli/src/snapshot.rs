@@ -76,10 +76,14 @@ impl Snapshot {
                 let shards = shards.resolve(&client).await?;
                 let snapshot = found(&name, session.trim_behind_snapshot(&name, shards).await?)?;
                 if !json {
-                    println!(
-                        "trimmed {} behind this snapshot, but for what a consumer group has yet to commit:",
-                        client.region_name(client.origin())
-                    );
+                    let region = client.region_name(client.origin());
+                    match snapshot.left_for.join(", ").as_str() {
+                        "" => println!("trimmed {region} behind this snapshot:"),
+                        groups => println!(
+                            "trimmed {region} behind this snapshot, but only as far as these consumer groups have \
+                             committed: {groups}"
+                        ),
+                    }
                 }
                 print(&client, &snapshot, json)
             }

@@ -455,8 +455,8 @@ impl TopicError {
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum GroupError {
     #[error(
-        "this member was replaced on some of its shards, so nothing since its last commit was stored; \
-         discard that work, and read on"
+        "this member was replaced on some of its shards, or went back after a failure, so nothing since its last \
+         commit was stored; discard that work, and read on"
     )]
     Replaced,
     #[error(
@@ -566,8 +566,18 @@ pub enum SnapshotError {
     Append(AppendError),
     #[error(transparent)]
     Trim(TrimError),
-    #[error("the trim could not learn how far the consumer groups have read: {0}")]
-    Group(GroupError),
+    #[error("no entry was trimmed, since the place of the consumer group {name} is not known: {error}")]
+    Group { name: String, error: GroupError },
+    #[error(
+        "no entry was trimmed, since the consumer group {0} may need it and the token may not look; \
+         grant reading _group.{0}, or all"
+    )]
+    GroupForbidden(String),
+    #[error(
+        "no entry was trimmed, since {0} has not been heard from and may have a consumer group that needs it; \
+         try again, or see `sennit status`"
+    )]
+    RegionUnheard(String),
 }
 
 /// Wraps an error, unless it is for want of a grant. Its own message would not say which topic the token lacks.
@@ -591,18 +601,19 @@ impl SnapshotError {
     /// Whether to save, load or trim again, from the beginning.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Superseded | Self::Interrupted => true,
+            Self::Superseded | Self::Interrupted | Self::RegionUnheard(_) => true,
             Self::Bookmark(error) => error.is_retryable(),
             Self::Topic(error) => error.is_retryable(),
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_passing(),
             Self::Trim(error) => error.is_retryable(),
-            Self::Group(error) => error.is_retryable(),
+            Self::Group { error, .. } => error.is_retryable(),
             Self::TooManyPlaces
             | Self::BadName
             | Self::Behind
             | Self::OtherShards
             | Self::Damaged
+            | Self::GroupForbidden(_)
             | Self::Forbidden => false,
         }
     }
@@ -620,6 +631,11 @@ pub enum StateError {
     NoKeys,
     #[error("the state could not be applied to, encoded or decoded: {0}")]
     Application(ApplicationError),
+    /// It has the entry's stamp, if that is known. Either way, it counts as [unknown](Self::is_unknown).
+    #[error(
+        "the update's entry is or may be in the log, but the state could not then be applied to or decoded: {error}"
+    )]
+    AfterAppend { stamp: Option<Stamp>, error: ApplicationError },
     #[error(transparent)]
     Snapshot(#[from] SnapshotError),
     #[error(transparent)]
@@ -635,13 +651,13 @@ impl StateError {
             Self::Snapshot(error) => error.is_retryable(),
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_retryable(),
-            Self::NoKeys | Self::Application(_) => false,
+            Self::NoKeys | Self::Application(_) | Self::AfterAppend { .. } => false,
         }
     }
 
     /// Whether an update's entry may be in the log, now or later. It is there at most once.
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Self::Append(AppendError::Unknown(_)))
+        matches!(self, Self::Append(AppendError::Unknown(_)) | Self::AfterAppend { .. })
     }
 }
 

@@ -58,6 +58,9 @@ pub struct SnapshotJson {
     pub sha256: String,
     /// In RFC 3339.
     pub time: String,
+    /// See [`Snapshot::left_for`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub left_for: Vec<String>,
 }
 
 impl SnapshotJson {
@@ -70,6 +73,7 @@ impl SnapshotJson {
             bytes: snapshot.bytes,
             sha256: snapshot.sha256.clone(),
             time: humantime::format_rfc3339_millis(snapshot.time).to_string(),
+            left_for: snapshot.left_for.clone(),
         }
     }
 }

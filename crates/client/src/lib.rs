@@ -38,6 +38,7 @@ mod driver;
 mod error;
 mod group;
 pub mod json;
+mod lossless;
 pub mod machine;
 mod metadata;
 mod options;

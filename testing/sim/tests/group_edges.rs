@@ -8,7 +8,10 @@ use sennit::{
     Topic, Until,
 };
 use sennit_sim::{Party, Process, Shape, World};
-use sennit_wire::{BookmarkPart, Epoch, Lane, Origin, Ranges, Response, Shard, Stamp, TopicId, Wire};
+use sennit_wire::{
+    BookmarkPart, Epoch, Generation, Lane, Origin, Position, Ranges, ReadAnswer, Response, Shard, Stamp,
+    TopicId, Wire,
+};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -265,6 +268,176 @@ fn a_forged_plan_is_passed_over_unless_it_is_sound() {
             assert_eq!(client.describe_group("billing").await.map(|it| it.members.len()).ok(), members);
             client.session().append(&orders(&client).await, "order").await.unwrap();
             assert_eq!(join(&client, Start::Beginning).await.next().await.unwrap().unwrap().data, "order");
+        });
+    }
+}
+
+/// A member of a group on `orders`, which has the entries "first" and "second". It has been given the first.
+fn member_with_an_order(until: Until) -> (World, Process, Member) {
+    let (mut world, process) = start(1);
+    let member = run(&mut world, &process, async move |client| {
+        let (session, topic) = (client.session(), orders(&client).await);
+        session.append(&topic, "first").await.unwrap();
+        session.append(&topic, "second").await.unwrap();
+        let options = GroupOptions { until, ..GroupOptions::default() };
+        let mut member = session.join_group("billing", &topic, options).await.unwrap();
+        assert_eq!(member.next().await.unwrap().unwrap().data, "first");
+        member
+    });
+    (world, process, member)
+}
+
+/// Reads on after retryable errors, as the guide's workers do. None is the end.
+async fn next_order(member: &mut Member) -> Option<String> {
+    loop {
+        match member.next().await? {
+            Ok(order) => return Some(String::from_utf8_lossy(&order.data).into()),
+            Err(error) => assert!(error.is_retryable(), "{error}"),
+        }
+    }
+}
+
+fn cut_off(world: &mut World, process: &Process) {
+    let party = Party::Client(process.id);
+    world.drop_messages(move |it| it.to == party);
+}
+
+#[test]
+fn a_member_does_not_read_on_past_its_work_after_another_call_of_its_client_has_timed_out() {
+    for call in ["open", "read", "append"] {
+        let (mut world, process, mut member) = member_with_an_order(Until::Forever);
+        let mut results = run(&mut world, &process, async |client| {
+            client.session().read([RESULTS], Start::Beginning, Until::End).await.unwrap()
+        });
+        cut_off(&mut world, &process);
+        run(&mut world, &process, async move |client| match call {
+            "open" => drop(client.session().read([RESULTS], Start::End, Until::End).await.unwrap_err()),
+            "read" => drop(results.next().await.unwrap().unwrap_err()),
+            _ => drop(client.session().append(RESULTS, "note").await.unwrap_err()),
+        });
+        world.clear_filter();
+        let next = run(&mut world, &process, async move |_| next_order(&mut member).await);
+        assert_eq!(next.as_deref(), Some("first"), "{call}");
+    }
+}
+
+#[test]
+fn a_member_goes_back_after_a_retryable_error_of_its_own_read() {
+    let (mut world, process) = start(1);
+    let mut member = run(&mut world, &process, async |client| {
+        let (session, topic) = (client.session(), orders(&client).await);
+        for number in 0..100 {
+            session.append(&topic, format!("{number:<50000}").repeat(10)).await.unwrap();
+        }
+        let options = GroupOptions { until: Until::End, ..GroupOptions::default() };
+        let mut member = session.join_group("billing", &topic, options).await.unwrap();
+        member.next().await.unwrap().unwrap();
+        member
+    });
+    let (party, shard) = (Party::Client(process.id), member.shards()[0]);
+    // Only the pages of its input are lost, so its heartbeats go on.
+    world.drop_messages(move |it| match it.response() {
+        Some(Response::Read { answer: ReadAnswer::Page(page), .. }) => {
+            it.to == party && page.bytes() > 10_000
+        }
+        Some(Response::PagePart { .. }) => it.to == party,
+        _ => false,
+    });
+    let mut member = run(&mut world, &process, async move |_| {
+        while member.next().await.expect("the read fails first").is_ok() {}
+        member
+    });
+    world.clear_filter();
+    run(&mut world, &process, async move |_| {
+        assert_eq!(member.commit().await, Err(GroupError::Replaced), "it committed work that was discarded");
+        assert_eq!((&next_order(&mut member).await.unwrap()[..2], member.shards()), ("0 ", vec![shard]));
+    });
+}
+
+#[test]
+fn an_entry_comes_again_if_its_result_is_refused_or_cancelled_before_it_is_sent() {
+    let unknown = TopicId::of("unknown").unwrap().shard(0);
+    for fate in ["refused", "cancelled", "never polled"] {
+        let (mut world, process, mut member) = member_with_an_order(Until::Forever);
+        run(&mut world, &process, async move |_| {
+            match fate {
+                "refused" => drop(member.commit_with([unknown], "result").await.unwrap_err()),
+                "cancelled" => assert!(member.commit_with([unknown], "result").now_or_never().is_none()),
+                _ => drop(member.commit_with([RESULTS], "result")),
+            }
+            assert_eq!(next_order(&mut member).await.as_deref(), Some("first"), "{fate}");
+        });
+    }
+}
+
+/// The commit lands after the member has taken a new id, so its old id is heard from, and still owns the shard.
+#[test]
+fn a_member_does_not_end_because_its_own_former_id_seems_to_own_its_shards() {
+    let (mut world, process, mut member) = member_with_an_order(Until::End);
+    cut_off(&mut world, &process);
+    let mut member = run(&mut world, &process, async move |_| {
+        let outcome = member.commit_with([RESULTS], "result").await;
+        assert!(matches!(outcome, Err(GroupError::Append(AppendError::Unknown(_)))), "{outcome:?}");
+        member
+    });
+    world.clear_filter();
+    let next = run(&mut world, &process, async move |_| next_order(&mut member).await);
+    assert_eq!(next.as_deref(), Some("second"));
+}
+
+/// Each read over HTTP rewinds, and then waits for half a second.
+#[test]
+fn a_member_that_is_rewound_more_often_than_its_first_entry_takes_still_gets_it() {
+    let (mut world, process, mut member) = member_with_an_order(Until::Forever);
+    for _ in 0..100 {
+        let (next, rewound) = run(&mut world, &process, async move |_| {
+            member.rewind();
+            (member.next().now_or_never(), member)
+        });
+        if let Some(next) = next {
+            return assert_eq!(next.unwrap().unwrap().data, "first");
+        }
+        member = rewound;
+        world.run_for(ms(20));
+    }
+    panic!("each rewind began the read again");
+}
+
+#[test]
+fn a_group_can_be_joined_and_deleted_whatever_a_forged_record_says() {
+    let [topic, log] = ["orders", "_group.billing"].map(|name| TopicId::of(name).unwrap());
+    for forgery in ["last generation", "anchor", "start", "stamp"] {
+        let mut shape = Shape::plain(2);
+        shape.client.timeout = ms(2000);
+        let mut world = World::healthy(shape);
+        let process = world.new_process(EAST);
+        run(&mut world, &process, async move |client| {
+            let (session, shard) = (client.session(), log.shard(0));
+            session.append(&client.create_topic("orders", 1).await.unwrap(), "order").await.unwrap();
+            join(&client, Start::Beginning).await.leave().await;
+            let (mut as_of, mut generation) = (read_all(&client, shard).await.1, 0);
+            match forgery {
+                "last generation" => generation = u64::MAX,
+                "anchor" => {
+                    as_of.began[WEST] = Stamp::new(Epoch(1), 1, Lane(0), WEST);
+                    as_of.anchors.0[WEST].position =
+                        Position { generation: Generation(1 << 63), index: 1 << 62 };
+                }
+                "start" => as_of.began[EAST] = Stamp::new(Epoch(1 << 40), 1, Lane(0), EAST),
+                _ => as_of.delivered[EAST] = Stamp::new(Epoch(0), 1, Lane(200), EAST),
+            }
+            let places = Bookmark::new(as_of.cluster, BookmarkPart::default().on(vec![topic.shard_range()]));
+            let owners = Vec::<(u64, Ranges)>::new();
+            let plan = (
+                ((1u64, 7u64), (generation, "orders".to_string())),
+                (owners, (places.to_bytes(), as_of.to_bytes())),
+            );
+            session.append(shard, plan.to_bytes()).await.unwrap();
+            let mut member = join(&client, Start::Beginning).await;
+            assert_eq!(member.next().await.unwrap().unwrap().data, "order", "{forgery}");
+            member.leave().await;
+            assert_eq!(client.delete_group("billing").await, Ok(()), "{forgery}");
+            assert_eq!(client.groups().await.unwrap(), [""; 0], "{forgery}");
         });
     }
 }

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    Bookmark, Entry, ReadError, Retain, Session, Snapshot, SnapshotError, Start, StateError, StateMachine,
-    StateOptions, Topic, TrimError, Until,
+    Bookmark, Entry, Functions, ReadError, Retain, Session, Snapshot, SnapshotError, Start, StateError,
+    StateMachine, StateOptions, Topic, TrimError, Until,
 };
 use sennit_sim::{Fate, Output, Party, Process, Shape, World};
 use sennit_wire::{Origin, ReadAnswer, Request, Response};
@@ -213,6 +213,12 @@ fn a_trim_behind_a_snapshot_leaves_what_a_group_has_yet_to_commit() {
     }
 }
 
+/// In a split, a trim behind a snapshot raises the floor and then stops. This finishes it, as 0.3.0 would.
+async fn trim_to_the_floor(session: &Session) {
+    let newest = session.describe_snapshot("count").await.unwrap().unwrap();
+    session.trim([&topic(session).await], &newest.bookmark).await.unwrap();
+}
+
 /// Neither region's snapshot covers the other's, and the third region has trimmed behind the one that was begun first.
 #[test]
 fn each_region_restores_from_a_snapshot_that_covers_its_own_trims() {
@@ -226,10 +232,15 @@ fn each_region_restores_from_a_snapshot_that_covers_its_own_trims() {
             world.run_for(ms(50));
         }
         run(&mut world, process, async |session| {
-            counter(&session).await.unwrap().save_snapshot().await.unwrap()
+            let saved = counter(&session).await.unwrap().save_snapshot().await;
+            assert!(matches!(saved, Err(StateError::Snapshot(SnapshotError::RegionUnheard(_)))), "{saved:?}");
+            trim_to_the_floor(&session).await;
         });
     }
-    run(&mut world, &processes[2], async |session| trim(&session).await.unwrap().unwrap());
+    run(&mut world, &processes[2], async |session| {
+        assert!(matches!(trim(&session).await, Err(SnapshotError::RegionUnheard(_))));
+        trim_to_the_floor(&session).await;
+    });
     world.mend_all();
     world.run_for(ms(3000));
     for (process, origin) in processes.iter().zip([EAST, WEST, EAST]) {
@@ -410,4 +421,146 @@ fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_
     world.take_held().into_iter().for_each(|held| world.deliver(held));
     world.run_for(ms(2000));
     assert_eq!(withdrawals.iter().filter(|it| it.take().unwrap().is_ok()).count(), 1);
+}
+
+#[test]
+fn a_trim_behind_a_snapshot_does_not_pass_a_group_that_the_region_has_yet_to_hear_of() {
+    let (mut world, processes) = start(2, |shape| shape.client.timeout = ms(2000));
+    // An earlier trim has left a floor, and every region knows the snapshot's name.
+    run(&mut world, &processes[0], async |session| {
+        save(&session, "0").await;
+        trim(&session).await.unwrap();
+        append(&session).await;
+        save(&session, "1").await;
+    });
+    world.run_for(ms(2000));
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| {
+        session.join_group("mailer", &topic(&session).await, Default::default()).await.unwrap().leave().await
+    });
+    let error = run(&mut world, &processes[0], async |session| trim(&session).await.unwrap_err());
+    let west = processes[0].client().region_name(WEST);
+    assert!(error.is_retryable() && error.to_string().contains(&west), "{error}");
+
+    // This one is under way as the split heals.
+    let session = processes[0].client().session();
+    let trimmed = world.spawn(&processes[0], async move { trim(&session).await });
+    world.run_for(ms(200));
+    world.mend_all();
+    world.run_until("the trim", |_| trimmed.is_ready());
+    trimmed.take().unwrap().unwrap();
+    world.run_for(ms(2000));
+    run(&mut world, &processes[0], async |session| {
+        assert_eq!(session.client().describe_group("mailer").await.unwrap().lag_entries, 1)
+    });
+}
+
+#[test]
+fn nothing_is_trimmed_behind_a_snapshot_that_cannot_be_loaded() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+        let chunks = session.client().topic("_snapshot.count").await.unwrap().shard(1).unwrap();
+        let end = session.read([chunks], Start::End, Until::End).await.unwrap().bookmark();
+        session.trim([chunks], &end).await.unwrap();
+    });
+    world.run_for(ms(2000));
+    assert_eq!(run(&mut world, &processes[0], async |it| trim(&it).await), Err(SnapshotError::Damaged));
+    world.run_for(ms(2000));
+    assert_eq!(run(&mut world, &processes[0], async |it| count(&it, Start::Beginning).await.unwrap().0), 1);
+}
+
+/// Each entry adds `value` to a list. The save fails or not, and a new replica must have the same list either way.
+fn assert_is_restored<T>(value: T)
+where
+    T: serde::Serialize
+        + serde::de::DeserializeOwned
+        + Copy
+        + PartialEq
+        + std::fmt::Debug
+        + Send
+        + Sync
+        + 'static,
+{
+    let (mut world, processes) = start(1, |_| {});
+    let open = async move |session: &Session| {
+        let options = StateOptions { snapshot_every: Some(1), trim: true };
+        let apply = move |list: &mut Vec<T>, _: &Entry| list.push(value);
+        session.state_machine("count", &topic(session).await, Vec::new(), apply, options).await.unwrap()
+    };
+    run(&mut world, &processes[0], async move |session| {
+        let mut machine = open(&session).await;
+        for _ in 0..5 {
+            append(&session).await;
+        }
+        machine.save_snapshot().await.ok();
+    });
+    world.run_for(ms(2000));
+    run(&mut world, &processes[0], async move |it| assert_eq!(*open(&it).await.state(), [value; 5]));
+}
+
+#[test]
+fn a_state_machine_saves_no_snapshot_that_json_cannot_give_back() {
+    assert_is_restored(f64::INFINITY);
+    assert_is_restored(Some(f32::NEG_INFINITY));
+    assert_is_restored(Some(None::<u8>));
+}
+
+#[test]
+fn a_float_comes_back_from_a_snapshot_unchanged() {
+    assert_is_restored(std::array::from_fn::<_, 32, _>(|cents| {
+        (1..=cents).map(|it| 0.37 * it as f64).sum::<f64>()
+    }));
+}
+
+fn counting(apply: impl Fn(u64) -> bool + Send + Sync + 'static, decodes: fn(u8) -> bool) -> Functions<u64> {
+    Functions {
+        apply: Box::new(move |count, _| {
+            *count += 1;
+            if apply(*count) { Ok(()) } else { Err("apply failed".into()) }
+        }),
+        encode: Box::new(|count| Ok(vec![*count as u8])),
+        decode: Box::new(
+            move |it| if decodes(it[0]) { Ok(it[0].into()) } else { Err("decode failed".into()) },
+        ),
+    }
+}
+
+#[test]
+fn a_state_machine_saves_no_snapshot_that_its_own_function_cannot_decode() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        let (topic, functions) = (topic(&session).await, counting(|_| true, |count| count == 0));
+        let mut machine =
+            StateMachine::open(&session, "count", &topic, 0, functions, Default::default()).await.unwrap();
+        assert!(matches!(machine.save_snapshot().await, Err(StateError::Application(_))));
+        assert_eq!(session.describe_snapshot("count").await, Ok(None));
+    });
+}
+
+#[test]
+fn an_update_whose_own_entry_fails_in_apply_says_so_and_does_not_deny_the_entry() {
+    for loses_receipts in [false, true] {
+        let (mut world, processes) = start(1, |shape| shape.client.timeout = ms(1000));
+        let mut machine = run(&mut world, &processes[0], async |session| {
+            let (topic, has_failed) = (topic(&session).await, std::sync::Once::new());
+            let apply = move |_| (has_failed.is_completed(), has_failed.call_once(|| {})).0;
+            let functions = counting(apply, |_| true);
+            StateMachine::open(&session, "count", &topic, 0, functions, Default::default()).await.unwrap()
+        });
+        if loses_receipts {
+            world.drop_messages(|it| matches!(it.response(), Some(Response::Receipt { .. })));
+        }
+        let updated = world.spawn(&processes[0], async move {
+            let error = machine.update(["key"], |_| Ok::<_, ()>("one")).await.unwrap_err();
+            assert!(error.is_unknown() && error.to_string().contains("apply failed"), "{error}");
+            *machine.catch_up().await.unwrap()
+        });
+        world.run_for(ms(1500));
+        world.clear_filter();
+        world.run_until("the update", |_| updated.is_ready());
+        assert_eq!(updated.take(), Some(1));
+    }
 }

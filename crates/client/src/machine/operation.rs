@@ -50,6 +50,7 @@ impl<E: Operation> PendingOp<E> {
         if self.operation.take_progress() {
             self.deadline = now + self.operation.time_allowed(ctx.view.tuning.timeout);
         } else if output.is_none() && now >= self.deadline {
+            ctx.view.passing_failures += 1;
             output = self.fail_if_barred(ctx).or_else(|| Some(self.operation.timeout_error(ctx)));
         }
         match output {

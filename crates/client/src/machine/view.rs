@@ -67,6 +67,8 @@ pub struct View {
     pub history: HistoryCheck,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
+    /// How many calls, reads and appends have failed for a reason that passes, such as a timeout.
+    pub passing_failures: u64,
     /// Every topic that a node has shown us.
     pub topics: BTreeMap<TopicId, Topic>,
     /// What the token may trim.
@@ -103,6 +105,7 @@ impl View {
             region_uuid: RegionUuid(0),
             history: HistoryCheck::default(),
             outage: None,
+            passing_failures: 0,
             topics: BTreeMap::new(),
             trimmable: ShardRanges::all(),
             empty_pongs: BTreeMap::new(),

@@ -51,6 +51,7 @@ impl Wire for IndexRecord {
     }
 }
 
+#[derive(Clone)]
 pub struct SnapshotIndex {
     shard: Shard,
     as_of: Bookmark,
@@ -104,6 +105,11 @@ impl SnapshotIndex {
             .filter(|it| self.floors.get(&here).is_none_or(|floor| it.bookmark.0.covers(floor)))
             .filter(|it| !is_surpassed(&it.bookmark.0))
             .max_by_key(|it| (it.stamp.origin() == here, it.stamp))
+    }
+
+    /// The last record that a region had appended when this was loaded.
+    pub fn last_record(&self, origin: Origin) -> Stamp {
+        self.as_of.delivered[origin]
     }
 
     /// Appends the index, unless this region has appended one with this tag since it was loaded.

@@ -7,7 +7,8 @@
 //!
 //! A region's manifests form a chain, and so do the floors that it trims behind: S1 and S2 in docs/PROTOCOL.md.
 //!
-//! A trim applies only in its own region, so neither rule waits for another. See journal/117.
+//! A trim applies only in its own region, so neither rule waits for another (journal/117). But a consumer group may move
+//! here from any region, so a trim of a topic first hears from each (S3).
 //!
 //! Whoever saves a snapshot chooses its bookmark, and may have no right to trim what that names. So the caller of a
 //! trim names the shards, and the bookmark only says how far.
@@ -21,12 +22,12 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use ring::digest::{self, SHA256};
 use sennit_wire::{
-    Bookmark, BookmarkPart, Origin, SNAPSHOT_PREFIX, SNAPSHOT_SHARDS, Shard, ShardSet, Stamp, TopicId,
-    has_shard,
+    Bookmark, BookmarkPart, Origin, Refusal, SNAPSHOT_PREFIX, SNAPSHOT_SHARDS, Shard, ShardSet, Stamp,
+    TopicId, has_shard,
 };
 
 use self::index::{Manifest, SnapshotIndex};
-use crate::machine::Framed;
+use crate::machine::{Framed, HearFromRegions};
 use crate::{
     Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, TopicError, TrimError,
     Until,
@@ -66,6 +67,8 @@ pub struct Snapshot {
     pub sha256: String,
     /// When it was saved, by its writer's clock.
     pub time: SystemTime,
+    /// From a [trim behind it](Session::trim_behind_snapshot): the consumer groups whose places that stopped at.
+    pub left_for: Vec<String>,
 }
 
 impl Snapshot {
@@ -77,6 +80,7 @@ impl Snapshot {
             bytes: manifest.bytes,
             sha256: format!("{:x}", manifest.sha256),
             time: SystemTime::UNIX_EPOCH + Duration::from_millis(manifest.time_ms.min(Entry::MAX_TIME_MS)),
+            left_for: Vec::new(),
         }
     }
 }
@@ -144,25 +148,17 @@ impl Session {
     /// Begins to read the [newest](Self::describe_snapshot). The token must grant reading `_snapshot.NAME`.
     pub async fn load_snapshot(&self, name: &str) -> Result<Option<SnapshotReader>, SnapshotError> {
         let Some(series) = Series::find(self, name).await? else { return Ok(None) };
-        let Some(manifest) = series.newest().cloned() else { return Ok(None) };
-        let (shard, start) = series.before(manifest.stamp.origin(), manifest.stamp);
-        let reader = self.read([shard], Start::Bookmark(start), Until::End).await?;
-        let digest = Some(digest::Context::new(&SHA256));
-        Ok(Some(SnapshotReader {
-            snapshot: Snapshot::new(name, &manifest),
-            series,
-            manifest,
-            reader,
-            digest,
-            bytes: 0,
-        }))
+        series.load_newest().await
     }
 
     /// Trims the entries of these shards that the newest snapshot covers, and the snapshots that are superseded, in this
     /// region. Returns that snapshot. Nothing is trimmed if there is none.
     ///
-    /// It leaves the entries that a consumer group has yet to commit, if the token may read `_group.NAME`. Every other
-    /// reader of the shards loses them. The token must grant trimming the shards.
+    /// It leaves the entries that a consumer group has yet to commit, and [names those groups](Snapshot::left_for).
+    /// Every other reader of the shards loses them. The token must grant trimming the shards.
+    ///
+    /// It trims no entry if the snapshot cannot be loaded. Nor does it trim a topic if the token may not read some
+    /// `_group.NAME`, or if another region, which may have a new group, is not heard from within the client's timeout.
     pub async fn trim_behind_snapshot(
         &self,
         name: &str,
@@ -178,11 +174,24 @@ impl Session {
             if newest.bookmark.split(&shards).is_err() {
                 return Err(TrimError::OtherShards.into());
             }
-            // A full disk refuses a new floor, and these need none.
+            match series.check_newest().await {
+                Err(SnapshotError::Superseded) => continue,
+                checked => checked?,
+            }
             series.trim_superseded().await?;
-            series.trim_to_floor(&shards).await?;
-            if series.raise_floor().await? {
-                return series.trim_to_floor(&shards).await.map(|()| Some(newest));
+            let earlier = series.floor();
+            match series.raise_floor().await {
+                Ok(None) => {}
+                Ok(floor) => {
+                    let left_for = series.trim_to(floor, &shards).await?;
+                    return Ok(Some(Snapshot { left_for, ..newest }));
+                }
+                // A full disk refuses a new floor, and the earlier one needs no room.
+                Err(SnapshotError::Append(error)) if error.refusal() == Some(Refusal::DiskFull) => {
+                    series.trim_to(earlier, &shards).await?;
+                    return Err(error.into());
+                }
+                Err(error) => return Err(error),
             }
         }
     }
@@ -193,7 +202,15 @@ fn topic_name(name: &str) -> Result<String, SnapshotError> {
     TopicId::of(&name).map(|_| name).map_err(|_| SnapshotError::BadName)
 }
 
+/// A place that this region may trim to (S2).
+pub(crate) struct Floor {
+    place: Bookmark,
+    /// A record of this region's that has the floor. A trim waits for the groups that others had when it reached them.
+    pub record: Stamp,
+}
+
 /// The snapshots of one name, as of when they were looked up.
+#[derive(Clone)]
 pub(crate) struct Series {
     session: Session,
     name: String,
@@ -224,6 +241,21 @@ impl Series {
 
     pub fn newest_stamp(&self) -> Option<Stamp> {
         self.newest().map(|newest| newest.stamp)
+    }
+
+    async fn load_newest(self) -> Result<Option<SnapshotReader>, SnapshotError> {
+        let Some(manifest) = self.newest().cloned() else { return Ok(None) };
+        let (shard, start) = self.before(manifest.stamp.origin(), manifest.stamp);
+        let reader = self.session.read([shard], Start::Bookmark(start), Until::End).await?;
+        let (snapshot, digest) = (Snapshot::new(&self.name, &manifest), Some(digest::Context::new(&SHA256)));
+        Ok(Some(SnapshotReader { snapshot, series: self, manifest, reader, digest, bytes: 0 }))
+    }
+
+    /// Reads the newest to its end, since what is trimmed behind one that cannot be loaded is lost.
+    pub async fn check_newest(&self) -> Result<(), SnapshotError> {
+        let Some(mut loading) = self.clone().load_newest().await? else { return Ok(()) };
+        while loading.next().await.transpose()?.is_some() {}
+        Ok(())
     }
 
     fn chunk_shard(&self, origin: Origin) -> Shard {
@@ -257,27 +289,43 @@ impl Series {
         self.newest().is_some_and(|newest| floor.is_none_or(|floor| !floor.covers(&newest.bookmark.0)))
     }
 
-    /// Raises the region's floor to the newest (S2). False if another client has moved it since the lookup.
-    pub async fn raise_floor(&mut self) -> Result<bool, SnapshotError> {
-        let Some(newest) = self.newest().filter(|_| self.can_raise_floor()) else { return Ok(true) };
-        self.index.floors.insert(self.here(), newest.bookmark.0.clone());
+    pub fn floor(&self) -> Option<Floor> {
+        let place = self.index.floors.get(&self.here())?.clone();
+        Some(Floor { place, record: self.index.last_record(self.here()) })
+    }
+
+    /// Raises the region's floor to the newest (S2). None if another client has moved it since the lookup.
+    ///
+    /// It appends a record even if the floor is there already, so that a trim waits for the groups of the present.
+    pub async fn raise_floor(&mut self) -> Result<Option<Floor>, SnapshotError> {
+        let Some(place) = self.newest().map(|newest| newest.bookmark.0.clone()) else { return Ok(None) };
+        self.index.floors.insert(self.here(), place.clone());
         match self.index.append(&self.session, FLOOR_TAG).await {
-            Err(error) if error.conflict().is_some() => Ok(false),
-            outcome => Ok(outcome.map(|_| true)?),
+            Err(error) if error.conflict().is_some() => Ok(None),
+            outcome => Ok(Some(Floor { place, record: outcome? })),
         }
     }
 
-    /// Trims those of the shards that the region's floor has, and no further than their groups have committed.
-    pub async fn trim_to_floor(&self, shards: &[Shard]) -> Result<(), SnapshotError> {
-        let Some(floor) = self.index.floors.get(&self.here()) else { return Ok(()) };
+    /// Trims those of the shards that the floor has, and no further than their groups have committed. Returns the
+    /// groups that it stopped at.
+    pub async fn trim_to(
+        &self,
+        floor: Option<Floor>,
+        shards: &[Shard],
+    ) -> Result<Vec<String>, SnapshotError> {
+        let Some(Floor { place: floor, record }) = floor else { return Ok(Vec::new()) };
         let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
-        let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(()) };
+        let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(Vec::new()) };
         // The floor must be of this history, even where a group's place stands in for it.
         self.session.follow(&floor.context()).await?;
+        let (client, mut left_for) = (self.session.client(), Vec::new());
         if shards.iter().any(|shard| shard.topic().is_some()) {
-            self.session.client().rewind_to_groups(&mut before).await.map_err(SnapshotError::Group)?;
+            let heard = client.shared().run(HearFromRegions::new(record.epoch())).await;
+            heard.map_err(SnapshotError::RegionUnheard)?;
+            left_for = client.rewind_to_groups(&mut before).await?;
         }
-        Ok(self.session.trim(shards, &before).await?)
+        self.session.trim(shards, &before).await?;
+        Ok(left_for)
     }
 }
 

@@ -135,12 +135,19 @@ impl From<SnapshotError> for Problem {
             SnapshotError::Read(error) => return error.into(),
             SnapshotError::Append(error) => return error.into(),
             SnapshotError::Trim(error) => return error.into(),
-            SnapshotError::Group(error) => return error.into(),
+            SnapshotError::Group { .. } | SnapshotError::RegionUnheard(_) if error.is_retryable() => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
+            SnapshotError::Group { .. } | SnapshotError::RegionUnheard(_) => {
+                (StatusCode::CONFLICT, "group_unreadable")
+            }
             SnapshotError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
             SnapshotError::OtherShards | SnapshotError::TooManyPlaces => {
                 (StatusCode::BAD_REQUEST, "bad_bookmark")
             }
-            SnapshotError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            SnapshotError::Forbidden | SnapshotError::GroupForbidden(_) => {
+                (StatusCode::FORBIDDEN, "forbidden")
+            }
             SnapshotError::Behind => (StatusCode::CONFLICT, "behind"),
             SnapshotError::Superseded => (StatusCode::CONFLICT, "superseded"),
             SnapshotError::Interrupted => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),

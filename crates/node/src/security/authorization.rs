@@ -3,6 +3,7 @@
 //! A token's grants never change, so a request that is refused here was refused at every earlier
 //! attempt and by every node, and the refusal is definite without a committed record.
 
+use sennit::machine::planned_topic;
 use sennit_wire::{
     Body, GROUP_PREFIX, Grants, Lane, Layout, NewTopic, Principal, ReadAnswer, Receipt, Refusal, Request,
     Response, Retain, Selection, Shard, TopicId, batch_entries,
@@ -35,13 +36,14 @@ impl Authorization {
     pub fn refusal(&self, request: &Request, layout: Layout) -> Option<Response> {
         let refused = |id: &u64| Response::Refused { id: *id, refusal: Refusal::Forbidden };
         match request {
-            Request::Append(append) => (!self.may_append(&append.body)).then_some(Response::Receipt {
-                lane: append.lane,
-                id: append.id,
-                receipt: Receipt::Refused(Refusal::Forbidden),
-                position: Default::default(),
-                timing: None,
-            }),
+            Request::Append(append) => (!self.may_append(&append.body) || !self.may_plan(&append.body))
+                .then_some(Response::Receipt {
+                    lane: append.lane,
+                    id: append.id,
+                    receipt: Receipt::Refused(Refusal::Forbidden),
+                    position: Default::default(),
+                    timing: None,
+                }),
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))
                     .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
@@ -97,6 +99,21 @@ impl Authorization {
                     .all(|(shard, _)| grants.may_append(shard))
             }
             Body::Atomic { shards, .. } => shards.iter().all(|shard| grants.may_append(*shard)),
+        }
+    }
+
+    /// A consumer group holds back trims behind snapshots of its topic, so only a reader of that topic may give it one.
+    fn may_plan(&self, body: &Body) -> bool {
+        let granted = &self.grants.read;
+        let is_allowed = |shards: &[Shard], payload: &[u8]| {
+            planned_topic(shards, payload).is_none_or(|topic| granted.contains(topic.shard(0)))
+        };
+        match body {
+            _ if granted.is_all() => true,
+            Body::Batch(batch) => batch_entries(batch)
+                .map_while(Result::ok)
+                .all(|(shard, payload)| is_allowed(&[shard], payload)),
+            Body::Atomic { shards, data, .. } => is_allowed(shards, data),
         }
     }
 

@@ -5,6 +5,7 @@ mod discovery;
 mod door;
 mod fairness;
 mod fixture;
+mod groups;
 mod http;
 mod links;
 mod open_bugs;

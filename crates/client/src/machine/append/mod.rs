@@ -179,7 +179,10 @@ impl Appends {
                     session.see(first.plus((*place).into()), anchor);
                 }
             }
-            Err(error) => self.stop(writer, error, view),
+            Err(error) => {
+                view.passing_failures += u64::from(error.is_passing());
+                self.stop(writer, error, view)
+            }
         }
         self.budget.release(lane, &batch, &mut view.wakers);
         batch.completion.complete(outcome, &mut view.wakers);

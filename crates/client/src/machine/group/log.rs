@@ -14,21 +14,24 @@
 //! Regions that create a group in a split may give it two topics. The lower name wins, and the other's plans are ignored.
 //!
 //! A member's token can append anything here, and nodes and operators' commands read it. So a record counts only if it
-//! [is sound](Assignment::is_sound), which also bounds the state. Any other is passed over.
+//! [is sound](Assignment::is_sound), which also bounds the state. Any other is passed over. Nodes take a plan only
+//! from a token that may read [its topic](planned_topic).
 //!
 //! See journal/110, 119 and 182.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::task::{Poll, Waker, ready};
+use std::time::SystemTime;
 
+use bytes::Bytes;
 use sennit_wire::{Bookmark, Origin, Ranges, Shard, Time, TopicId, Wire, difference, is_ascending};
 
 use super::PLAN_TAG;
 use super::lazy_reader::LazyReader;
 use super::places::Places;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
-use crate::{GroupError, ReadError};
+use crate::{GroupError, ReadError, metadata};
 
 /// The header that makes an entry a commit. Its value is the member's id, the group's generation and a bookmark,
 /// parted by spaces.
@@ -45,6 +48,10 @@ pub const RECORDS_PER_POLL: usize = 64;
 
 /// The most members that a plan may have. Any others wait to join.
 pub const MAX_MEMBERS: usize = 2048;
+
+/// A record's generation is at most this, plus the milliseconds from 1970 to when it was logged. The limit rises for
+/// ever, so no forged record can take the last generation and leave none for a deletion.
+const GENERATIONS_AT_1970: u64 = 1 << 32;
 
 /// One life of one member of a group. It is chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
@@ -69,8 +76,8 @@ pub enum GroupRecord {
 
 impl GroupRecord {
     /// Whether the log can be replayed from the place that its author had read to. `feed` has just given the record,
-    /// and so has passed all that the author can have read.
-    fn is_start(&self, feed: &LazyReader) -> bool {
+    /// as `entry`, and so has passed all that the author can have read.
+    fn is_start(&self, entry: &Entry, feed: &LazyReader) -> bool {
         let Framed(as_of) = match self {
             Self::Heartbeat(_) => return false,
             Self::Assignment(plan) => &plan.as_of,
@@ -80,6 +87,7 @@ impl GroupRecord {
             let has_passed = |part: &sennit_wire::BookmarkPart| part.place().covers(&as_of.context().seen);
             (read.cluster, &read.shards) == (as_of.cluster, &as_of.shards)
                 && read.parts().iter().all(has_passed)
+                && as_of.parts().iter().all(|part| part.place()[entry.origin()] < entry.stamp)
         })
     }
 }
@@ -98,6 +106,11 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Whether it is for a log that is one of these shards.
+    fn is_for(&self, shards: &[Shard]) -> bool {
+        shards.iter().any(|shard| self.as_of.0.shards == [(*shard, *shard)])
+    }
+
     /// Whether it has a place for each shard of one topic, and gives none of those two owners, nor any other shard one.
     fn is_sound(&self) -> bool {
         let Ok(topic) = TopicId::of(&self.topic).map(|topic| [topic.shard_range()]) else { return false };
@@ -131,7 +144,7 @@ pub struct GroupState {
     /// As of this region's last plan.
     pub owners: Owners,
     /// The region and time of the last record.
-    pub last_active: Option<(Origin, std::time::SystemTime)>,
+    pub last_active: Option<(Origin, SystemTime)>,
 }
 
 impl GroupState {
@@ -190,16 +203,16 @@ impl GroupLog {
             match (&mut self.stage, next) {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
-                    let is_start = |record: &GroupRecord| record.is_start(&self.feed);
+                    let is_start = |record: &GroupRecord| record.is_start(&entry, &self.feed);
                     *found = decode(&entry).filter(is_start).or(found.take());
                 }
                 (LoadStage::Searching { found: Some(GroupRecord::Assignment(plan)), .. }, Ok(None)) => {
-                    let start = Start::Bookmark(plan.as_of.0.clone());
+                    let start = start_at(&plan.as_of.0, &self.feed);
                     (self.state, self.generation) = (Some(GroupState::new(plan)), plan.generation);
                     self.replay(client, start);
                 }
                 (LoadStage::Searching { found: Some(GroupRecord::Deletion(_, as_of)), .. }, Ok(None)) => {
-                    let start = Start::Bookmark(as_of.0.clone());
+                    let start = start_at(&as_of.0, &self.feed);
                     self.replay(client, start);
                 }
                 (&mut LoadStage::Searching { wanted: Some(wanted), read, .. }, Ok(None))
@@ -212,6 +225,10 @@ impl GroupLog {
                     self.search(client, None)
                 }
                 (LoadStage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
+                    self.replay(client, Start::Oldest)
+                }
+                // The record that gave the place is in the region's history, so the place is forged.
+                (LoadStage::Replaying, Err(ReadError::Bookmark(error))) if !error.is_retryable() => {
                     self.replay(client, Start::Oldest)
                 }
                 (_, Err(ReadError::Trimmed { .. })) => return Poll::Ready(Err(GroupError::Expired)),
@@ -313,12 +330,32 @@ impl GroupLog {
         }
     }
 
-    /// The record that deletes the group, unless a plan has come since this was read. None if a forged record has
-    /// taken the last generation.
-    pub fn deletion(&self) -> Option<(GroupRecord, Conditions)> {
-        let record =
-            GroupRecord::Deletion(self.generation.checked_add(1)?, Box::new(Framed(self.bookmark())));
-        Some((record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark())))
+    /// The record that deletes the group, unless a plan has come since this was read.
+    pub fn deletion(&self) -> (GroupRecord, Conditions) {
+        let record = GroupRecord::Deletion(self.generation + 1, Box::new(Framed(self.bookmark())));
+        (record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark()))
+    }
+}
+
+/// A forged anchor may be one that no replica can ever judge. Those of the search are true, and at or beyond the place.
+fn start_at(as_of: &Bookmark, search: &LazyReader) -> Start {
+    let (mut place, read) = (as_of.parts().remove(0), search.bookmark().expect("the search has ended"));
+    place.anchors = read.anchors.0;
+    Start::Bookmark(Bookmark::new(as_of.cluster, place))
+}
+
+/// The topic that a payload would give a group, if it is a plan for a log that is one of these shards.
+///
+/// A group holds back trims behind snapshots of its topic, so nodes ask this of what a token appends (S3).
+pub fn planned_topic(shards: &[Shard], payload: &[u8]) -> Option<TopicId> {
+    let data = metadata::split_payload(payload).map_or(payload, |(_, data)| data);
+    // The first seven bits of the variant's number spare nearly all other entries a copy.
+    if shards.iter().all(|shard| shard.topic().is_none()) || data.first()? & 0x7f != 1 {
+        return None;
+    }
+    match GroupRecord::from_bytes(Bytes::copy_from_slice(data)).ok()? {
+        GroupRecord::Assignment(plan) if plan.is_for(shards) => TopicId::of(&plan.topic).ok(),
+        _ => None,
     }
 }
 
@@ -327,8 +364,16 @@ fn decode(entry: &Entry) -> Option<GroupRecord> {
     if entry.header(COMMIT_HEADER).is_some() {
         return None;
     }
+    let since_1970 = entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let last_generation = GENERATIONS_AT_1970 + since_1970.as_millis() as u64;
     match GroupRecord::from_bytes(entry.data.clone()).ok()? {
         GroupRecord::Assignment(plan) if !plan.is_sound() => None,
+        GroupRecord::Assignment(plan)
+            if !plan.is_for(entry.shards()) || plan.generation > last_generation =>
+        {
+            None
+        }
+        GroupRecord::Deletion(generation, _) if generation > last_generation => None,
         record => Some(record),
     }
 }

@@ -310,6 +310,7 @@ impl ReaderCore {
         if let Ok(Some(has_news)) = outcome {
             return has_news;
         }
+        ctx.view.passing_failures += u64::from(outcome.as_ref().is_err_and(ReadError::is_retryable));
         self.ending = Some(outcome.map(drop));
         ctx.cancel_all();
         false

@@ -1,0 +1,90 @@
+//! Waiting until this region has heard from every other, by one round trip through the log.
+//!
+//! Every lane of a region logs each admission. So once the copy of each of its streams ends in a record that has admitted
+//! one of our entries, the copies have all that the region wrote before that. It remains to admit them here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Epoch, Lane, Origin, Report, Time};
+
+use super::view::View;
+use super::{GatherReports, OpContext, Operation};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
+/// regions are not waited for. It fails with the name of one that was not heard from in time.
+pub struct HearFromRegions {
+    /// It must have an entry, since an empty epoch may never be admitted.
+    since: Epoch,
+    /// For each region that has answered, the newest epoch in which it had an entry by then.
+    answers: BTreeMap<Origin, Epoch>,
+    heard: Vec<Origin>,
+    reports: GatherReports,
+    /// When the next reports are due, or when those that were asked for are too late.
+    due_at: Time,
+    is_asking: bool,
+}
+
+impl HearFromRegions {
+    pub fn new(since: Epoch) -> Self {
+        let (answers, heard, reports) = Default::default();
+        Self { since, answers, heard, reports, due_at: Time::default(), is_asking: false }
+    }
+
+    fn first_unheard(&self, view: &View) -> Option<Origin> {
+        (0..view.origins).map(Origin).find(|origin| *origin != view.origin && !self.heard.contains(origin))
+    }
+
+    fn is_heard(&mut self, origin: Origin, reports: &[Report], view: &View) -> bool {
+        if reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired) {
+            return true;
+        }
+        let replicas =
+            |lane: Lane| reports.iter().flat_map(|it| &it.replicas).filter(move |it| it.lane == lane);
+        let answer_of = |lane| {
+            let copies = replicas(lane).flat_map(|replica| &replica.copies).filter(|it| it.origin == origin);
+            copies.filter(|it| it.tip.deps[view.origin] >= self.since).map(|it| it.tip.newest_entry).min()
+        };
+        let newest =
+            view.layout.all_lanes().try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
+        if let Some(newest) = newest {
+            self.answers.entry(origin).or_insert(newest);
+        }
+        self.answers.get(&origin).is_some_and(|newest| {
+            view.layout.all_lanes().all(|lane| replicas(lane).any(|it| it.tip.deps[origin] >= *newest))
+        })
+    }
+}
+
+impl Operation for HearFromRegions {
+    type Output = Result<(), String>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        while self.first_unheard(ctx.view).is_some() {
+            if !self.is_asking {
+                ctx.has_come(self.due_at).then_some(())?;
+                (self.reports, self.is_asking) = (GatherReports::default(), true);
+                self.due_at = ctx.now + self.reports.time_allowed(ctx.view.tuning.timeout / 2);
+            }
+            let answers = match self.reports.poll(ctx) {
+                None if ctx.has_come(self.due_at) => self.reports.timeout_error(ctx),
+                answers => answers?,
+            };
+            ctx.cancel_all();
+            (self.due_at, self.is_asking) = (ctx.now + ASK_EVERY, false);
+            let reports: Vec<_> = answers.into_iter().filter_map(|(_, report)| report).collect();
+            for origin in (0..ctx.view.origins).map(Origin) {
+                if !self.heard.contains(&origin) && self.is_heard(origin, &reports, ctx.view) {
+                    self.heard.push(origin);
+                }
+            }
+        }
+        Some(Ok(()))
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        self.first_unheard(ctx.view).map_or(Ok(()), |origin| Err(ctx.view.region_name(origin)))
+    }
+}

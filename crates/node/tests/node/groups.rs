@@ -1,0 +1,77 @@
+//! Whose consumer groups a trim behind a snapshot waits for, when tokens differ.
+
+use sennit::{Client, Entry, NewEntry, Retain, Start, StateOptions, Topic, Until};
+use sennit_wire::{Bookmark, BookmarkPart, Grants, Ranges, Refusal, Wire};
+
+use crate::fixture::{Fixture, eventually};
+
+/// The topic `payments` with one entry, and the snapshot `ledger` after that.
+async fn save_payments(admin: &Client) -> Topic {
+    let payments = admin.create_topic_with("payments", 1, Retain::Forever).await.unwrap();
+    let session = admin.session();
+    session.append(&payments, "payment").await.unwrap();
+    let end = session.read([&payments], Start::End, Until::End).await.unwrap().bookmark();
+    session.save_snapshot("ledger", &end, "1").await.unwrap();
+    payments
+}
+
+#[tokio::test]
+async fn a_trim_behind_a_snapshot_fails_and_names_a_group_that_its_token_may_not_read() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let both = || "payments,_snapshot.ledger".parse().unwrap();
+    let careful = fixture
+        .add_token_with("careful", Grants { append: both(), read: both(), trim: both(), admin: false });
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let payments = save_payments(&admin).await;
+    admin.session().join_group("mailer", &payments, Default::default()).await.unwrap().leave().await;
+
+    let session = fixture.client("east", &careful).await.session();
+    let error = session.trim_behind_snapshot("ledger", [&payments]).await.unwrap_err();
+    assert!(error.to_string().contains("_group.mailer"), "{error}");
+
+    // A state machine goes on, and still saves its snapshots.
+    let (options, apply) =
+        (StateOptions { snapshot_every: Some(1), trim: true }, |count: &mut u64, _: &Entry| *count += 1);
+    let mut machine = session.state_machine("ledger", &payments, 0, apply, options).await.unwrap();
+    for _ in 0..3 {
+        let before = session.describe_snapshot("ledger").await.unwrap();
+        eventually(async || {
+            machine.update(["key"], |_| Ok::<_, ()>("payment")).await.unwrap().unwrap();
+            session.describe_snapshot("ledger").await.unwrap() != before
+        })
+        .await;
+    }
+    assert_eq!(admin.describe_group("mailer").await.unwrap().lag_entries, *machine.state());
+}
+
+#[tokio::test]
+async fn a_token_that_may_not_read_a_topic_cannot_give_it_a_group() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let strangers =
+        [fixture.add_token("narrow", "_group.mine", "_group.mine"), fixture.add_token("broad", "all", "0")];
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let payments = save_payments(&admin).await;
+    let log = admin.create_topic("_group.mine", 1).await.unwrap();
+    let beginning =
+        |range| Bookmark::new(admin.cluster().id, BookmarkPart::default().on(vec![range])).to_bytes();
+    let places = (beginning(payments.id().shard_range()), beginning((log.id().shard(0), log.id().shard(0))));
+    let plan = (((1u64, 7u64), (0u64, "payments".to_string())), (Vec::<(u64, Ranges)>::new(), places));
+
+    for token in &strangers {
+        let session = fixture.client("east", token).await.session();
+        for entry in [NewEntry::new(plan.to_bytes()), NewEntry::new(plan.to_bytes()).key("disguise")] {
+            assert_eq!(
+                session.append(&log, entry.clone()).await.unwrap_err().refusal(),
+                Some(Refusal::Forbidden)
+            );
+            let atomic = session.append_atomic([&log], entry.clone()).await;
+            assert_eq!(atomic.unwrap_err().refusal(), Some(Refusal::Forbidden));
+        }
+    }
+    // Anywhere else, the same bytes are only data.
+    fixture.client("east", &strangers[1]).await.session().append(&payments, plan.to_bytes()).await.unwrap();
+    let trimmed = admin.session().trim_behind_snapshot("ledger", [&payments]).await.unwrap().unwrap();
+    assert_eq!(trimmed.left_for, [""; 0]);
+}

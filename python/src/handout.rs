@@ -1,0 +1,71 @@
+//! What a read has taken from the SDK, kept until the next read so that it can be put back.
+//!
+//! Python runs a signal's handler as a native call returns. If that raises, the call's result is dropped. So the package's
+//! `batch` and `__next__` catch any such exception and put the result back, and the next read gives it again.
+
+use pyo3::prelude::*;
+
+use crate::value::Entry;
+
+/// An error counts as one item.
+pub struct Handout<E> {
+    outcome: Result<Vec<Py<Entry>>, E>,
+    /// How many items have been given, and how many had been when the last read began.
+    given: usize,
+    given_before: usize,
+}
+
+impl<E> Default for Handout<E> {
+    fn default() -> Self {
+        Self { outcome: Ok(Vec::new()), given: 0, given_before: 0 }
+    }
+}
+
+impl<E: Clone> Handout<E> {
+    pub fn new(outcome: Option<Result<Vec<sennit::Entry>, E>>, client: &sennit::Client) -> PyResult<Self> {
+        let convert = |entries: Vec<_>| {
+            Python::attach(|py| {
+                entries
+                    .iter()
+                    .map(|entry| Py::new(py, Entry::new(py, entry, client)))
+                    .collect::<PyResult<_>>()
+            })
+        };
+        let outcome = match outcome {
+            Some(Err(error)) => Err(error),
+            Some(Ok(entries)) => Ok(convert(entries)?),
+            None => Ok(Vec::new()),
+        };
+        Ok(Self { outcome, ..Self::default() })
+    }
+
+    pub fn begin_read(&mut self) {
+        self.given_before = self.given;
+    }
+
+    /// Undoes the last read.
+    pub fn put_back(&mut self) {
+        self.given = self.given_before;
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.given < self.outcome.as_ref().map_or(1, Vec::len)
+    }
+
+    pub fn is_error(&self) -> bool {
+        self.outcome.is_err()
+    }
+
+    /// The stamps of the entries that have been given.
+    pub fn given(&self) -> impl Iterator<Item = sennit::Stamp> {
+        self.outcome.iter().flatten().take(self.given).map(|entry| entry.get().stamp)
+    }
+
+    /// At least one entry, unless there are none left.
+    pub fn give(&mut self, limit: usize) -> Result<Vec<Py<Entry>>, E> {
+        let entries = self.outcome.as_ref().map_err(E::clone).inspect_err(|_| self.given = 1)?;
+        let next = entries[self.given..].iter().take(limit.max(1));
+        self.given += next.len();
+        Ok(Python::attach(|py| next.map(|entry| entry.clone_ref(py)).collect()))
+    }
+}
