@@ -755,3 +755,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-368, high** (stall). [An HTTP member that had gone back got only empty batches](bug-368-an-http-member-got-only-empty-batches.md).
 - **BUG-385, high** (security). [A stranger's group stopped an administrator's trim](bug-385-a-strangers-group-stopped-a-trim.md).
 - **BUG-410, high** (wrong answer). [A member with an end could stop before it, after a commit whose outcome was unknown](bug-410-a-member-ended-early.md).
+- **BUG-309, medium**. [A node that rejoined a lane reported a copy that it had released](bug-309-a-rejoining-node-reported-a-copy-that-it-had-released.md).

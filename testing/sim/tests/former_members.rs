@@ -137,6 +137,40 @@ fn a_surplus_copy_is_kept_until_it_is_admitted() {
     world.finish();
 }
 
+/// BUG-309. A former member releases a suspect end though it is not admitted, so its copy is no longer whole.
+#[test]
+fn a_node_that_released_a_suspect_end_reports_no_copy_until_it_has_it_again() {
+    let mut world = World::healthy(Shape::of(&[3, 4], 1, 1));
+    let (session, leaver) = (world.new_session(EAST), world.replicas(CENTRAL, LANE)[2]);
+    // Nothing is admitted while the epoch lane has no copy.
+    let is_of_epoch_lane = |it: &Envelope| it.shipment().is_some_and(|it| it.stream.lane != LANE);
+    world.drop_messages(is_of_epoch_lane);
+    let mut entries = world.append_in_turn(session, 0, 10);
+    world.run_for(SECOND);
+    replace(&mut world, CENTRAL, &[leaver]);
+
+    // The members go on into east's next controller epoch, which makes the leaver's end suspect.
+    world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    entries.extend(world.append_in_turn(session, 0, 10));
+    world
+        .run_until("the release", |world| world.server(leaver).unwrap().store().first_held(STREAM).is_none());
+
+    world.drop_messages(move |it| is_of_epoch_lane(it) || it.is_backfill());
+    let member = world.replicas(CENTRAL, LANE)[2];
+    replace(&mut world, CENTRAL, &[member]);
+    world.run_for(SECOND);
+    let server = world.server(leaver).unwrap();
+    assert!(world.replicas(CENTRAL, LANE).contains(&leaver) && server.store().gaps(STREAM).count() == 1);
+    assert_eq!(server.reported_copy(STREAM).0, 0, "it reports epochs whose records it lacks");
+
+    world.clear_filter();
+    world.await_health();
+    world.run_for(SECOND);
+    assert_eq!(world.replay(CENTRAL, &[0]), entries);
+    world.finish();
+}
+
 /// H3. Only the lane's state tells a node that the gap before its new records is admitted.
 #[test]
 fn a_node_repairs_beyond_a_gap_only_what_it_knows_to_be_admitted() {

@@ -3,7 +3,7 @@
 //! It may be a second out of date. That can cost a reader a hop, or cause a needless copy, but no
 //! deletion rests on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Archive, HeldRange};
@@ -23,6 +23,8 @@ pub(crate) struct RangeMap {
     admitted: EpochVector,
     /// What this node holds has changed in a way that should not wait for the next inventory.
     pub is_stale: bool,
+    /// The remote streams of which it has released a suspect end since it left their lanes. That end may not be admitted.
+    pub released_suspect: BTreeSet<Stream>,
     /// Records that this node needs for its own work, and when it last did.
     pub needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
     /// Which lanes this node has found to account for its bucket.

@@ -320,9 +320,17 @@ impl HistoryKeeper {
         if stream.origin == ctx.origin && first == ctx.tip(lane).position.index + 1 && ctx.is_outside(lane) {
             ctx.store.drop_tail(lane);
         }
+        if stream.origin != ctx.origin && has_unadmitted(ctx, stream, first..=last) {
+            ctx.ranges.released_suspect.insert(stream);
+        }
         ctx.store.release(stream, first..=last);
         (ctx.ranges.is_stale, self.has_released) = (true, true);
     }
+}
+
+fn has_unadmitted(ctx: &NodeContext, stream: Stream, indexes: RangeInclusive<Index>) -> bool {
+    let admitted = admitted_clock(ctx, stream);
+    ctx.store.pieces(stream, indexes).any(|piece| piece.end.clock > admitted)
 }
 
 /// The part of a surplus range that this node may let go of now.

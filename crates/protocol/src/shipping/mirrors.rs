@@ -298,12 +298,15 @@ fn oldest_ready<'a>(
 
 impl LaneMirrors {
     fn new(ctx: &mut NodeContext, lane: Lane, whole: &mut BTreeSet<Stream>) -> Self {
+        let origins = Vec::from_iter(ctx.remote_origins());
         let mirror = |origin| {
             let stream = Stream { lane, origin };
-            (origin, Mirror::new(ctx, stream, whole.remove(&stream)))
+            let (was_whole, has_released) =
+                (whole.remove(&stream), ctx.ranges.released_suspect.remove(&stream));
+            (origin, Mirror::new(ctx, stream, was_whole && !has_released))
         };
         Self {
-            mirrors: ctx.remote_origins().map(mirror).collect(),
+            mirrors: origins.into_iter().map(mirror).collect(),
             bundler: Bundler::new(ctx, lane),
             closed: EpochVector::default(),
         }
