@@ -1,6 +1,6 @@
 # A lane's large tables stay encoded, in immutable pages
 
-2027-01-02. Status: adopted. Code: `crates/protocol/src/state/paged_map.rs`, `state/dedup/numbers.rs`. The bug is [BUG-361](bug-361-a-full-lane-state-stalls-the-region.md).
+2027-01-02. Status: adopted. Code: `crates/protocol/src/state/paged_map.rs`, `state/paged_queue.rs`, `state/dedup/numbers.rs`, `log/catch_up_parts.rs`. The bug is [BUG-361](bug-361-a-full-lane-state-stalls-the-region.md).
 
 ## The problem
 
@@ -21,6 +21,10 @@ We chose the last, since it cannot make deduplication less exact. The first is s
 
 A `PagedMap` keeps its last 4,096 changed rows *open*, in a hash table, or fewer if they are large. The others are *closed*: encoded and sorted, in immutable pages of 3 to 6 KiB.
 A clone shares the pages. An encoding is a `Rope` that points to them, and only the disk's job or the socket copies it. Decoding slices them out of the message. So each costs one reference count for a page.
+
+The queue of tags is kept in the same way, with only its two ends decoded.
+
+A catch-up whose state is over 1 MiB is offered, and then pulled 1 MiB at a time. The receiver handles the whole as a message that was delayed, so replication has no new state to reason about.
 
 A named writer's 4,096 numbers are packed as gaps, with a count for equal ones. They take a few bytes if they rise evenly, and about a byte each if they rise by less than 128.
 

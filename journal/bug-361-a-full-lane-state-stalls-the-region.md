@@ -1,6 +1,6 @@
 # BUG-361: a region that had seen many writers failed over again and again
 
-2027-01-02. Severity: high (outage). Status: partly fixed.
+2027-01-02. Severity: high (outage). Status: fixed for writers, receipts, names, their numbers and tags. [Some costs](#what-is-left) still grow with the state.
 
 ## How it showed
 
@@ -9,16 +9,50 @@ With 7,600 names on one lane, its state was over `MAX_FRAME_BYTES`, and no repli
 
 ## The cause
 
-Each checkpoint, catch-up and new head sorted, encoded, decoded or cloned a lane's whole state on the protocol thread. Each failover caused more of them.
+Each checkpoint, catch-up and new head sorted, encoded, decoded or cloned a lane's whole state on the protocol thread. Each failover caused more of them. The state was sent as one message.
 
 ## The fix
 
-The tables of writers and names stay encoded, in pages that are shared, and a name's numbers are packed ([200](200-a-lanes-tables-are-paged.md)).
+The large tables stay encoded, in pages that are shared. A name's numbers are packed. A state of over 1 MiB is sent in parts. [Entry 200](200-a-lanes-tables-are-paged.md) has the design. No limit, window or timeout changed.
+
+These are three real nodes, built at optimisation level 1, on five cores that were also compiling:
+
+| | Before | After |
+|---|---|---|
+| 80,000 writers, then two minutes of load | 721 lanes taken from "silent" nodes, and waits of 6.5 s | none, and 0.16 s |
+| 286 names with 4,096 atomic appends on each lane, then a restart | not run again | none, and 0.30 s |
+| 4,000 such names on one lane, then a restart | not run again | no wait over 0.1 s |
+
+We also filled the tables in folders of 0.3.0 directly, upgraded and finalized, restarted one node and wiped another. No node was taken for silent, and both rejoined:
+
+| The state, with its size at version 4 | Longest wait |
+|---|---|
+| 16 lanes of 81,000 writers, and 300 names with 4,096 uneven numbers: 220 MiB | 0.15 s |
+| 16 lanes of 81,000 writers with 16 receipts each, and 65,536 names with 4 numbers: 278 MiB | 0.90 s |
+| One lane of 7,600 names with 4,096 uneven numbers: 267 MiB | 0.14 s |
+| One lane of 9,000 names whose numbers hardly pack: 316 MiB | 1.07 s |
 
 ## The tests
 
 `crates/protocol/src/tests/full_state.rs` fills each table, and bounds the bytes that a clone, an encoding or a decoding must make afresh.
+`a_new_head_and_a_new_follower_get_a_large_state_in_small_messages` bounds the messages, and loses and repeats parts. All of these failed without the fix. Mutant 561 puts the bug back.
+Each new container is also tested against the plain one that it replaced, down to its bytes at version 4.
+
+## The cost
+
+- A lane's state has a new form at version 5, and there are two new messages. Folders of 0.3.0 open, and an upgrade can be rolled back until it is finalized.
+- An append from a writer that is not among its lane's last 4,096, or fewer if they have many receipts, rewrites two pages on each replica. That has not been measured.
+- A lane now cuts its table back to `remembered` writers when it has an eighth to a quarter more, and not always a quarter.
 
 ## What is left
 
-The bytes of a checkpoint and of a catch-up still grow with the state.
+1. **The state's bytes are still written in each checkpoint, and sent to each new member.** The protocol thread no longer copies them, but appends wait for the disk, and a lane for its new member. That is the 0.9 and 1.07 s above, and a slow disk or link
+   would take longer, and could cost a node its lanes. Writers and receipts come to 18 MB a lane at most. Uneven numbers can come to 270 MB a lane or more, if all 65,536 names have 4,096. We did not run that, and expect that no member could join.
+   Tests: `open_bug_a_checkpoint_does_not_grow_with_…`. There are two steps:
+   - Write the states' pages to a file beside the next segment, in the background, and have its checkpoint refer to them. Only pages that changed meanwhile are then in the checkpoint. If the file is damaged, so is the checkpoint.
+   - Move the packed numbers into runs beside the state, as keys are. Only the opening of a name reads them, so only that need wait for a new member's fetch. Keep each name's highest number in the state, so that a lost run can count as `forgotten_through`.
+2. **The tables with a row for each shard are plain trees:** a trim's newest entries, explicit cutoffs, an archive's newest entries, and evicted tags. They are encoded, decoded and cloned whole, and all but the last are in `CommitInfo`, which is one message.
+   A full catalogue gives a lane 640,000 rows in each. Test: `open_bug_tables_with_a_row_for_each_shard_are_little_work`. Give them one paged type in `wire`, and send `CommitInfo` in parts.
+3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. With 7,600 names on a lane, the node could not rejoin, and the lane stalled until
+   `sennit admin finalize`. The region was healthy three seconds later. Version 4 has no message that could do better.
+4. **Some passes are bounded only by a constant or a setting,** for each lane: forgetting writers (`remembered`), shedding receipts, a new head's index of tags (`remembered_tags`), and the 65,536 keys that are not yet in a run.
