@@ -756,3 +756,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-385, high** (security). [A stranger's group stopped an administrator's trim](bug-385-a-strangers-group-stopped-a-trim.md).
 - **BUG-410, high** (wrong answer). [A member with an end could stop before it, after a commit whose outcome was unknown](bug-410-a-member-ended-early.md).
 - **BUG-309, medium**. [A node that rejoined a lane reported a copy that it had released](bug-309-a-rejoining-node-reported-a-copy-that-it-had-released.md).
+- **BUG-333, critical.** [A change of bucket was believed](bug-333-a-change-of-bucket-was-believed.md).
+- **BUG-337, high.** [`status` was healthy while the backup was broken](bug-337-status-was-healthy-while-the-backup-was-broken.md).
+- **BUG-339, high.** [A restore chose the new, empty life of a region](bug-339-a-restore-chose-the-empty-life.md).
+- **BUG-340, medium.** [Uploads stalled for good after a late new bucket, or a full one](bug-340-uploads-stalled-for-good.md).

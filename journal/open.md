@@ -32,7 +32,6 @@ None is known that breaks a promise. These can surprise:
 - Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
 - A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
-- The order to mark a new bucket is not committed. If the epoch lane's head moves within a second of `admin set --bucket`, or the bucket is down then, `status` asks for `admin mark-bucket`.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
@@ -58,7 +57,7 @@ None is known that breaks a promise. These can surprise:
 - Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
 - In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The cause is not known, and promise 8 may be at stake. In seven others at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
-- `status` is healthy, with no upload lag, until the scrub finds a lost object. A restore was refused for up to 25 s meanwhile, with a small bucket.
+- `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.
@@ -68,7 +67,6 @@ None is known that breaks a promise. These can surprise:
 - In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are noticed within 5 s, and written again.
-- The check that a bucket has no only copy uses a range map that may be a second old, so it can miss a region's first eviction. Those objects stay in the old bucket. `--copied` is not checked at all.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
 - A restore gives every region the retention of the one whose bucket it read.
 - Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.

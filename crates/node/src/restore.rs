@@ -228,14 +228,29 @@ fn choose(all: Vec<Result<Backup, (RegionFolder, Lane)>>, source: Option<&str>) 
     let incomplete = all.iter().filter_map(|it| it.as_ref().err());
     let lacking: String =
         incomplete.map(|(it, lane)| format!("; {} has no manifest of lane {lane}", it.name())).collect();
+    let folder_of =
+        |it: &Result<Backup, (RegionFolder, Lane)>| it.as_ref().map_or_else(|it| it.0, Backup::folder);
+    let folders = Vec::from_iter(all.iter().map(folder_of));
     let mut backups: Vec<_> = all.into_iter().flatten().collect();
-    let describe =
-        |it: &Backup| format!("{} ({} of cluster {})", it.folder().name(), region_of(it), it.cluster());
+    let describe = |it: &Backup| {
+        let (folder, region, entries) = (it.folder().name(), region_of(it), it.own_entries());
+        format!("{folder} ({region} of cluster {}, where {entries} entries were appended)", it.cluster())
+    };
     let found = backups.iter().map(describe).collect::<Vec<_>>().join(", ");
     backups.retain(|it| source.is_none_or(|source| source == region_of(it) || source == it.folder().name()));
     if backups.iter().any(|it| it.cluster() != backups[0].cluster()) {
         return Err(io::Error::other(format!(
             "it has several clusters, so name a folder with --source: {found}"
+        )));
+    }
+    // The newer life of a region may be the empty one, if the region was founded again by mistake.
+    let has_other_life = |it: &Backup| {
+        let own = it.folder();
+        source != Some(&own.name()) && folders.iter().any(|other| other.region == own.region && *other != own)
+    };
+    if backups.iter().any(has_other_life) {
+        return Err(io::Error::other(format!(
+            "a region was founded more than once, so name a folder with --source: {found}{lacking}"
         )));
     }
     backups.into_iter().max_by_key(Backup::newest_ms).ok_or_else(|| match source {

@@ -19,27 +19,34 @@ use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{Message, SettingsMessage};
 use crate::state::{Change, RetentionChange};
-use crate::timeouts::{HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
+use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
 
 /// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
 /// That, or the present revision sent back as it is, ends a suspension of retention.
-/// The answer must wait for the draft's commit.
+/// The answer must wait for the draft's commit. There is none if the client should ask again.
 pub(crate) fn set_settings(
     ctx: &mut NodeContext,
     builder: &mut RecordBuilder,
     id: u64,
     wanted: RegionSettings,
     is_bucket_copied: bool,
-) -> Response {
+) -> Option<Response> {
     let (present, mut refusal) = (&builder.state.settings, None);
     if wanted.revision == present.revision + 1 {
         refusal =
             wanted.validate().and_then(|()| check_bucket(ctx, present, &wanted, is_bucket_copied)).err();
         if refusal.is_none() {
+            let is_moving = present.bucket.is_some() && wanted.bucket != present.bucket;
+            if is_moving && !is_bucket_copied && !pause_eviction(ctx) {
+                return None;
+            }
             tracing::info!(?wanted, "changing the region's settings");
             // A copy has the marker already, and is not mounted if it seems not to.
             if wanted.bucket != present.bucket && !is_bucket_copied {
                 allow_marking(ctx);
+            }
+            if is_moving && ctx.version() >= 5 {
+                builder.change(ctx, Change::BucketIsNew(!is_bucket_copied));
             }
             builder.change(ctx, Change::Settings(Box::new(wanted)));
             resume_retention(ctx, builder);
@@ -47,7 +54,23 @@ pub(crate) fn set_settings(
     } else if wanted == *present && wanted.revision > 0 {
         resume_retention(ctx, builder);
     }
-    Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal }
+    Some(Response::Settings { id, settings: Box::new(builder.state.settings.clone()), refusal })
+}
+
+/// O11: has every node stop evicting. Returns whether all have, so that their inventories show all that they will
+/// ever evict to the present bucket. Before version 5 they cannot be asked.
+fn pause_eviction(ctx: &mut NodeContext) -> bool {
+    if ctx.version() < 5 {
+        return true;
+    }
+    if ctx.ranges.eviction_pause == 0 || ctx.now >= ctx.ranges.pauses_eviction_until {
+        (ctx.ranges.eviction_pause, ctx.ranges.is_stale) = (ctx.random.u64(1..), true);
+    }
+    ctx.ranges.pauses_eviction_until = ctx.now + EVICTION_PAUSE;
+    let pause = ctx.ranges.eviction_pause;
+    let has_paused =
+        |node| RangeMap::live(ctx).any(|(live, it)| live == node && it.inventory.eviction_pause == pause);
+    ctx.map.present_nodes().all(has_paused)
 }
 
 /// Commits the settings that this node has learned, if the epoch lane has lost them.
@@ -97,8 +120,8 @@ fn allow_marking(ctx: &mut NodeContext) {
     }
 }
 
-/// Refuses to leave a bucket that the region needs. The range map may be a second old, so this can miss the region's
-/// very first eviction. Nothing is deleted from the old bucket, so those objects can still be copied.
+/// Refuses to leave a bucket that the region needs. The range map may be a second old, so its consent counts only
+/// once [eviction has paused](pause_eviction).
 fn check_bucket(
     ctx: &NodeContext,
     present: &RegionSettings,

@@ -130,6 +130,9 @@ pub struct BucketReport {
     /// Why the region changes nothing in the bucket, and the first lane that shows it. `lacks_identity` is set too.
     #[wire(since = 5)]
     pub mismatch: Option<(Lane, BucketMismatch)>,
+    /// It has read every object of the lanes that it leads within this time. None if it has yet to.
+    #[wire(since = 5)]
+    pub scrub_age_ms: Option<u64>,
 }
 
 /// How a bucket differs from what a lane's log accounts for.

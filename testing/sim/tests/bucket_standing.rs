@@ -1,7 +1,8 @@
-//! A region changes a bucket only if its log accounts for what is there: O8 to O10 of docs/PROTOCOL.md.
+//! A region changes a bucket only if its log accounts for what is there: O8 to O11 of docs/PROTOCOL.md.
 
 use std::time::Duration;
 
+use sennit_protocol::messages::Message;
 use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Shape, World};
 use sennit_storage::{MemoryBucket, MemoryDisk};
 use sennit_wire::{AdminCommand, Lane, Origin, Stream};
@@ -13,10 +14,14 @@ const FOREIGN: &str = "has a backup that its log lacks";
 const OLD_COPY: &str = "is an old copy";
 
 /// The disks keep everything if `local_bytes` is None.
-fn world_with(mut shape: Shape, local_bytes: Option<u64>) -> World {
+fn with_bucket(mut shape: Shape, local_bytes: Option<u64>) -> Shape {
     (shape.storage.has_bucket, shape.storage.local_bytes) = (true, local_bytes);
     shape.tuning.upload_after = SECOND / 10;
-    World::healthy(shape)
+    shape
+}
+
+fn world_with(shape: Shape, local_bytes: Option<u64>) -> World {
+    World::healthy(with_bucket(shape, local_bytes))
 }
 
 /// By a client that then dies, so that it is no witness to these entries.
@@ -252,4 +257,102 @@ fn lost_manifests_are_written_again_within_seconds() {
     world.run_for(6 * SECOND);
     let backup = world.bucket().clone();
     assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// BUG-337. No listing shows damage.
+#[test]
+fn a_damaged_object_is_not_forgotten_in_a_power_cut() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    append(&mut world, 0, 1500);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    world.harm_object(&objects(&world)[100], ObjectHarm::Flip);
+    world.run_until("the scrub to find it", |world| !world.status().healthy);
+    world.run_for(5 * SECOND);
+    for _ in 0..3 {
+        power_cut(&mut world);
+        assert!(!world.run_at_most(3 * SECOND, |world| world.status().healthy), "{}", world.status());
+        assert_problem(&world, "has lost");
+    }
+    world.put_back_objects();
+    await_uploads(&mut world);
+}
+
+/// BUG-333. The disks have everything when the order is given, and would soon begin to evict.
+#[test]
+fn nothing_is_evicted_to_a_bucket_that_the_region_has_left() {
+    let mut world = world_with(Shape { entry_bytes: 3000, ..Shape::of(&[9], 1, 1) }, Some(256 << 10));
+    let mut appends = append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    assert!(!world.replicas(EAST, STREAM.lane).contains(&world.replicas(EAST, Lane(1))[0]));
+    world.drop_messages(|it| matches!(it.peer(), Some(Message::Settings(_))));
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
+    appends.extend(append(&mut world, 0, 600));
+    assert_eq!(holders(&world, 1), 3);
+    world.clear_filter();
+    // The simulator has one bucket, so the new one is empty only from now on.
+    world.empty_bucket(EAST);
+    world.mark_bucket(EAST);
+    await_uploads(&mut world);
+    world.run_until("eviction to go on", |world| holders(world, 1) == 0);
+    assert_eq!(world.replay(EAST, &[0]), appends);
+}
+
+/// BUG-340.
+#[test]
+fn a_new_bucket_is_filled_however_late_it_comes() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 0, 10);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
+    world.empty_bucket(EAST);
+    world.run_for(15 * SECOND);
+    power_cut(&mut world);
+    world.set_bucket_fault(EAST, BucketFault::default());
+    world.run_for(5 * SECOND);
+    await_uploads(&mut world);
+    let backup = world.bucket().clone();
+
+    // The order has been carried out, and does not apply to a later fault.
+    world.empty_bucket(EAST);
+    world.run_for(20 * SECOND);
+    assert_problem(&world, "does not bear");
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// BUG-340.
+#[test]
+fn retention_frees_a_full_bucket() {
+    let mut world = World::new(with_bucket(Shape::plain(1), None), 1);
+    world.limit_bucket(1 << 30);
+    world.await_health();
+    append(&mut world, 0, 200);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let used = world.bucket().objects().values().map(|it| it.len()).sum();
+    world.limit_bucket(used);
+    append(&mut world, 0, 20);
+    world.run_for(5 * SECOND);
+    assert!(!is_backed_up(&world));
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(5 * SECOND))).unwrap();
+    await_uploads(&mut world);
+}
+
+/// BUG-337.
+#[test]
+fn status_says_how_lately_every_object_has_been_read() {
+    let age_ms = |world: &World| world.status().regions[0].bucket.as_ref().and_then(|it| it.scrub_age_ms);
+    let mut world = world_with(Shape::plain(1), None);
+    append(&mut world, 0, 200);
+    await_uploads(&mut world);
+    power_cut(&mut world);
+    await_uploads(&mut world);
+    assert_eq!(age_ms(&world), None);
+    world.outwait(|world| age_ms(world).is_none().then(|| world.status().to_string()));
+    world.set_bucket_fault(EAST, BucketFault { delay: 3600 * SECOND, ..BucketFault::default() });
+    world.run_for(30 * SECOND);
+    assert!(age_ms(&world).is_none_or(|it| it >= 30_000), "{}", world.status());
 }

@@ -127,6 +127,46 @@ async fn a_second_restore_to_one_prefix_is_refused() {
     shell.run(&restore("real")).await.fails(1, "another prefix");
 }
 
+/// BUG-339. The region lost every disk, and was founded again by mistake.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_does_not_choose_between_two_lives_of_a_region() {
+    let folder = Scratch::new();
+    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(&folder).await);
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+    let first = fs::read_dir(shell.path("old")).unwrap().next().unwrap().unwrap();
+    let (first, second) = (first.file_name().into_string().unwrap(), "0-0000000000000001");
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").args([&first, second].map(|it| shell.path("old").join(it)));
+    assert!(copy.status().unwrap().success());
+    fs::create_dir(shell.path("new")).unwrap();
+    let restore =
+        |source| format!("restore --from old --bucket new --dir new-cluster east=127.0.0.1:1{source}");
+    for (source, named) in [("", second), (" --source east", &first)] {
+        shell.run(&restore(source.to_owned())).await.fails(1, named);
+    }
+    shell.run(&restore(format!(" --source {first}"))).await.succeeds();
+}
+
+/// BUG-332 and BUG-337.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs versitygw; .ci/run runs it"]
+async fn s3_takes_one_restore_to_a_prefix_and_is_missed_once_it_is_deleted() {
+    let s3 = S3::start().await;
+    let rig = Rig::one_region(|plan| s3.serve(plan, "old")).await;
+    rig.until(EAST, "the settings", |view| view.reports().all(|it| it.bucket.is_set)).await;
+    rig.actor(EAST).append(&[1]).await.unwrap();
+    until_uploaded(&rig, EAST).await;
+    let restore = async |dir: &str| {
+        let (old, new) = (s3.url("old"), s3.url("new"));
+        let words = format!("restore --from {old} --bucket {new} --dir {dir} east=127.0.0.1:1");
+        s3.command(&rig.shell, &words).stderr(std::process::Stdio::piped()).output().await.unwrap()
+    };
+    assert!(restore("rehearsal").await.status.success());
+    assert!(String::from_utf8(restore("real").await.stderr).unwrap().contains("another prefix"));
+    s3.delete_bucket();
+    until_status_says(&rig, "does not bear east's identity").await;
+}
+
 /// BUG-332. The copy lacks nothing, so only the file system can tell it from the original.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_of_the_folder_is_taken_for_the_bucket_only_on_an_operators_word() {

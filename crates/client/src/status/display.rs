@@ -80,9 +80,13 @@ impl Status {
                 .collect();
             writeln!(f, "  trimmed: the oldest {}", parts.join(", "))?;
         }
-        if let Some(BucketStatus { lag_ms, errors }) = region.bucket {
+        if let Some(BucketStatus { lag_ms, errors, scrub_age_ms }) = region.bucket {
             let lag = if lag_ms == 0 { "has everything".into() } else { format!("{lag_ms} ms behind") };
-            writeln!(f, "  bucket: {lag}, {errors} errors")?;
+            let scrub = match scrub_age_ms {
+                Some(age_ms) => format!("every object read in the last {} s", age_ms.div_ceil(1000)),
+                None => "not yet scrubbed whole".into(),
+            };
+            writeln!(f, "  bucket: {lag}, {errors} errors, {scrub}")?;
         }
         let width = self.nodes.iter().map(|node| node.name.len()).max().unwrap_or_default();
         for node in self.nodes.iter().filter(|node| node.region == region.name) {

@@ -102,6 +102,8 @@ pub struct BucketStatus {
     pub lag_ms: u64,
     /// Since its nodes started.
     pub errors: u64,
+    /// Every object has been read within this time, so only a later loss can be unknown. None until each lane's present head has read all of its own.
+    pub scrub_age_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -299,10 +299,13 @@ impl<'a> RegionReports<'a> {
             }
         }
         // Only a lane's head knows what it has yet to upload, and only once it has heard of the bucket.
-        let is_known = buckets().all(|it| it.is_set)
+        // Nor does a bucket that has lost something have everything.
+        let is_known = buckets().all(|it| it.is_set && it.lost_records == 0 && !it.lacks_identity)
             && self.cluster.layout().all_lanes().all(|lane| self.waiting(lane).is_none());
         let lag_ms = if is_known { lag_ms } else { lag_ms.max(1) };
-        is_used.then(|| BucketStatus { lag_ms, errors: buckets().map(|it| it.errors).sum() })
+        let ages = buckets().map(|it| it.scrub_age_ms.filter(|_| is_known)).collect::<Option<Vec<_>>>();
+        let scrub_age_ms = ages.and_then(|ages| ages.into_iter().max());
+        is_used.then(|| BucketStatus { lag_ms, scrub_age_ms, errors: buckets().map(|it| it.errors).sum() })
     }
 
     /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.

@@ -111,7 +111,14 @@ impl Bucket for S3Bucket {
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
-        Ok(self.wait(self.store.list_with_delimiter(None))?.common_prefixes.iter().map(name_of).collect())
+        // The library gives a listing's 404 no kind of its own.
+        let listed = self.wait(self.store.list_with_delimiter(None)).map_err(|error| {
+            match error.to_string().contains("NoSuchBucket") {
+                true => io::Error::new(io::ErrorKind::NotFound, error),
+                false => error,
+            }
+        });
+        Ok(listed?.common_prefixes.iter().map(name_of).collect())
     }
 }
 

@@ -16,6 +16,8 @@ use sennit_storage::{Marker, Ticket};
 use sennit_wire::{BucketMismatch, Time};
 
 use crate::context::{NodeContext, RangeMap};
+use crate::log::{Log, RecordBuilder};
+use crate::state::Change;
 use crate::timeouts::{MARKER_INTERVAL, MARKER_RETRY_INTERVAL};
 
 /// Looks for the marker every few seconds, on every node.
@@ -23,6 +25,8 @@ use crate::timeouts::{MARKER_INTERVAL, MARKER_RETRY_INTERVAL};
 pub(super) struct MarkerWatch {
     running: Option<Ticket>,
     checked_at: Option<Time>,
+    /// The revision of the settings, if this node has led the epoch lane while that took their bucket to be new.
+    new_in: Option<u64>,
 }
 
 /// Whether this node finds a marker, and most of the nodes that are up find the same.
@@ -54,6 +58,17 @@ fn markers(ctx: &NodeContext) -> impl Iterator<Item = Marker> {
 }
 
 impl MarkerWatch {
+    /// For the epoch lane's head. The order to mark a new bucket stands until a marker is found, through any failure.
+    pub fn follow_log(&mut self, ctx: &NodeContext, log: &Log, builder: &mut RecordBuilder) {
+        let is_current = [&log.state, &builder.state]
+            .iter()
+            .all(|it| it.is_bucket_new && it.settings == *ctx.store.settings());
+        self.new_in = is_current.then_some(log.state.settings.revision);
+        if is_current && is_marker_shared(ctx) {
+            builder.change(ctx, Change::BucketIsNew(false));
+        }
+    }
+
     pub fn tick(&mut self, ctx: &mut NodeContext, leads_epoch_lane: bool) {
         let is_ordered = ctx.now < ctx.may_mark_bucket_until;
         let is_calm = !is_ordered && markers(ctx).all(|it| it.is_present() && it == ctx.store.marker());
@@ -64,11 +79,14 @@ impl MarkerWatch {
         {
             return;
         }
+        self.new_in =
+            self.new_in.filter(|revision| leads_epoch_lane && *revision == ctx.store.settings().revision);
+        let is_new = self.new_in.is_some() && 2 * markers(ctx).count() > ctx.map.present_nodes().count();
         let is_to_be_written = leads_epoch_lane
             && ctx.store.marker() == Marker::Absent
             && is_majority(ctx)
             && !markers(ctx).any(Marker::is_present)
-            && (is_ordered || is_new_to_buckets(ctx));
+            && (is_ordered || is_new || is_new_to_buckets(ctx));
         // O9: a new marker is the operator's word that the bucket is the region's, whatever it lacks.
         let is_behind = matches!(ctx.ranges.verdicts.mismatch(), Some((_, BucketMismatch::Behind)));
         let is_to_be_replaced = leads_epoch_lane

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O10 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O11 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
 mod marker;
@@ -19,6 +19,7 @@ mod surveyor;
 mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use sennit_storage::{Answer, BucketOutcome, Standing, Ticket};
 use sennit_wire::{
@@ -28,15 +29,19 @@ use sennit_wire::{
 
 use self::archivist::Archivist;
 use self::marker::{MarkerWatch, is_marker_disputed};
-use self::scrubber::Scrubber;
+use self::scrubber::{Scrubber, committed_losses};
 use self::surveyor::Surveyor;
 use self::uploader::Uploader;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
+use crate::log::RecordBuilder;
 use crate::messages::{ArchiveMessage, Message};
 use crate::replica::Replica;
-use crate::state::{Archives, Catalogue, LaneState, Placement, RegionUuids, RetentionState};
+use crate::state::{Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RetentionState};
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
+
+/// Of a stream's ranges of lost records, its lane's state has this many at most.
+const MAX_COMMITTED_LOSSES: usize = 64;
 
 /// All that a restore needs to know of one lane, besides its objects.
 #[derive(Clone, Debug, Wire)]
@@ -125,6 +130,7 @@ impl Archiver {
             return;
         }
         self.uploader.tick(ctx.now);
+        follow_eviction_pause(ctx);
         self.surveyor.tick(ctx, replicas);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {
             let is_active = replica.is_active(ctx);
@@ -138,27 +144,39 @@ impl Archiver {
                 self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, lane)));
             if let Some(builder) = head.builder_if_active(ctx) {
                 archivist.tick(ctx, log, builder, &self.surveyor);
+                commit_losses(ctx, &self.scrubber, builder);
+                if lane == ctx.layout.epoch_lane() {
+                    self.marker.follow_log(ctx, log, builder);
+                }
             }
         }
         if ctx.is_period_start(EVICT_INTERVAL) {
             self.marker.tick(ctx, self.archivists.contains_key(&ctx.layout.epoch_lane()));
-            self.scrubber.tick(ctx, |stream| self.archivists.contains_key(&stream.lane));
+            self.scrubber.tick(ctx, replicas, |stream| self.archivists.contains_key(&stream.lane));
             // The other nodes go on evicting until they hear of a loss.
             ctx.ranges.is_stale |= lost_records(ctx) > 0 && !RangeMap::has_loss_in_bucket(ctx);
             evict(ctx, replicas);
         }
     }
 
-    pub fn report(&self, ctx: &NodeContext) -> BucketReport {
+    pub fn report(&self, ctx: &NodeContext, replicas: &[Replica]) -> BucketReport {
         // A head that has yet to look at its lane cannot say that nothing waits.
         let waiting_since = |(lane, placement): (Lane, &Placement)| match self.archivists.get(&lane) {
             Some(archivist) => archivist.waiting_since(ctx),
             None => (ctx.store.options().has_bucket && placement.head() == ctx.me).then_some(ctx.now),
         };
         // Nor can one that has yet to list its objects say that the bucket has them.
-        let mut led = streams(ctx).filter(|stream| self.archivists.contains_key(&stream.lane));
-        let unlisted = led.any(|stream| !self.scrubber.has_listed(ctx, stream)).then_some(ctx.now);
+        let led = || streams(ctx).filter(|stream| self.archivists.contains_key(&stream.lane));
+        let scrubbed =
+            led().map(|stream| self.scrubber.scrubbed_since(ctx, stream)).min().unwrap_or(Some(ctx.now));
+        let unlisted = led().any(|stream| !self.scrubber.has_listed(ctx, stream)).then_some(ctx.now);
         let oldest = ctx.map.placements().filter_map(waiting_since).chain(unlisted).min();
+        // What the lane knew to be lost counts until its head has looked again.
+        let heads =
+            streams(ctx).filter(|it| ctx.map.placement(it.lane).is_some_and(|it| it.head() == ctx.me));
+        let unchecked =
+            heads.filter(|stream| ctx.store.options().has_bucket && !self.scrubber.has_listed(ctx, *stream));
+        let unchecked = unchecked.flat_map(|stream| committed_losses(replicas, stream));
         // An old copy is one node's mount, so only those who see it say so.
         let mismatch = ctx.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
         let mismatch = mismatch.or(ctx.ranges.own_verdicts.mismatch());
@@ -168,7 +186,8 @@ impl Archiver {
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
             lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx) || mismatch.is_some(),
             mismatch,
-            lost_records: lost_records(ctx),
+            scrub_age_ms: scrubbed.map(|since| (ctx.now - since).as_millis() as u64),
+            lost_records: lost_records(ctx).max(unchecked.map(|(first, last)| last + 1 - first).sum()),
             ..ctx.store.bucket_report()
         }
     }
@@ -184,6 +203,43 @@ fn streams(ctx: &NodeContext) -> impl Iterator<Item = Stream> + use<> {
 /// How many this node has found the bucket to have lost.
 fn lost_records(ctx: &NodeContext) -> u64 {
     streams(ctx).flat_map(|stream| ctx.store.lost_in_bucket(stream)).map(|it| it.end() + 1 - it.start()).sum()
+}
+
+/// O6: a loss that only a node's memory knew of would be forgotten in a power cut.
+fn commit_losses(ctx: &NodeContext, scrubber: &Scrubber, builder: &mut RecordBuilder) {
+    for origin in ctx.cluster.origins().filter(|_| ctx.version() >= 5) {
+        let stream = Stream { lane: builder.stream.lane, origin };
+        let mut lost = Vec::from_iter(ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner));
+        // The last range stands for all the rest.
+        if let Some(&(_, last)) = lost.last().filter(|_| lost.len() > MAX_COMMITTED_LOSSES) {
+            lost.truncate(MAX_COMMITTED_LOSSES);
+            lost[MAX_COMMITTED_LOSSES - 1].1 = last;
+        }
+        let committed = builder.state.lost_in_bucket.get(&origin).map_or(&[][..], Vec::as_slice);
+        if lost != committed && (committed.is_empty() || scrubber.has_listed(ctx, stream)) {
+            builder.change(ctx, Change::LostInBucket(origin, lost));
+        }
+    }
+}
+
+/// O11: stops evicting when the epoch lane's head asks, and goes on once it does not and this node has its settings.
+fn follow_eviction_pause(ctx: &mut NodeContext) {
+    let Some(head) = ctx.map.placement(ctx.layout.epoch_lane()).map(|it| it.head().node) else { return };
+    let own = ctx.ranges.eviction_pause;
+    let wanted = match RangeMap::live(ctx).find(|(node, _)| *node == head).map(|(_, it)| &it.inventory) {
+        _ if head == ctx.me.node => {
+            if ctx.now < ctx.ranges.pauses_eviction_until {
+                own
+            } else {
+                0
+            }
+        }
+        Some(theirs) if theirs.eviction_pause != 0 => theirs.eviction_pause,
+        Some(theirs) if theirs.settings_revision <= ctx.store.settings().revision => 0,
+        _ => own,
+    };
+    ctx.ranges.is_stale |= wanted != own;
+    ctx.ranges.eviction_pause = wanted;
 }
 
 /// H3 holds as it does for any release: what this region has yet to admit stays. What another has yet to admit goes

@@ -121,6 +121,12 @@ impl Backup {
         self.streams().map(|stream| self.uploaded_end(stream).wall_ms).max().unwrap_or(0)
     }
 
+    /// How many entries were appended in the region that made it, with any that are trimmed.
+    pub fn own_entries(&self) -> u64 {
+        let own = self.streams().filter(|stream| stream.origin == self.folder.region);
+        own.map(|stream| self.uploaded_end(stream).entries).sum()
+    }
+
     fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
         (0..self.regions().len() as u8).map(Origin)
     }

@@ -9,6 +9,7 @@
 //! | Every object, round and round        | Its lane's head    | At a steady pace                   |
 //! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use sennit_storage::{BucketOutcome, Marker, Ticket};
 use sennit_wire::{Index, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
+use crate::replica::Replica;
 use crate::timeouts::{
     BUCKET_SCRUB_BLOCK_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
     OLDEST_OBJECT_INTERVAL,
@@ -39,13 +41,16 @@ struct StreamScrub {
     may_be_emptied: bool,
     /// The marker of the bucket whose objects this node has listed as the head.
     listed: Marker,
-    /// The records that had no object then, and that have yet to be looked for. The oldest are last.
+    /// The records that had no object then, or that an earlier head had found to be lost, and that have yet to be looked for. The oldest are last.
     unlisted: Vec<RangeInclusive<Index>>,
     oldest_at: Time,
     /// After the bucket has failed.
     retry_at: Time,
     lost: Cursor,
     all: Cursor,
+    /// When this head began the present round at the oldest object, and when it began the last that it finished.
+    round_began: Option<Time>,
+    whole_round_began: Option<Time>,
 }
 
 /// Where a check that goes round and round goes on, and when.
@@ -66,7 +71,7 @@ enum Check {
 }
 
 impl Scrubber {
-    pub fn tick(&mut self, ctx: &mut NodeContext, is_head: impl Fn(Stream) -> bool) {
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], is_head: impl Fn(Stream) -> bool) {
         for stream in super::streams(ctx) {
             let archived = ctx.store.trim(stream).index() + 1..=ctx.store.archived(stream);
             // A node that holds nothing of a lane does not hear what it deletes or replaces.
@@ -75,7 +80,14 @@ impl Scrubber {
                 ctx.store.forget_bucket_losses(stream);
                 self.streams.remove(&stream);
             } else {
-                self.streams.entry(stream).or_default().tick(ctx, stream, archived, is_head(stream));
+                let committed = committed_losses(replicas, stream);
+                self.streams.entry(stream).or_default().tick(
+                    ctx,
+                    stream,
+                    archived,
+                    committed,
+                    is_head(stream),
+                );
             }
         }
     }
@@ -85,14 +97,22 @@ impl Scrubber {
         self.streams.values().any(|scrub| scrub.may_be_emptied)
     }
 
-    /// Whether this head knows of every object that is missing from the stream. What is lost is known only in memory, so
-    /// this is how it outlives a power cut, and how a bucket that was copied or filled in part is found out.
+    /// Whether this head knows of every object that is missing from the stream, and has looked for what its lane knew to
+    /// be lost. That is how a bucket that was copied or filled in part is found out.
     pub fn has_listed(&self, ctx: &NodeContext, stream: Stream) -> bool {
         let is_done = |scrub: &StreamScrub| {
             scrub.listed.is_present() && scrub.listed == ctx.store.marker() && scrub.unlisted.is_empty()
         };
         ctx.store.archived(stream) <= ctx.store.trim(stream).index()
             || self.streams.get(&stream).is_some_and(is_done)
+    }
+
+    /// This head has read every object of the stream since then. It cannot know of a later loss.
+    pub fn scrubbed_since(&self, ctx: &NodeContext, stream: Stream) -> Option<Time> {
+        match self.streams.get(&stream) {
+            Some(scrub) => scrub.whole_round_began.filter(|_| self.has_listed(ctx, stream)),
+            None => Some(ctx.now),
+        }
     }
 
     pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
@@ -105,12 +125,19 @@ impl Scrubber {
     }
 }
 
+/// What the stream's lane has committed to be lost.
+pub(super) fn committed_losses(replicas: &[Replica], stream: Stream) -> &[(Index, Index)] {
+    let state = &replicas[usize::from(stream.lane.0)].log().state;
+    state.lost_in_bucket.get(&stream.origin).map_or(&[], Vec::as_slice)
+}
+
 impl StreamScrub {
     fn tick(
         &mut self,
         ctx: &mut NodeContext,
         stream: Stream,
         archived: RangeInclusive<Index>,
+        committed: &[(Index, Index)],
         is_head: bool,
     ) {
         if ctx.store.marker().is_missing() {
@@ -126,6 +153,8 @@ impl StreamScrub {
             return;
         }
         if is_head && self.listed != ctx.store.marker() {
+            (self.round_began, self.whole_round_began) = (None, None);
+            self.unlisted = committed.iter().map(|(first, last)| *first..=*last).collect();
             return self.running =
                 Some((ctx.store.find_unlisted(stream), Check::Listing(ctx.store.marker())));
         }
@@ -141,6 +170,12 @@ impl StreamScrub {
             // A lane may move more often than a scrub goes round, so each head begins somewhere else.
             let next = self.all.next.unwrap_or_else(|| ctx.random.u64(archived.clone()));
             let first = if archived.contains(&next) { next } else { *archived.start() };
+            if next > *archived.end() {
+                self.whole_round_began = self.round_began.take().or(self.whole_round_began);
+            }
+            if first == *archived.start() {
+                self.round_began.get_or_insert(ctx.now);
+            }
             (Check::All, first..=*archived.end())
         } else {
             return;
@@ -167,7 +202,9 @@ impl StreamScrub {
     /// `sharing` is how many streams this node scrubs.
     fn handle_outcome(&mut self, now: Time, check: Check, outcome: &BucketOutcome, sharing: u32) {
         if let (Check::Listing(marker), BucketOutcome::Unlisted(records)) = (check, outcome) {
-            return (self.listed, self.unlisted) = (marker, records.iter().rev().cloned().collect());
+            self.unlisted.extend(records.iter().cloned());
+            self.unlisted.sort_by_key(|records| Reverse(*records.start()));
+            return self.listed = marker;
         }
         let BucketOutcome::Verified(verified) = outcome else {
             return self.retry_at = now + BUCKET_SCRUB_RETRY_INTERVAL;

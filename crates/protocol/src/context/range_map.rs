@@ -31,6 +31,10 @@ pub(crate) struct RangeMap {
     pub own_verdicts: Verdicts,
     /// The last that it has heard of each lane, from any node that sees the same bucket.
     pub verdicts: Verdicts,
+    /// O11: unless this is zero, the node evicts nothing. The epoch lane's head draws it at random.
+    pub eviction_pause: u64,
+    /// When that head ends its pause.
+    pub pauses_eviction_until: Time,
 }
 
 pub(crate) struct NodeInventory {
@@ -122,7 +126,7 @@ impl RangeMap {
 
     /// O8: whether the lane accounts for the bucket, and no lane is known not to. Before version 5 nodes do not tell
     /// each other, so each goes by its own lanes.
-    pub fn may_evict(ctx: &NodeContext, lane: Lane) -> bool {
+    fn is_accounted(ctx: &NodeContext, lane: Lane) -> bool {
         let verdicts = &ctx.ranges.verdicts;
         verdicts.marker == ctx.store.marker()
             && verdicts.mismatch().is_none()
@@ -132,7 +136,11 @@ impl RangeMap {
     /// O8: whether every lane accounts for the bucket. A restore needs all lanes, so one lane's retention could destroy
     /// a backup of which only another lane lacks anything.
     pub fn may_change_bucket(ctx: &NodeContext) -> bool {
-        ctx.layout.all_lanes().all(|lane| Self::may_evict(ctx, lane))
+        ctx.layout.all_lanes().all(|lane| Self::is_accounted(ctx, lane))
+    }
+
+    pub fn may_evict(ctx: &NodeContext, lane: Lane) -> bool {
+        ctx.ranges.eviction_pause == 0 && Self::is_accounted(ctx, lane)
     }
 
     fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {

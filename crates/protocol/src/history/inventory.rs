@@ -23,7 +23,14 @@ impl Inventory {
                 }
             }
         }
-        Self { streams, marker: ctx.store.marker(), verdicts: ctx.ranges.own_verdicts.clone() }
+        Self {
+            streams,
+            marker: ctx.store.marker(),
+            // They were not sent before version 5, and an inventory is sent again only if it has changed.
+            verdicts: if ctx.version() >= 5 { ctx.ranges.own_verdicts.clone() } else { Default::default() },
+            eviction_pause: ctx.ranges.eviction_pause,
+            settings_revision: ctx.store.settings().revision,
+        }
     }
 }
 

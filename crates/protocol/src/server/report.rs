@@ -115,7 +115,7 @@ impl Server {
                 full: ctx.is_disk_full() || ctx.now < self.full_until,
                 ..ctx.store.report()
             },
-            bucket: self.archiver.report(ctx),
+            bucket: self.archiver.report(ctx, &self.replicas),
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
             history: self.history.report(ctx.now, &self.replicas),

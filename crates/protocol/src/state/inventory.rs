@@ -13,6 +13,11 @@ pub(crate) struct Inventory {
     /// What it has found in that bucket, for the lanes that it is a member of.
     #[wire(since = 5)]
     pub verdicts: Verdicts,
+    /// O11: the pause that it has been keeping since before it took this inventory, or zero.
+    #[wire(since = 5)]
+    pub eviction_pause: u64,
+    #[wire(since = 5)]
+    pub settings_revision: u64,
 }
 
 /// O8: which lanes' logs account for a bucket.

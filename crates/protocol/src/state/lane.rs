@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Archive, Upload};
 use sennit_wire::{
-    Append, Decoder, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings, RegionUuid,
-    Stamp, TopicId, Wire,
+    Append, Decoder, Index, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings,
+    RegionUuid, Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -42,6 +42,12 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
+    /// The first and last of the records that a head last knew the bucket to have lost, in each origin's stream.
+    #[wire(since = 5)]
+    pub lost_in_bucket: BTreeMap<Origin, Vec<(Index, Index)>>,
+    /// In the epoch lane: an operator has named a new bucket, in which no marker has been found yet.
+    #[wire(since = 5)]
+    pub is_bucket_new: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -67,6 +73,10 @@ pub(crate) enum Change {
     Settings(Box<RegionSettings>),
     /// The topic has at least this many shards.
     ShardCount(TopicId, u32),
+    #[wire(since = 5)]
+    LostInBucket(Origin, Vec<(Index, Index)>),
+    #[wire(since = 5)]
+    BucketIsNew(bool),
 }
 
 impl Change {
@@ -119,6 +129,8 @@ impl LaneState {
                 self.settings = *settings;
             }
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
+            Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
+            Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),

@@ -121,7 +121,7 @@ fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = LaneFile> {
     names.iter().filter_map(|name| LaneFile::parse(name)).filter(move |file| file.marker == marker)
 }
 
-fn exists(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
+pub(super) fn exists(bucket: &dyn Bucket, path: &str) -> io::Result<bool> {
     match bucket.get(path, Some(0..1)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),

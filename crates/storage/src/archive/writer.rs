@@ -6,6 +6,7 @@ use bytes::Bytes;
 use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
 use super::reader::unless_lost;
+use super::standing::exists;
 use super::{
     ArchiveReader, Bucket, Expectation, Marker, NewestEntries, Object, ObjectDirectory, RegionFolder,
     Standing, Upload, children_among, sortable,
@@ -17,6 +18,9 @@ pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
 
 /// A block is read with one request, so this sets how fast one stream replays from a distant bucket.
 const BLOCK_BYTES: usize = 2 << 20;
+
+/// A lane's reserve in a folder is at least this large.
+const MIN_RESERVE_BYTES: usize = 64 << 10;
 
 /// Ends the name of the second copy of a manifest, or of a lane's cutoffs.
 pub(super) const SECOND_COPY: &str = ".copy";
@@ -140,9 +144,47 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// O8: changes nothing unless the bucket is as expected.
+    /// Objects may be deleted only after a manifest has been written (O3), for which a full folder has no room. So each
+    /// lane keeps a file there that it gives up for that.
     pub(super) fn write(
-        self,
+        &self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        marker: Marker,
+    ) -> io::Result<Standing> {
+        let reserve = folder.of_reserve(self.expected.lane);
+        let standing = match self.write_if_expected(bucket, folder, marker) {
+            Err(error) if is_full(&error) && self.frees_room(bucket, folder)? => {
+                bucket.delete(&reserve)?;
+                self.write_if_expected(bucket, folder, marker)?
+            }
+            result => result?,
+        };
+        let is_folder = bucket.identify(&folder.of_marker())?.is_some();
+        if is_folder && matches!(standing, Standing::Accounted { .. }) && !exists(bucket, &reserve)? {
+            let bytes = MIN_RESERVE_BYTES.max(8 * self.manifest.len());
+            // It does not compress, and the next manifest tries again if there is no room.
+            let random = std::iter::repeat_with({
+                let mut random = fastrand::Rng::with_seed(self.id);
+                move || random.u8(..)
+            });
+            bucket.put(&reserve, random.take(bytes).collect()).ok();
+        }
+        Ok(standing)
+    }
+
+    fn frees_room(&self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<bool> {
+        for (stream, last) in &self.trimmed {
+            if !bucket.list(&folder.of_stream(*stream), &sortable(last + 1))?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// O8: changes nothing unless the bucket is as expected.
+    fn write_if_expected(
+        &self,
         bucket: &dyn Bucket,
         folder: RegionFolder,
         marker: Marker,
@@ -156,13 +198,13 @@ impl Publication {
         }
         let (lane, name) = (self.expected.lane, self.expected.name_file(self.as_of, self.id, marker));
         let (manifests, cutoffs) = (folder.of_manifests(lane), folder.of_cutoffs(lane));
-        if let Some((epoch, body)) = self.cutoffs {
+        if let Some((epoch, body)) = self.cutoffs.clone() {
             put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body)?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
                 delete_before(bucket, &cutoffs, oldest_needed.trim_end_matches(SECOND_COPY))?;
             }
         }
-        put_twice(bucket, &format!("{manifests}/{name}"), self.manifest)?;
+        put_twice(bucket, &format!("{manifests}/{name}"), self.manifest.clone())?;
         // Of two histories that both passed the survey, at least one now sees the other's manifest.
         let names = bucket.list(&manifests, "~")?;
         if let Some(as_of) = self.expected.first_foreign(&names) {
@@ -172,11 +214,15 @@ impl Publication {
             bucket.delete(&format!("{manifests}/{older}"))?;
         }
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
-        for (stream, last) in self.trimmed {
+        for &(stream, last) in &self.trimmed {
             delete_before(bucket, &folder.of_stream(stream), &sortable(last + 1))?;
         }
         Ok(Standing::Accounted { manifest: Some(self.as_of) })
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// A restore can do nothing without a lane's manifest, and there is no disk left by then to repair it from.

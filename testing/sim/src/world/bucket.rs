@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use sennit_protocol::Input;
 use sennit_protocol::restore::{Backup, Restore};
-use sennit_storage::{Bucket, BucketDone, BucketJob, Lost, MemoryBucket, MemoryDisk};
+use sennit_storage::{Bucket, BucketDone, BucketJob, FileIdentity, Lost, MemoryBucket, MemoryDisk};
 use sennit_wire::{NodeId, Origin, Shard};
 
 use super::{DAWN_MS, Event, NodeRole, World};
@@ -76,6 +76,11 @@ impl World {
     pub fn set_bucket_fault(&mut self, region: Origin, fault: BucketFault) {
         trace!("region {region} has {fault:?}");
         self.bucket_faults.insert(region, fault);
+    }
+
+    /// Makes the bucket a folder on a file system of this size.
+    pub fn limit_bucket(&mut self, bytes: usize) {
+        self.bucket_limit = Some(bytes);
     }
 
     /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
@@ -189,8 +194,14 @@ impl World {
         let (fault, random) = (self.bucket_fault(id), Mutex::new(self.random.fork()));
         let is_watched = self.is_checked && self.node(id).role != NodeRole::Impostor;
         let (bucket, checks) = (self.other_buckets.get(&id), is_watched.then_some(&self.checks.archives));
-        let faulty =
-            Faulty { bucket: bucket.unwrap_or(&self.bucket), fault, random, checks, read: Mutex::default() };
+        let faulty = Faulty {
+            bucket: bucket.unwrap_or(&self.bucket),
+            fault,
+            limit: self.bucket_limit,
+            random,
+            checks,
+            read: Mutex::default(),
+        };
         let done = job.run(&faulty);
         let mut read = faulty.read.into_inner().expect("nothing panicked");
         read.retain(|path| bucket.is_none() && !self.checks.archives.is_harmed(path));
@@ -257,6 +268,7 @@ impl World {
 struct Faulty<'a> {
     bucket: &'a MemoryBucket,
     fault: BucketFault,
+    limit: Option<usize>,
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
     read: Mutex<Vec<String>>,
@@ -295,6 +307,10 @@ impl Faulty<'_> {
 impl Bucket for Faulty<'_> {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.may_fail()?;
+        let used = || self.bucket.objects().values().map(Bytes::len).sum::<usize>();
+        if self.limit.is_some_and(|limit| used() + bytes.len() > limit) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         archives::judge_put(self.bucket, path);
         if !self.is_damaging() {
             self.bucket.put(path, self.may_damage(bytes))?;
@@ -324,5 +340,9 @@ impl Bucket for Faulty<'_> {
     fn folders(&self) -> io::Result<Vec<String>> {
         self.may_fail()?;
         self.bucket.folders()
+    }
+
+    fn identify(&self, _: &str) -> io::Result<Option<FileIdentity>> {
+        Ok(self.limit.map(|_| FileIdentity { location: String::new(), inode: 0, changed_ns: 0 }))
     }
 }

@@ -89,6 +89,7 @@ pub struct World {
     bucket: MemoryBucket,
     bucket_faults: BTreeMap<Origin, BucketFault>,
     without_bucket: Vec<NodeId>,
+    bucket_limit: Option<usize>,
     /// The nodes that see a bucket of their own in place of the shared one.
     other_buckets: BTreeMap<NodeId, MemoryBucket>,
     clients: Vec<SimClient>,
@@ -179,6 +180,7 @@ impl World {
             bucket: MemoryBucket::default(),
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
+            bucket_limit: None,
             other_buckets: BTreeMap::new(),
             now: Time(0),
             random,

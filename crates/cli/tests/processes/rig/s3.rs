@@ -87,6 +87,11 @@ impl S3 {
             .await;
     }
 
+    /// From now on the server answers `NoSuchBucket`.
+    pub fn delete_bucket(&self) {
+        fs::rename(self.path("data/log"), self.path("deleted")).unwrap();
+    }
+
     pub async fn kill(&mut self) {
         self.server.take().unwrap().kill().await.unwrap();
     }
