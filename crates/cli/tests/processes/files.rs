@@ -110,7 +110,7 @@ async fn commands_that_run_at_once_lose_no_change_to_a_clusters_files() {
             format!("add-node east 10.0.1.{number}"),
         ]
     };
-    join_all((0..16).flat_map(changes).map(|words| run(words))).await;
+    join_all((0..16).flat_map(changes).map(&run)).await;
     let tokens = run("token list".into()).await;
     let nodes = fs::read_to_string(shell.path("c/cluster.toml")).unwrap().matches("10.0.1.").count();
     // Each node has two addresses.
