@@ -12,6 +12,8 @@ with uncommitted work is asked for more, the member goes back, and fails once wi
 We considered having `commit_with` refuse to cover more than one read. That would catch an application's own exceptions too, but would break every program that gathers several reads into one result.
 
 **The test.** `a_member_does_not_read_on_past_its_work_after_another_call_of_its_client_has_timed_out`, which failed before the fix. Mutant 517.
+On real processes, the counter reached 2,500 through five outages of 35 s, both with the guide's old text and with its new. Through two such outages, the guide's billing workers and `sennit read --group`
+each had all 2,000 orders, the ledger's balance matched its 900 answers, and the box office oversold no show.
 
 **The cost.** A program that gathers several reads repeats them after an unrelated timeout of the same client, and makes no progress for as long as one comes between every two commits.
 
