@@ -21,6 +21,7 @@ These are three real nodes, built at optimisation level 1, on five cores that we
 |---|---|---|
 | 80,000 writers, then two minutes of load | 721 lanes taken from "silent" nodes, and waits of 6.5 s | none, and 0.16 s |
 | 286 names with 4,096 atomic appends on each lane, then a restart | not run again | none, and 0.30 s |
+| 7,600 such names on one lane, then a restart and a wipe | not run again | both rejoined |
 | 4,000 such names on one lane, then a restart | not run again | no wait over 0.1 s |
 
 We also filled the tables in folders of 0.3.0 directly, upgraded and finalized, restarted one node and wiped another. No node was taken for silent, and both rejoined:
@@ -36,6 +37,7 @@ We also filled the tables in folders of 0.3.0 directly, upgraded and finalized, 
 
 `crates/protocol/src/tests/full_state.rs` fills each table, and bounds the bytes that a clone, an encoding or a decoding must make afresh.
 `a_new_head_and_a_new_follower_get_a_large_state_in_small_messages` bounds the messages, and loses and repeats parts. All of these failed without the fix. Mutant 561 puts the bug back.
+`lanes_that_fill_together_do_not_forget_in_one_step` covers the passes over a table. The simulator also passed 300 seeds with pages and parts of a few hundred bytes or less, which its ordinary seeds never reach.
 Each new container is also tested against the plain one that it replaced, down to its bytes at version 4.
 
 ## The cost
@@ -51,8 +53,9 @@ Each new container is also tested against the plain one that it replaced, down t
    Tests: `open_bug_a_checkpoint_does_not_grow_with_…`. There are two steps:
    - Write the states' pages to a file beside the next segment, in the background, and have its checkpoint refer to them. Only pages that changed meanwhile are then in the checkpoint. If the file is damaged, so is the checkpoint.
    - Move the packed numbers into runs beside the state, as keys are. Only the opening of a name reads them, so only that need wait for a new member's fetch. Keep each name's highest number in the state, so that a lost run can count as `forgotten_through`.
-2. **The tables with a row for each shard are plain trees:** a trim's newest entries, explicit cutoffs, an archive's newest entries, and evicted tags. They are encoded, decoded and cloned whole, and all but the last are in `CommitInfo`, which is one message.
-   A full catalogue gives a lane 640,000 rows in each. Test: `open_bug_tables_with_a_row_for_each_shard_are_little_work`. Give them one paged type in `wire`, and send `CommitInfo` in parts.
-3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. With 7,600 names on a lane, the node could not rejoin, and the lane stalled until
-   `sennit admin finalize`. The region was healthy three seconds later. Version 4 has no message that could do better.
+2. **The tables with a row for each shard are only partly paged:** a trim's newest entries, explicit cutoffs, an archive's newest entries, and evicted tags. A full catalogue gives a lane 640,000 rows in each, and we did not run that on real nodes.
+   A clone is cheap, and so is a checkpoint of those that have not changed. But a new member decodes every row, a checkpoint encodes every page that has changed, and all but the last table are in `CommitInfo`, which is one message.
+   Test: `open_bug_tables_with_a_row_for_each_shard_are_little_work`. Give `ShardStamps` an encoding that lists its pages, decode each when it is first used, encode changed pages a few in each tick, and send `CommitInfo` in parts.
+3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. But with 7,600 names on one lane, or 300 on each of 16, the restarted node
+   could not rejoin, and nodes were taken for silent, until `sennit admin finalize`. The region was then healthy within 3 and 35 s. Version 4 has no message that could do better, though a node could convert a state over several steps.
 4. **Some passes are bounded only by a constant or a setting,** for each lane: forgetting writers (`remembered`), shedding receipts, a new head's index of tags (`remembered_tags`), and the 65,536 keys that are not yet in a run.

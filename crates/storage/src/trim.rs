@@ -3,16 +3,14 @@
 //! A trim remembers each shard's newest dropped entry. So a bookmark on a quiet shard stays valid
 //! however much is dropped around it, and a reader that did miss an entry is always told.
 
-use std::collections::BTreeMap;
-
-use sennit_wire::{Index, OpenReservation, Selection, Shard, Stamp, StreamState, Wire};
+use sennit_wire::{Index, OpenReservation, Selection, Shard, ShardStamps, Stamp, StreamState, Wire};
 
 /// Each trim accounts for the whole stream up to `through`, so of two the further one says it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Trim {
     /// The last record dropped.
     pub through: StreamState,
-    newest: BTreeMap<Shard, Stamp>,
+    newest: ShardStamps,
     /// Records went unexamined, so any shard may have lost entries up to here.
     blanket: Stamp,
     /// The open reservations of `through`, unless it could not be read. A stream that ends there, here or on a
@@ -53,8 +51,7 @@ impl Trim {
     /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
     pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
         if shard != Shard::ADMISSIONS {
-            let newest = self.newest.entry(shard).or_default();
-            *newest = stamp.min(self.through.clock).max(*newest);
+            self.newest.raise(shard, stamp.min(self.through.clock));
         }
     }
 

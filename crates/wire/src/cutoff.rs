@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::{
-    ChunkEntry, ChunksBuilder, PerOrigin, Record, Selection, Shard, ShardChunk, Stamp, TopicId, Wire, chunks,
+    ChunkEntry, ChunksBuilder, PerOrigin, Record, Selection, Shard, ShardChunk, ShardStamps, Stamp, TopicId,
+    Wire, chunks,
 };
 
 /// One stream's cutoffs, or a change to them. None of them ever falls.
@@ -22,7 +23,7 @@ pub struct Cutoffs {
     /// For each topic that has, or once had, a retention of its own.
     pub topics: BTreeMap<TopicId, Stamp>,
     /// By explicit trims.
-    pub shards: BTreeMap<Shard, Stamp>,
+    pub shards: ShardStamps,
 }
 
 /// Some shards of one lane, ascending, and their cutoff in each origin's stream.
@@ -79,7 +80,7 @@ impl Cutoffs {
             self.topics.insert(topic, stamp.max(self.of_topic(topic)));
         }
         for (shard, stamp) in change.shards {
-            self.shards.entry(shard).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+            self.shards.raise(shard, stamp);
         }
         (self.default, self.version) = (self.default.max(change.default), self.version + 1);
     }

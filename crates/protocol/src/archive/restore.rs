@@ -472,7 +472,9 @@ impl Restore {
         let overtaken =
             streams.iter().filter(|(stream, it)| stream.lane == local.lane && !it.overtaken.is_empty());
         retention.raise_explicit_cutoffs(
-            overtaken.map(|(stream, it)| (stream.origin, it.overtaken.clone())).collect(),
+            overtaken
+                .map(|(stream, it)| (stream.origin, it.overtaken.clone().into_iter().collect()))
+                .collect(),
         );
         let mut state = LaneState {
             generation_history: restored.generation_history.clone(),

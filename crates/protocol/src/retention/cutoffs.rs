@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, EpochVector, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff,
-    Stamp, Stream,
+    Cutoffs, EpochVector, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, ShardStamps,
+    SharedCutoff, Stamp, Stream,
 };
 
 use super::size::place_at;
@@ -128,7 +128,7 @@ pub(super) fn raise_shards(
     shards: impl Iterator<Item = (Shard, Stamp)>,
 ) {
     let before = builder.state.retention.cutoffs.get(&origin);
-    let shards: BTreeMap<_, _> =
+    let shards: ShardStamps =
         shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
     if !shards.is_empty() {
         tracing::debug!(lane = %builder.stream.lane, %origin, shards = shards.len(), "trimming shards");

@@ -32,8 +32,7 @@ impl MissedCutoffs {
         };
         let left_out = foreign.iter().filter(|(_, it)| was_here(it)).map(|(index, _)| *index).max();
         for (_, tombstone) in foreign.iter().filter(|(index, _)| Some(*index) > left_out) {
-            let cutoff = self.0.shards.entry(tombstone.shard).or_default();
-            *cutoff = tombstone.cutoff.max(*cutoff);
+            self.0.shards.raise(tombstone.shard, tombstone.cutoff);
         }
         let Some(last) = left_out else { return Some(record) };
         reached!("a copy left out records that another region had trimmed");

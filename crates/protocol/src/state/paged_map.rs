@@ -416,7 +416,7 @@ mod tests {
                     1 => paged = Wire::from_versioned_bytes(paged.to_versioned_bytes(PAGED_SINCE)).unwrap(),
                     2 => {
                         let chosen = plain.keys().filter(|_| random.u8(..8) == 0);
-                        let edits: Vec<_> = chosen.map(|key: &u64| (*key, key % 2 == 0)).collect();
+                        let edits: Vec<_> = chosen.map(|key: &u64| (*key, key.is_multiple_of(2))).collect();
                         for (key, stays) in &edits {
                             plain.remove(key);
                             plain.extend(stays.then(|| (*key, Vec::new())));

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::Trim;
-use sennit_wire::{Cutoffs, Epoch, EpochVector, Index, Origin, PerOrigin, Shard, Stamp, StreamState, Wire};
+use sennit_wire::{
+    Cutoffs, Epoch, EpochVector, Index, Origin, PerOrigin, ShardStamps, Stamp, StreamState, Wire,
+};
 
 /// How far applications have trimmed a lane's shards, in each origin's stream.
-pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
+pub(crate) type ExplicitCutoffs = BTreeMap<Origin, ShardStamps>;
 
 /// The part of a lane's replicated state that says what is gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Guard, Lane, Refusal, Shard, Stamp, Tag, Tagging, Wire};
+use sennit_wire::{Guard, Lane, Refusal, Shard, ShardStamps, Stamp, Tag, Tagging, Wire};
 
 use super::agreements::Attempt;
 use super::paged_queue::PagedQueue;
@@ -19,7 +19,7 @@ pub(crate) struct TagLog {
     recent: PagedQueue<(Tag, Stamp)>,
     /// Each shard's newest stamp that has left `recent`. It is an entry of that very shard, so a reader
     /// can always get past it, however quiet the shard is.
-    evicted: BTreeMap<Shard, Stamp>,
+    evicted: ShardStamps,
     /// The tags and guards of the open reservations that have any.
     reserved: FxHashMap<(Lane, Attempt), Tagging>,
 }
@@ -50,7 +50,7 @@ impl TagChange {
 impl TagLog {
     /// For a restored lane, which knows each shard's newest entry and none of their tags.
     pub fn having_forgotten(evicted: BTreeMap<Shard, Stamp>) -> Self {
-        Self { evicted, ..Self::default() }
+        Self { evicted: evicted.into_iter().collect(), ..Self::default() }
     }
 
     pub fn reserved(&self, coordinator: Lane, attempt: Attempt) -> Option<&Tagging> {
@@ -67,8 +67,7 @@ impl TagLog {
                 let excess = self.excess(&tags, capacity);
                 tags.into_iter().for_each(|tag| self.recent.push_back((tag, stamp)));
                 for (tag, stamp) in std::iter::from_fn(|| self.recent.pop_front()).take(excess) {
-                    let evicted = self.evicted.entry(tag.shard).or_default();
-                    *evicted = stamp.max(*evicted);
+                    self.evicted.raise(tag.shard, stamp);
                 }
             }
         }

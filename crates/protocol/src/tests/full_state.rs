@@ -79,16 +79,19 @@ fn pieces(state: &LaneState) -> Vec<Bytes> {
     out.drain().collect()
 }
 
-/// The most that it takes to encode the state, to clone it, or to decode it.
-fn work(state: &LaneState) -> usize {
+/// What it takes to encode a clone of a state that was encoded before, and has not changed.
+fn encoding_work(state: &LaneState) -> usize {
     let first = pieces(state);
     let known: BTreeSet<_> = first.iter().map(|piece| piece.as_ptr()).collect();
-    let afresh = pieces(&state.clone()).into_iter().filter(|piece| !known.contains(&piece.as_ptr()));
+    pieces(&state.clone()).iter().filter(|piece| !known.contains(&piece.as_ptr())).map(Bytes::len).sum()
+}
 
-    let whole = Bytes::from(first.concat());
+/// The most that it takes to encode the state, to clone it, or to decode it.
+fn work(state: &LaneState) -> usize {
+    let whole = state.to_versioned_bytes(PROTOCOL_VERSION);
     let decoded = pieces(&LaneState::from_versioned_bytes(whole.clone()).unwrap());
     let unpacked = decoded.iter().filter(|piece| !whole.as_ptr_range().contains(&piece.as_ptr()));
-    afresh.map(|piece| piece.len()).sum::<usize>().max(unpacked.map(Bytes::len).sum())
+    encoding_work(state).max(unpacked.map(Bytes::len).sum())
 }
 
 /// Also as an upgraded node finds it.
@@ -250,13 +253,24 @@ fn open_bug_a_checkpoint_does_not_grow_with_writers_and_their_receipts() {
     assert!(bytes <= 2 * MAX_WORK_BYTES, "it has {bytes} bytes");
 }
 
-/// A sixteenth of the shards of a full catalogue.
-#[test]
-#[ignore = "open bug: BUG-361"]
-fn open_bug_tables_with_a_row_for_each_shard_are_little_work() {
+/// With a sixteenth of the shards of a full catalogue.
+fn state_of_many_shards() -> LaneState {
     let mut filler = Filler::new();
     let shards: BTreeMap<_, _> = (0..640_000).map(|shard| (Shard(shard), filler.stamp())).collect();
     filler.state.tags = TagLog::having_forgotten(shards.clone());
-    filler.state.retention.raise_explicit_cutoffs([(Origin(0), shards)].into());
-    assert_is_little_work(&filler.state);
+    filler.state.retention.raise_explicit_cutoffs([(Origin(0), shards.into_iter().collect())].into());
+    filler.state
+}
+
+#[test]
+fn shards_that_have_not_changed_are_little_work_for_a_checkpoint() {
+    let work = encoding_work(&state_of_many_shards());
+    assert!(work <= MAX_WORK_BYTES, "it takes {work} bytes of work");
+}
+
+/// A new member decodes every row.
+#[test]
+#[ignore = "open bug: BUG-361"]
+fn open_bug_tables_with_a_row_for_each_shard_are_little_work() {
+    assert_is_little_work(&state_of_many_shards());
 }

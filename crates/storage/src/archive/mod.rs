@@ -33,8 +33,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sennit_wire::{
-    Generation, Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, Stamp, Stream,
-    StreamState, Wire,
+    Generation, Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, ShardStamps,
+    Stamp, Stream, StreamState, Wire,
 };
 
 pub use self::bucket::{Bucket, FileIdentity, MemoryBucket};
@@ -63,7 +63,7 @@ pub struct Archive {
 
 /// Each shard's newest entry, in an archive or in some first objects of one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-struct NewestEntries(BTreeMap<Shard, Stamp>);
+struct NewestEntries(ShardStamps);
 
 /// An object that has been uploaded, and what it adds to its archive.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -206,7 +206,7 @@ impl NewestEntries {
     }
 
     fn raise(&mut self, shard: Shard, stamp: Stamp) {
-        self.0.entry(shard).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        self.0.raise(shard, stamp);
     }
 }
 

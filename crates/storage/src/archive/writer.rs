@@ -70,7 +70,7 @@ pub fn upload(
         (Some(passed), reader.total_bytes_through(bucket, last.stream_state.position.index)?)
     } else {
         directory.newest = archive.newest.clone();
-        directory.newest.0.extend(&added.0);
+        directory.newest.0.extend(added.0.clone());
         // A bundle that repeats records counts as nothing. That can only make retention keep more.
         let mut next = first;
         let is_new = |it: &&Record| std::mem::replace(&mut next, it.index() + 1) <= it.first_index();

@@ -53,7 +53,8 @@ impl Store {
         let log = self.catalog.stream(stream);
         let before = std::mem::replace(&mut log.cutoffs, Arc::new(cutoffs.clone()));
         let topics = cutoffs.topics.iter().map(|(topic, stamp)| (before.of_topic(*topic), *stamp));
-        let shards = cutoffs.shards.iter().map(|(shard, stamp)| (before.of(*shard), *stamp));
+        let shards =
+            cutoffs.shards.not_shared_with(&before.shards).map(|(shard, stamp)| (before.of(*shard), *stamp));
         let moves = topics.chain(shards).chain([(before.default, cutoffs.default)]).chain(log.newly_cut);
         log.newly_cut =
             moves.filter(|(from, to)| from < to).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
