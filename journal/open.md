@@ -58,6 +58,8 @@ None is known that breaks a promise. These can surprise:
 - In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The cause is not known, and promise 8 may be at stake. In seven others at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
 - `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
+- Two histories of a region that begin to write to one bucket within the same few seconds may each get some lanes' manifests in before both stop, and a restore would not notice. A copy of an idle region's data folder that is given
+  write access takes the bucket from the live region, which then says so ([BUG-331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md)). Both are from reading the code.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.

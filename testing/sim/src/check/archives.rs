@@ -23,7 +23,7 @@ use sennit::{Start, Until};
 use sennit_protocol::restore::Backup;
 use sennit_storage::{Archive, ArchiveReader, Bucket, MemoryBucket, RegionFolder};
 use sennit_wire::{
-    ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream, Time,
+    BucketMismatch, ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream, Time,
 };
 
 use super::cutoffs;
@@ -197,6 +197,15 @@ pub fn judge_put(bucket: &MemoryBucket, path: &str) {
             other.0 == own.0 || (other.0 < own.0 && other.1 < own.1),
             "O8: {path} was written beside a manifest that its log lacks: {other:?}"
         );
+    }
+}
+
+/// O8: no failover or power cut makes a region call its own bucket foreign, even for a moment.
+pub fn judge_verdicts(world: &World) {
+    let nodes = world.regions().into_iter().flat_map(|region| world.nodes_of(region));
+    for report in nodes.filter_map(|node| Some(world.server(node)?.report())) {
+        let is_foreign = matches!(report.bucket.mismatch, Some((_, BucketMismatch::Foreign)));
+        assert!(!is_foreign || !world.is_checked, "O8: n{} calls its own bucket foreign", report.node);
     }
 }
 

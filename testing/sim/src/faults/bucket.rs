@@ -59,6 +59,7 @@ impl BucketFaults {
     }
 
     pub fn act(&mut self, world: &mut World) {
+        archives::judge_verdicts(world);
         let random = &mut self.random;
         let fault = match random.u8(..8) {
             0 => BucketFault::DOWN,
