@@ -760,3 +760,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-337, high.** [`status` was healthy while the backup was broken](bug-337-status-was-healthy-while-the-backup-was-broken.md).
 - **BUG-339, high.** [A restore chose the new, empty life of a region](bug-339-a-restore-chose-the-empty-life.md).
 - **BUG-340, medium.** [Uploads stalled for good after a late new bucket, or a full one](bug-340-uploads-stalled-for-good.md).
+- **BUG-351, high** (wrong answer). [A dead client's append was made 10 s after its death](bug-351-a-dead-clients-append-was-made-late.md).
+- **BUG-365, high** (outage). [With a `failure_timeout` of 2 s or more, a member that could not join was never dropped](bug-365-timeouts-ignored-failure-timeout.md).

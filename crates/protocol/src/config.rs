@@ -7,6 +7,8 @@ use std::time::Duration;
 use sennit_wire::{Cluster, NodeId};
 use serde::{Deserialize, Serialize};
 
+const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cluster: Cluster,
@@ -33,7 +35,8 @@ pub struct Tuning {
     /// The longest that a busy node lets appends gather before it writes them. Longer is cheaper, and slower.
     #[serde(with = "humantime_serde")]
     pub round: Duration,
-    /// How long a node may be silent, or hold up a record, before it is replaced.
+    /// How long a node may be silent, or hold up a record, before it is replaced. Above the default, the waits for a
+    /// failover and for an atomic append grow in proportion.
     #[serde(with = "humantime_serde")]
     pub failure_timeout: Duration,
     /// If set, a node that has been silent for this long is no longer waited for, by lanes that can
@@ -72,7 +75,7 @@ impl Default for Tuning {
             relay_above_bytes_per_s: 8 << 20,
             epoch: Duration::from_millis(10),
             round: Duration::from_millis(4),
-            failure_timeout: Duration::from_millis(400),
+            failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             exclude_after: None,
             repair_after: Duration::from_secs(300),
             upload_after: Duration::from_secs(10),
@@ -87,6 +90,13 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// Lengthens a timeout in proportion to `failure_timeout`, if that is above its default. This is for every wait that
+    /// must outlast an fsync, or a complaint of a slow one.
+    pub(crate) fn scaled(&self, timeout: Duration) -> Duration {
+        let millis = |duration: Duration| duration.as_millis() as u32;
+        timeout.max(timeout * millis(self.failure_timeout) / millis(DEFAULT_FAILURE_TIMEOUT))
+    }
+
     pub fn check(&self) -> Result<(), String> {
         let require = |holds: bool, rule: &str| if holds { Ok(()) } else { Err(rule.to_owned()) };
         let milliseconds = |duration: Duration| duration.as_millis();

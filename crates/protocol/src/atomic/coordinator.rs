@@ -14,7 +14,7 @@ use crate::context::NodeContext;
 use crate::log::{PendingAppend, RecordBuilder, ReplyTo};
 use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
 use crate::state::{AtomicEntry, Attempt, Decision, DedupStatus, LoggedAt};
-use crate::timeouts::{ATTEMPT_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
+use crate::timeouts::{ATTEMPT_TIMEOUT, CLIENT_SILENCE_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
 
 /// At 25 ms each, this lets one lane decide 160,000 a second.
 pub const MAX_UNDER_WAY: usize = 4096;
@@ -424,14 +424,18 @@ impl Coordinator {
         outbox: &mut Outbox,
     ) -> Vec<PendingAppend> {
         let mut given_up = Vec::new();
-        for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(ctx, &self.heard)) {
+        let is_over = |it: &Undecided| it.is_overdue(ctx, &self.heard) || it.is_abandoned(ctx);
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| is_over(it)) {
             reached!("an attempt was given up for a silent participant");
             assert!(
                 !self.unfinished.contains_key(&attempt),
                 "A4: {attempt:?} was aborted after its decision"
             );
             undecided.abort(outbox, attempt);
-            self.suspects.extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+            if undecided.is_overdue(ctx, &self.heard) {
+                self.suspects
+                    .extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+            }
             given_up.push(undecided.pending);
         }
         given_up.iter().for_each(|pending| self.release(pending));
@@ -459,11 +463,18 @@ impl Coordinator {
 
 impl Undecided {
     fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
-        let now = ctx.now;
-        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < ATTEMPT_TIMEOUT);
-        now - self.backoff.since >= ATTEMPT_TIMEOUT
-            && (now - self.pending.arrived >= SLOW_ATTEMPT_TIMEOUT
+        let (now, timeout) = (ctx.now, ctx.tuning.scaled(ATTEMPT_TIMEOUT));
+        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < timeout);
+        now - self.backoff.since >= timeout
+            && (now - self.pending.arrived >= ctx.tuning.scaled(SLOW_ATTEMPT_TIMEOUT)
                 || !self.asked(ctx.layout).all(is_answering))
+    }
+
+    /// Promise 7: its client may be dead. Nothing else bounds an attempt's age, since each lane with a tag, and each new
+    /// head, is given the whole timeout.
+    fn is_abandoned(&self, ctx: &NodeContext) -> bool {
+        let heard = ctx.clients_heard.get(&self.pending.from).unwrap_or(&self.pending.arrived);
+        ctx.now - *heard >= CLIENT_SILENCE_TIMEOUT
     }
 
     fn silent(&self) -> impl Iterator<Item = Lane> {

@@ -13,6 +13,7 @@ use std::fmt;
 
 use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
 
+use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::state::{Attempt, TagLocks};
 use crate::timeouts::TAG_WAIT_TIMEOUT;
@@ -74,9 +75,9 @@ impl TagQueue {
     }
 
     /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
-    pub fn take_woken(&mut self, now: Time) -> Vec<Waiter> {
+    pub fn take_woken(&mut self, ctx: &NodeContext) -> Vec<Waiter> {
         let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
-        waiters.retain(|waiter| now - waiter.since < TAG_WAIT_TIMEOUT);
+        waiters.retain(|waiter| ctx.now - waiter.since < ctx.tuning.scaled(TAG_WAIT_TIMEOUT));
         waiters
     }
 }

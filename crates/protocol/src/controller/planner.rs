@@ -372,7 +372,8 @@ impl Planner {
         let age = view.ctx.now - self.changed.get(&lane).copied().unwrap_or(self.began);
         let is_transferring =
             view.heartbeat(placement.head().node).is_some_and(|it| it.health.is_transferring);
-        age >= if is_transferring { MAX_TRANSFER_WAIT } else { GENERATION_OPEN_TIMEOUT }
+        age >= view.ctx.tuning.scaled(GENERATION_OPEN_TIMEOUT)
+            && (!is_transferring || age >= MAX_TRANSFER_WAIT)
     }
 
     /// The members to drop for holding the lane up, going by the head's complaint.
@@ -418,8 +419,9 @@ impl Planner {
             return Vec::new();
         }
         let previous = self.complaints.insert(lane, (head, now));
-        let has_complained =
-            previous.is_some_and(|(by, at)| by == head && now - at < REPEATED_COMPLAINT_WINDOW);
+        let has_complained = previous.is_some_and(|(by, at)| {
+            by == head && now - at < view.ctx.tuning.scaled(REPEATED_COMPLAINT_WINDOW)
+        });
         if blamed.iter().any(|node| view.is_disk_slow(*node)) {
             blamed.retain(|node| view.is_disk_slow(*node));
         } else if blamed.len() > 1 || has_complained {
@@ -435,7 +437,7 @@ impl Planner {
         let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { MIN_CONTROLLERS };
         let is_lost = |it: &Member| {
             let silent = ctx.now - view.detector.last_heard(it.node).unwrap_or(self.began)
-                >= CONTROLLER_MEMBER_TIMEOUT;
+                >= CONTROLLER_MEMBER_TIMEOUT.max(ctx.tuning.failure_timeout);
             let unwanted = map.node_state(it.node) != Some(NodeState::Serving) || view.is_leaving(it.node);
             *it != ctx.me && (view.detector.has_ended(*it) || silent || unwanted)
         };

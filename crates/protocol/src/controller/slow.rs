@@ -212,7 +212,11 @@ impl Prober {
         let is_over = |round: &mut ProbeRound| {
             let is_answered = round.results.values().all(Option::is_some);
             ctx.now - round.began
-                >= if is_answered { SLOW_NODE_PROBE_INTERVAL } else { SLOW_NODE_PROBE_TIMEOUT }
+                >= if is_answered {
+                    SLOW_NODE_PROBE_INTERVAL
+                } else {
+                    ctx.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT)
+                }
         };
         let mut last = None;
         if let Some(round) = self.round.take_if(is_over) {
@@ -243,7 +247,8 @@ impl Prober {
 
     /// The caller has just given the store something to write.
     pub fn handle_probe(&mut self, ctx: &NodeContext, from: NodeId, probe: Probe) {
-        self.unanswered.retain(|(_, _, came, _)| ctx.now - *came < SLOW_NODE_PROBE_TIMEOUT);
+        self.unanswered
+            .retain(|(_, _, came, _)| ctx.now - *came < ctx.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT));
         self.unanswered.push_back((ctx.store.written(), from, ctx.now, probe));
     }
 

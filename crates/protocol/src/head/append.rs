@@ -44,6 +44,15 @@ impl Head {
         }
     }
 
+    /// Begins another attempt, unless the append has waited so long that its client may be dead.
+    pub(super) fn resubmit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
+        if ctx.now - pending.arrived >= APPEND_QUEUE_TIMEOUT {
+            self.drop_overdue(ctx, &pending, false);
+        } else {
+            self.submit(ctx, pending);
+        }
+    }
+
     /// Tries the queued appends again. Those that wait for room are tried in order, and only while there is some, so
     /// a long queue costs no CPU.
     pub(super) fn retry_waiting(&mut self, ctx: &mut NodeContext) {

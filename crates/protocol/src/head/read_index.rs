@@ -86,8 +86,9 @@ impl ReadIndex {
         self.waiting.len()
     }
 
-    pub fn tick(&mut self, now: Time) {
-        for end in self.waiting.extract_if(.., |end| now - end.arrived >= READ_INDEX_TIMEOUT) {
+    pub fn tick(&mut self, ctx: &NodeContext) {
+        let timeout = ctx.tuning.scaled(READ_INDEX_TIMEOUT);
+        for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= timeout) {
             self.shares.remove(end.principal, 1);
         }
     }

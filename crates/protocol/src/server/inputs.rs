@@ -59,14 +59,17 @@ impl Server {
             }
             Input::Connected(client) => {
                 self.clients.insert(client);
+                self.ctx.clients_heard.insert(client, now.time);
                 self.send_routes(client);
                 self.send_pong(client);
             }
             Input::Request { from, principal, request } => {
                 self.ctx.transfers.handle_whole(Sender::Client(from));
+                self.ctx.clients_heard.entry(from).and_modify(|heard| *heard = now.time);
                 self.handle_request(from, principal, request);
             }
             Input::RequestPart(from) => {
+                self.ctx.clients_heard.entry(from).and_modify(|heard| *heard = now.time);
                 self.ctx.transfers.handle_part(
                     now.time,
                     Sender::Client(from),
@@ -76,6 +79,7 @@ impl Server {
             Input::Disconnected(client) => {
                 self.ctx.transfers.handle_whole(Sender::Client(client));
                 self.clients.remove(&client);
+                self.ctx.clients_heard.remove(&client);
                 self.reads.disconnect(client);
             }
             Input::Disk(done) => self.handle_disk(done),

@@ -107,6 +107,7 @@ impl Server {
             layout: cluster.layout().of(origin),
             commit_delays: Default::default(),
             transfers: Default::default(),
+            clients_heard: Default::default(),
             sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
             cluster,
