@@ -35,7 +35,6 @@ None is known that breaks a promise. These can surprise:
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
-- A disk from an earlier founding of a region, even one that committed nothing, can keep the region from forming a controller after a power cut, until an operator wipes or excludes it.
 - `dev` is healthy a moment before its regions have the settings that its flags ask for.
 
 ## Missed targets

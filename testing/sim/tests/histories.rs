@@ -438,11 +438,10 @@ fn a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region() {
         assert_eq!(world.reading(reader).ending, None, "seed {seed}");
         nodes.iter().for_each(|node| world.start(*node));
         world.run_for(3 * SECOND);
-        // If its founding has the higher number, an operator must choose between the two.
-        if world.server(nodes[1]).unwrap().report().controller.diverged == [nodes[0]] {
-            world.wipe(nodes[0]);
-            world.start(nodes[0]);
-        }
+        world.await_health();
+        // BUG-364. It needs no operator, and what the node has dropped does not come back.
+        nodes.iter().for_each(|node| world.crash(*node));
+        nodes.iter().for_each(|node| world.start(*node));
         world.await_health();
         assert_eq!(world.replay(EAST, &[0]), written);
         world.finish();

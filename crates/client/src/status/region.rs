@@ -138,7 +138,10 @@ impl<'a> RegionReports<'a> {
     pub fn describe(&self, retired: bool, status: &mut Status) {
         let controller = self.newest.map(|report| report.controller.clone()).unwrap_or_default();
         let leader = controller.leader.filter(|leader| self.report(*leader).is_some());
-        let awaited = self.node_names(&controller.awaited);
+        // If links are cut inside the region, only some nodes can tell whom it waits for.
+        let views = [&controller].into_iter().chain(self.reports().map(|report| &report.controller));
+        let awaited = views.map(|it| &it.awaited).find(|it| controller.leader.is_none() && !it.is_empty());
+        let awaited = awaited.map_or_else(Vec::new, |nodes| self.node_names(nodes));
         let mut problems = Vec::new();
         let rolled_back = self.describe_histories(&mut problems);
         let founded = self.reports().next().is_none() || self.reports().any(|it| it.controller.founded);
@@ -154,6 +157,12 @@ impl<'a> RegionReports<'a> {
                 problems.push(format!("{}{REFUSING}", node.name));
             } else if node.disk_full {
                 status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
+            }
+            if let Some(report) = report.as_ref().filter(|it| it.controller.awaited.contains(&it.node))
+                && report.disk.busy_ms >= 1000
+            {
+                let seconds = report.disk.busy_ms / 1000;
+                problems.push(format!("{}'s disk has not finished a write for {seconds} s", node.name));
             }
             if node.set_aside && node.up {
                 let remedy = if node.replicas > 0 {

@@ -22,6 +22,10 @@
 //! gathered until two rounds in a row are answered by the same boot ids. Between those rounds there was
 //! a moment when all had promised, and the later round tells all that came before.
 //!
+//! The first promise ends the old Raft group for good, and the region then needs every node. So a group that still has its
+//! majority, as after a network outage, first gets time to elect a leader. And a node that another has outbid gives that
+//! one time to finish, or two that cannot hear each other would outbid each other for ever.
+//!
 //! See journal/01.
 
 use std::collections::BTreeSet;
@@ -36,6 +40,7 @@ use crate::messages::{ControlMessage, Promise};
 use crate::state::{
     Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Timeline,
 };
+use crate::timeouts::BOOTSTRAP_DELAY;
 
 pub(super) struct Bootstrap {
     promised_by: BTreeSet<Member>,
@@ -106,6 +111,7 @@ impl Controller {
 
     /// The node with the lowest id asks, once every node has said that it knows of no leader.
     pub(super) fn try_bootstrap(&mut self, ctx: &mut NodeContext) {
+        let ready_since = self.ready_since.take();
         if self.leader(ctx).is_some() || self.consensus.as_ref().is_some_and(Consensus::is_leader) {
             self.bootstrap = None;
             return;
@@ -124,6 +130,12 @@ impl Controller {
             return;
         }
         if self.bootstrap.is_none() {
+            let ready_since = *self.ready_since.insert(ready_since.unwrap_or(ctx.now));
+            let is_recent = |at| ctx.now - at < ctx.tuning.scaled(BOOTSTRAP_DELAY);
+            if (is_recent(ready_since) && self.may_elect_leader(ctx)) || self.outbid_at.is_some_and(is_recent)
+            {
+                return;
+            }
             let (promised_by, promised_before) = Default::default();
             let (newest, timeline) = (ClusterMap::clone(&ctx.map), ctx.timeline());
             self.begin_round(ctx, Bootstrap { promised_by, promised_before, newest, timeline });
@@ -134,6 +146,16 @@ impl Controller {
         for node in everyone.into_iter().filter(|node| !promised_by.contains(node) || *node == me) {
             send(ctx, node, ControlMessage::Prepare(self.promised));
         }
+    }
+
+    /// Whether most members of the Raft group are running and have promised nothing newer. If another node has a newer
+    /// map, this one is about to get it, and cannot tell yet.
+    fn may_elect_leader(&self, ctx: &NodeContext) -> bool {
+        let (version, members) = (ctx.map.version, &ctx.map.controllers);
+        let unpromised =
+            || self.detector.all_alive(ctx).filter(|(_, it)| it.version.controller_epoch == self.promised);
+        let voters = unpromised().filter(|(member, _)| members.contains(member));
+        2 * voters.count() > members.len() || unpromised().any(|(_, it)| it.version > version)
     }
 
     fn begin_round(&mut self, ctx: &mut NodeContext, last: Bootstrap) {

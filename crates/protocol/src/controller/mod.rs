@@ -32,7 +32,7 @@ use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
 use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, NodeState};
-use crate::timeouts::{HEARTBEAT_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK};
+use crate::timeouts::{HEARTBEAT_INTERVAL, HUNG_DISK_TIMEOUT, SILENT_NODE_MAP_INTERVAL, TICK};
 
 /// How many failure timeouts without a leader make a node leaderless.
 const LEADERLESS_AFTER: u32 = 3;
@@ -52,6 +52,10 @@ pub(crate) struct Controller {
     consensus: Option<Consensus>,
     planner: Option<Planner>,
     bootstrap: Option<Bootstrap>,
+    /// Since when this node could have begun to form a controller.
+    ready_since: Option<Time>,
+    /// When another node's promise last ended this one's attempt to form a controller.
+    outbid_at: Option<Time>,
     pending: PendingCommands,
     prober: Prober,
     recent_work: RecentWork,
@@ -72,6 +76,8 @@ impl Controller {
             consensus: None,
             planner: None,
             bootstrap: None,
+            ready_since: None,
+            outbid_at: None,
             pending: PendingCommands::default(),
             prober: Prober::default(),
             recent_work: RecentWork::default(),
@@ -115,6 +121,11 @@ impl Controller {
         let quarter = ctx.tuning.failure_timeout / 4;
         self.heartbeat_at =
             ctx.now + if quarter < HEARTBEAT_INTERVAL { quarter } else { HEARTBEAT_INTERVAL + TICK };
+        // A new controller waits for every node that it hears. Silence lets this one be named, and excluded.
+        let is_disk_hung = Duration::from_millis(health.disk_busy_ms) >= ctx.tuning.scaled(HUNG_DISK_TIMEOUT);
+        if is_disk_hung && ctx.store.durable() < self.promise_lsn {
+            return;
+        }
         let leader = self.leader(ctx);
         let heartbeat = Heartbeat {
             boot_id: ctx.me.boot_id,
@@ -207,8 +218,33 @@ impl Controller {
             HardState::save(ctx, controller_epoch, ClusterMap::clone(&ctx.map));
             (self.promised, self.promise_lsn) = (controller_epoch, ctx.store.written());
             self.stop_leading("a newer controller is being formed");
-            (self.consensus, self.leader, self.bootstrap) = (None, None, None);
+            self.outbid_at = self.bootstrap.take().map(|_| ctx.now).or(self.outbid_at);
+            (self.consensus, self.leader) = (None, None);
         }
+    }
+
+    /// Whether this node's disk is from a founding that came to nothing, and the message shows the history that was
+    /// made instead.
+    pub fn is_founding_superseded(&self, ctx: &NodeContext, message: &Message) -> bool {
+        let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message else { return false };
+        let is_unused = |lane| {
+            ctx.tip(lane).position.index == 0
+                && ctx.store.tail(lane).all(|it| it.header().committed == 0 && it.chunks().next().is_none())
+        };
+        !self.has_met_controller
+            && !ctx.map.has_history()
+            && ctx.layout.all_lanes().all(is_unused)
+            && heartbeat.timeline.has_diverged_from(&ctx.timeline())
+    }
+
+    /// Goes on as if the process had started on an empty disk. So it keeps only a promise that it has made since.
+    pub fn forget_founding(&mut self, ctx: &mut NodeContext) {
+        if self.promise_lsn == Lsn::default() {
+            self.promised = ControllerEpoch::default();
+        }
+        ctx.map = Arc::default();
+        HardState::save(ctx, self.promised, ClusterMap::default());
+        (self.consensus, self.bootstrap, self.detector) = (None, None, FailureDetector::new(ctx.now));
     }
 
     fn stop_leading(&mut self, reason: &str) {

@@ -32,9 +32,11 @@ impl Server {
                 if message.channel() == Channel::Data {
                     self.ctx.transfers.handle_whole(Sender::Node(from));
                 }
-                if let Some(message) = message.open(self.ctx.region_uuid())
-                    && self.controller.accepts(&mut self.ctx, from, &message)
-                {
+                let Some(message) = message.open(self.ctx.region_uuid()) else { return };
+                if self.controller.is_founding_superseded(&self.ctx, &message) {
+                    self.forget_founding();
+                }
+                if self.controller.accepts(&mut self.ctx, from, &message) {
                     self.handle_message(from, message);
                 }
             }

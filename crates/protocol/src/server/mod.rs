@@ -192,6 +192,20 @@ impl Server {
         }
     }
 
+    /// Drops the map and the opening records of a founding that came to nothing. Their numbers may be above those of the
+    /// region's history, so the checkpoint must be on disk before any map of that.
+    fn forget_founding(&mut self) {
+        tracing::warn!("the data folder is from a founding that stored nothing, so it counts as empty");
+        for (lane, replica) in self.ctx.layout.all_lanes().zip(&mut self.replicas) {
+            self.ctx.store.drop_tail(lane);
+            *replica = Replica::new(lane, None, &mut self.ctx).expect("an empty log has no state to decode");
+        }
+        self.checkpoint();
+        self.controller.forget_founding(&mut self.ctx);
+        self.ctx.regions = RemoteRegions::default();
+        self.follow_map();
+    }
+
     fn follow_map(&mut self) {
         if Arc::ptr_eq(&self.followed, &self.ctx.map) {
             return;
