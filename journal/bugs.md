@@ -763,3 +763,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-351, high** (wrong answer). [A dead client's append was made 10 s after its death](bug-351-a-dead-clients-append-was-made-late.md).
 - **BUG-365, high** (outage). [With a `failure_timeout` of 2 s or more, a member that could not join was never dropped](bug-365-timeouts-ignored-failure-timeout.md).
 - **BUG-364, high** (outage). [One small fault could leave a region without a controller](bug-364-a-living-controller-was-discarded.md).
+- **BUG-363, high** (outage). [One node that could not reach the other regions stopped every remote entry into its own](bug-363-one-cut-node-stopped-all-remote-entries.md).

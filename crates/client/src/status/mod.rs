@@ -264,6 +264,13 @@ impl Status {
                     let Lag { from, to, lag_ms, .. } = &lag;
                     status.problems.push(format!("{to}{LAGGING}{from} wrote {} s ago", lag_ms / 1000));
                 }
+                let cut_off = to.cut_off_from(from).join(" and ");
+                if lag.reachable && !cut_off.is_empty() && !is_retired(from) {
+                    let Lag { from, to, .. } = &lag;
+                    status
+                        .warnings
+                        .push(format!("{cut_off} cannot reach {from}, though other nodes of {to} can"));
+                }
                 if is_retired(from) && !to.has_retired(from) && to.reports().next().is_some() {
                     let Lag { from, to, .. } = &lag;
                     status.problems.push(format!("{to} has not retired {from}, so its retention waits"));

@@ -82,6 +82,12 @@ impl<'a> RegionReports<'a> {
         self.reports().flat_map(|report| &report.regions).filter(move |region| region.origin == origin)
     }
 
+    /// The nodes that cannot reach that region.
+    pub fn cut_off_from(&self, origin: Origin) -> Vec<&'a str> {
+        let is_cut_off = |it: &Report| it.regions.iter().any(|it| it.origin == origin && !it.reachable);
+        self.members().filter(|(_, report)| is_cut_off(report)).map(|(name, _)| name).collect()
+    }
+
     pub fn has_retired(&self, origin: Origin) -> bool {
         self.views_of(origin).any(|view| view.retired)
     }

@@ -15,6 +15,9 @@ use crate::timeouts::{
 /// How many pings in a row a region must miss before another is believed that it is retired.
 const MISSED_IF_RETIRED: u32 = 25;
 
+/// How many of a silent region's nodes are pinged at once. If few links are whole, one at a time takes too long to find them.
+const PINGED_IF_SILENT: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct RemoteRegions {
     regions: BTreeMap<Origin, RemoteRegion>,
@@ -120,8 +123,8 @@ impl RemoteRegions {
         }
     }
 
-    /// Pings one of the nodes that the region last said it had. While it is out of reach, this also pings one
-    /// of the others that it is known to have had or gained, since it may have been replaced meanwhile.
+    /// Pings the nodes that the region last said it had, in turn. While it is out of reach, this also pings
+    /// the others that it is known to have had or gained, since it may have been replaced meanwhile.
     fn ping_region(ctx: &mut NodeContext, origin: Origin) {
         let region = &ctx.regions.regions[&origin];
         let routed: Vec<_> = region.routes.nodes.iter().map(|node| node.id).collect();
@@ -129,8 +132,12 @@ impl RemoteRegions {
             |node: &NodeId| routed.is_empty() || (!region.is_reachable(ctx.now) && !routed.contains(node));
         let others: Vec<_> = ctx.known_nodes(origin).map(|node| node.id).filter(is_sought).collect();
         let (turn, known_routes) = (region.turn, region.routes.version);
-        for nodes in [routed, others].into_iter().filter(|nodes| !nodes.is_empty()) {
-            Self::send_ping(ctx, nodes[turn % nodes.len()], known_routes);
+        let is_silent = region.heard.is_none_or(|heard| ctx.now - heard >= REGION_PING_TIMEOUT);
+        let count = if is_silent { PINGED_IF_SILENT } else { 1 };
+        for nodes in [routed, others] {
+            for place in turn..turn + count.min(nodes.len()) {
+                Self::send_ping(ctx, nodes[place % nodes.len()], known_routes);
+            }
         }
     }
 

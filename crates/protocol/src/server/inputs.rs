@@ -158,6 +158,7 @@ impl Server {
                 if pull.region != ctx.origin && pull.region_uuids.is_same(&ctx.map.region_uuids, ctx.origin) {
                     ctx.remote_copies.record(stream.lane, pull.region, pull.copy_end);
                 }
+                self.mirrors.handle_pull(ctx, &pull);
                 self.senders.handle_pull(ctx, from, &pull, replica);
             }
             ShippingMessage::Records {

@@ -1,7 +1,8 @@
 //! One replica's copy of one remote stream, and the choice of where to pull it from.
 //!
 //! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
-//! answers. The others pass it round, so each byte crosses to a region once.
+//! answers. The others pass it round, so each byte crosses to a region once. If the gateway cannot reach
+//! the other regions, another member [stands in](super::stand_in) for it.
 //!
 //! See journal/51.
 
@@ -14,9 +15,10 @@ use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp,
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::source_probe::{SourceProbe, pull_nothing};
+use super::stand_in::StandIn;
 use super::tombstones::MissedCutoffs;
 use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
-use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
+use crate::messages::{FeedKey, Pull, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
 use crate::timeouts::{SOURCE_PROBE_DELAY, SOURCE_RECONSIDER_INTERVAL, SOURCE_STALE_TIMEOUT};
 
@@ -33,6 +35,7 @@ pub(super) struct Mirror {
     /// The best source answered, and did not have what was wanted.
     is_best_lacking: bool,
     pub probe: SourceProbe,
+    stand_in: StandIn,
     /// The newest closed epoch that will be on disk at each LSN.
     pub unsynced: VecDeque<(Lsn, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
@@ -131,6 +134,30 @@ impl Mirror {
         }
     }
 
+    pub fn handle_pull(&mut self, ctx: &NodeContext, pull: &Pull) {
+        let stream = pull.feed.stream;
+        if ctx.map.placement(stream.lane).is_some_and(|it| gateway(ctx.origin, stream, it) == pull.receiver) {
+            self.stand_in.handle_gateway_pull(ctx.now, pull.from, ctx.store.tip(stream).position.index);
+        }
+    }
+
+    /// Begins or ends standing in for the gateway. Only that makes a member look for a source in another region.
+    fn tick_stand_in(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
+        self.stand_in.tick(ctx.now);
+        let place = place_in_ring(ctx, stream, placement);
+        if place == 0 {
+            self.stand_in = StandIn::default();
+        }
+        let Some(receiver) = self.receiver.as_ref().filter(|_| self.stand_in.is_asked()) else { return };
+        let has_failed = !matches!(receiver.fault, None | Some(SourceFault::HeldBy(_)));
+        self.stand_in.source.take_if(|source| *source == receiver.source && has_failed);
+        if let Some(lead) = self.probe.lead(&ctx.store, stream).filter(|_| is_starved(ctx, stream, receiver))
+            && let Some(source) = reachable_sources(ctx, stream).into_iter().find(|(_, node)| *node == lead)
+        {
+            self.stand_in.handle_offer(ctx.now, source, ctx.store.tip(stream).position.index, place);
+        }
+    }
+
     /// Keeps the receiver while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
         self.follow_trim(&ctx.store, stream);
@@ -143,8 +170,23 @@ impl Mirror {
         }
         self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
         self.follow_redirect(ctx, stream, placement);
+        self.tick_stand_in(ctx, stream, placement);
         let mut sources = sources(ctx, stream, placement);
-        sources.splice(..0, self.holders.front().copied());
+        sources.splice(..0, self.holders.front().copied().into_iter().chain(self.stand_in.source));
+        // A gateway probes its peers, but turns to one only if that is ahead.
+        let turns = sources.len();
+        let peers = placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node));
+        let is_living =
+            ctx.map.region_uuids.is_known(stream.origin) && !ctx.map.retired.contains(&stream.origin);
+        sources.extend(peers.filter(|peer| is_living && !sources.contains(peer)).collect::<Vec<_>>());
+        // One that has never reached another region knows of no other source.
+        if turns == 0 && self.receiver.is_none() {
+            let lead = self.probe.take_lead(&ctx.store, stream);
+            let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) else {
+                return self.probe.ask(ctx, stream, sources.into_iter());
+            };
+            self.turn = turn;
+        }
         let best = sources.first().copied();
         let mut reason = "it had no source";
         if let Some(receiver) = &mut self.receiver {
@@ -155,16 +197,20 @@ impl Mirror {
                 let message = ReplicaMessage { generation: placement.generation(), body };
                 ctx.send_to_replica(placement.head().node, stream.lane, message);
             }
-            let is_settled =
-                Some(receiver.source) == best && receiver.source.0 == usual_region(ctx, stream, placement);
+            let is_settled = Some(receiver.source) == best
+                && (receiver.source.0 == usual_region(ctx, stream, placement)
+                    || best == self.stand_in.source);
             // On a full link a source that has the records may be slow, and another would only add to the queue.
             let is_promising = is_settled || receiver.is_offered();
             let waited = if is_promising { receiver.silence(ctx.now) } else { ctx.now - receiver.advanced };
             let is_stale = !is_promising && waited >= SOURCE_STALE_TIMEOUT;
-            let in_doubt = waited >= SOURCE_PROBE_DELAY;
+            let may_stand_in = self.stand_in.is_asked() && is_starved(ctx, stream, receiver);
+            let in_doubt = waited >= SOURCE_PROBE_DELAY || may_stand_in;
             let lead = self.probe.take_lead(&ctx.store, stream).filter(|_| in_doubt);
             if in_doubt {
-                let others = sources.iter().copied().filter(|source| *source != receiver.source);
+                let abroad = if may_stand_in { reachable_sources(ctx, stream) } else { Vec::new() };
+                let others =
+                    sources.iter().copied().chain(abroad).filter(|source| *source != receiver.source);
                 self.probe.ask(ctx, stream, others);
             } else if let Some(passed_over) = self.probe.passed_over() {
                 self.probe.ask(ctx, stream, [passed_over].into_iter());
@@ -196,7 +242,7 @@ impl Mirror {
                     receiver.fault.as_ref().map_or("the last source had nothing new", SourceFault::describe);
                 self.is_best_lacking |=
                     Some(receiver.source) == best && !matches!(receiver.fault, Some(SourceFault::Silent));
-                self.turn = (self.turn + 1) % sources.len().max(1);
+                self.turn = if self.turn + 1 < turns { self.turn + 1 } else { 0 };
             } else {
                 return;
             }
@@ -258,13 +304,14 @@ impl Mirror {
         self.receiver = best.filter(|_| ctx.map.region_uuids.is_known(stream.origin)).map(|_| {
             let source = sources[self.turn % sources.len()];
             let is_preferred = |best: &Source| best.0 == stream.origin && *best != source;
-            self.probe.watch(best.filter(|best| is_preferred(best) && !self.is_best_lacking));
+            let tip = ctx.store.tip(stream).position.index;
+            self.probe.watch(best.filter(|best| is_preferred(best) && !self.is_best_lacking), tip);
             if source.0 != stream.origin && source.0 != ctx.origin {
                 reached!("a stream was pulled through a third region");
             }
             // What is admitted is safe on the other replicas, and can be filled in later.
             let after = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
-            let range = (ctx.store.tip(stream).position.index + 1, Index::MAX);
+            let range = (tip + 1, Index::MAX);
             let mut receiver =
                 MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
                     .succeeding(ctx, earlier.as_mut());
@@ -306,6 +353,14 @@ fn is_behind(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bo
     lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= SOURCE_STALE_TIMEOUT / 4
 }
 
+/// Whether the copy stands still, and is not simply level with its origin or waiting for records that are on their way.
+fn is_starved(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bool {
+    let is_served = receiver.source.0 == stream.origin || receiver.is_offered();
+    !receiver.is_ready()
+        && if is_served { receiver.silence(ctx.now) } else { ctx.now - receiver.advanced }
+            >= SOURCE_PROBE_DELAY
+}
+
 /// Whether the source is the gateway, and cannot serve yet, as when it has just joined the lane. The other members
 /// get what is not admitted from this one, so to turn to them would leave each waiting for the other.
 fn awaits_gateway(
@@ -331,9 +386,24 @@ fn upstream(ctx: &NodeContext, placement: &Placement, gateway: NodeId) -> NodeId
     place.map_or(gateway, |place| ring[(place + ring.len() - 1) % ring.len()].node)
 }
 
+/// How many members after the gateway this one comes.
+fn place_in_ring(ctx: &NodeContext, stream: Stream, placement: &Placement) -> u32 {
+    let gateway = gateway(ctx.origin, stream, placement);
+    let ring = placement.nodes().chain(placement.nodes()).skip_while(|node| *node != gateway);
+    ring.take_while(|node| *node != ctx.me.node).count() as u32
+}
+
 /// Where a replica pulls from when all is well.
 fn usual_region(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Origin {
     if gateway(ctx.origin, stream, placement) == ctx.me.node { stream.origin } else { ctx.origin }
+}
+
+/// The lane's replicas in every region that answers this node.
+fn reachable_sources(ctx: &NodeContext, stream: Stream) -> Vec<Source> {
+    let is_open = |it: &Origin| !ctx.map.retired.contains(it) && ctx.regions.is_reachable(ctx.now, *it);
+    let replicas =
+        |origin| ctx.regions.replicas(origin, stream.lane).iter().rev().map(move |node| (origin, *node));
+    ctx.remote_origins().filter(is_open).flat_map(replicas).collect()
 }
 
 /// Where the stream might be had, the best first.
@@ -352,33 +422,39 @@ fn sources(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<Sour
         sources.extend(former.map(|node| (ctx.origin, node)));
     }
     if is_gateway {
-        let living = || ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin));
-        // A heal waits a moment for the origin's usual replica. Any other source would only send the same records too.
-        let is_settled = |origin: &Origin| ctx.regions.is_stable(ctx.now, *origin);
-        let is_origin_back =
-            |origin: &Origin| *origin == stream.origin && ctx.regions.is_reachable(ctx.now, *origin);
-        let mut regions: Vec<_> = living().filter(|it| is_settled(it) || is_origin_back(it)).collect();
-        regions.sort_by_key(|origin| *origin != stream.origin);
-        // Each region has its own follower to pull from. A head's link is kept for appends.
-        let replicas = |origin| {
-            let nodes = ctx.regions.replicas(origin, stream.lane);
-            let followers = nodes.len().saturating_sub(1).max(1);
-            let first = 1 + (Layout::gateway(origin, ctx.origin, usize::MAX) - 1) % followers;
-            nodes.iter().cycle().skip(first).take(nodes.len()).map(move |node| (origin, *node))
-        };
-        // Those come first, so that a relay is tried before a cut-off origin's other replicas.
-        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
-        sources
-            .extend(regions.iter().copied().filter(is_settled).flat_map(|origin| replicas(origin).skip(1)));
-        // With no one answering, keep knocking at the origin, to be there the moment that it heals.
-        if regions.is_empty() {
-            sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
-        }
+        sources.extend(remote_sources(ctx, stream));
     }
     // If every member is new, what is admitted may be left only on a former one.
     if lacks_admitted(ctx, stream) {
         let bystanders = ctx.map.present_nodes().filter(|node| !placement.has_node(*node));
         sources.extend(bystanders.map(|node| (ctx.origin, node)));
+    }
+    sources
+}
+
+/// The lane's replicas in the other regions, the best first.
+fn remote_sources(ctx: &NodeContext, stream: Stream) -> Vec<Source> {
+    let mut sources = Vec::new();
+    let living = || ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin));
+    // A heal waits a moment for the origin's usual replica. Any other source would only send the same records too.
+    let is_settled = |origin: &Origin| ctx.regions.is_stable(ctx.now, *origin);
+    let is_origin_back =
+        |origin: &Origin| *origin == stream.origin && ctx.regions.is_reachable(ctx.now, *origin);
+    let mut regions: Vec<_> = living().filter(|it| is_settled(it) || is_origin_back(it)).collect();
+    regions.sort_by_key(|origin| *origin != stream.origin);
+    // Each region has its own follower to pull from. A head's link is kept for appends.
+    let replicas = |origin| {
+        let nodes = ctx.regions.replicas(origin, stream.lane);
+        let followers = nodes.len().saturating_sub(1).max(1);
+        let first = 1 + (Layout::gateway(origin, ctx.origin, usize::MAX) - 1) % followers;
+        nodes.iter().cycle().skip(first).take(nodes.len()).map(move |node| (origin, *node))
+    };
+    // Those come first, so that a relay is tried before a cut-off origin's other replicas.
+    sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
+    sources.extend(regions.iter().copied().filter(is_settled).flat_map(|origin| replicas(origin).skip(1)));
+    // With no one answering, keep knocking at the origin, to be there the moment that it heals.
+    if regions.is_empty() {
+        sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
     }
     sources
 }

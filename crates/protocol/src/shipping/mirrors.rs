@@ -15,7 +15,7 @@ use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::history::Repair;
 use crate::log::Log;
-use crate::messages::{FeedKey, FeedStatus, Pacing};
+use crate::messages::{FeedKey, FeedStatus, Pacing, Pull};
 use crate::replica::Replica;
 use crate::state::RegionUuids;
 
@@ -126,6 +126,14 @@ impl Mirrors {
         }
         if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
             receiver.handle_status(ctx.now, feed_id, status);
+        }
+    }
+
+    pub fn handle_pull(&mut self, ctx: &NodeContext, pull: &Pull) {
+        let stream = pull.feed.stream;
+        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
+        if let Some(mirror) = mirror.filter(|_| !pull.feed.is_backfill) {
+            mirror.handle_pull(ctx, pull);
         }
     }
 

@@ -19,6 +19,7 @@ mod receiver;
 mod sender;
 mod source_log;
 mod source_probe;
+mod stand_in;
 mod tombstones;
 
 pub(crate) use self::mirrors::Mirrors;

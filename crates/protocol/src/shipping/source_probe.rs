@@ -2,7 +2,7 @@
 //! what they have, because trying them in turn would cost a timeout for each.
 
 use sennit_storage::Store;
-use sennit_wire::{NodeId, Stamp, Stream, Time};
+use sennit_wire::{Index, NodeId, Stamp, Stream, Time};
 
 use super::receiver::Source;
 use crate::context::NodeContext;
@@ -15,9 +15,12 @@ const FEED_ID: u64 = 0;
 #[derive(Default)]
 pub(super) struct SourceProbe {
     ask_at: Time,
+    /// The copy's newest index when it last asked, and when it last passed a source over.
+    asked_with: Index,
+    left_with: Index,
     /// The first node to answer with more than is here, and its newest index.
     lead: Option<(NodeId, u64)>,
-    /// A better source than the one in use, and whether it has answered with more than is here. A relay's
+    /// A better source than the one in use, and whether it has shown that it keeps up. A relay's
     /// links carry two origins, and only the origin has packed the backlog, so it is left as soon as can be.
     passed_over: Option<(Source, bool)>,
 }
@@ -28,6 +31,7 @@ impl SourceProbe {
             return;
         }
         self.ask_at = ctx.now + SOURCE_PROBE_INTERVAL;
+        self.asked_with = ctx.store.tip(stream).position.index;
         sources.for_each(|source| pull_nothing(ctx, stream, source));
     }
 
@@ -44,11 +48,14 @@ impl SourceProbe {
             self.lead = Some((from, tip.position.index));
         }
         if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|((_, node), _)| *node == from) {
-            *has_answered |= tip.position.index > here;
+            // The source in use may be as near, and then the better one is never ahead by the time that its answer comes.
+            *has_answered |=
+                tip.position.index > here.min(self.left_with.max(self.asked_with.saturating_sub(1)));
         }
     }
 
-    pub fn watch(&mut self, passed_over: Option<Source>) {
+    pub fn watch(&mut self, passed_over: Option<Source>, tip: Index) {
+        self.left_with = tip;
         self.passed_over = passed_over.map(|source| (source, false));
     }
 
@@ -61,11 +68,14 @@ impl SourceProbe {
     }
 
     /// A node that has records which are not here.
+    pub fn lead(&self, store: &Store, stream: Stream) -> Option<NodeId> {
+        self.lead.filter(|(_, newest)| *newest > store.tip(stream).position.index).map(|(node, _)| node)
+    }
+
     pub fn take_lead(&mut self, store: &Store, stream: Stream) -> Option<NodeId> {
-        self.lead
-            .take()
-            .filter(|(_, newest)| *newest > store.tip(stream).position.index)
-            .map(|(node, _)| node)
+        let lead = self.lead(store, stream);
+        self.lead = None;
+        lead
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use sennit_wire::{Epoch, Origin, Stream, Time};
 
-use crate::World;
 use crate::rng::ms;
+use crate::{Party, World};
 
 /// How long a region may go without admitting entries that wait for it, with every link whole.
 const HEAL_WITHIN: Duration = ms(1000);
@@ -19,6 +19,7 @@ const RELAY_WITHIN: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Flow {
+    links: Vec<(Party, Party)>,
     cuts: Vec<(Origin, Origin)>,
     /// For each region and origin, what it has admitted, and since when it has been kept waiting.
     waits: BTreeMap<(Origin, Origin), (Epoch, Time)>,
@@ -36,14 +37,14 @@ impl Flow {
                 world.declare_troubled(region);
             }
         }
-        let cuts = world.cuts_between_regions();
+        let (links, cuts) = (world.remote_cuts(), world.split_regions());
         let origins: Vec<_> = world.cluster.origins().collect();
         world.follow_flood(|region| joined_to(&origins, &cuts, region));
-        if cuts != self.cuts || !world.is_calm() {
+        if links != self.links || cuts != self.cuts || !world.is_calm() {
             self.waits.clear();
-            return self.cuts = cuts;
+            return (self.links, self.cuts) = (links, cuts);
         }
-        let bound = if cuts.is_empty() { HEAL_WITHIN } else { RELAY_WITHIN };
+        let bound = if links.is_empty() { HEAL_WITHIN } else { RELAY_WITHIN };
         for region in world.cluster.origins() {
             if !world.shape.copies_keep_up() {
                 self.excuse_slow_disks(world, region);
@@ -55,7 +56,7 @@ impl Flow {
                 let admitted = world.checks.admissions.admitted_by(region)[origin];
                 let (known, since) = *self.waits.entry((region, origin)).or_insert((admitted, world.now()));
                 if admitted > known || newest <= Some(admitted) {
-                    self.waits_judged += u64::from(admitted > known && !cuts.is_empty());
+                    self.waits_judged += u64::from(admitted > known && !links.is_empty());
                     self.waits.remove(&(region, origin));
                     continue;
                 }
@@ -63,7 +64,7 @@ impl Flow {
                     world.now() - since <= bound,
                     "entries did not flow: \
                      region {region} has had epoch {admitted} of region {origin} since {since:?}, \
-                     with these links cut: {cuts:?}"
+                     with these regions split: {cuts:?}, and these links cut: {links:?}"
                 );
             }
         }

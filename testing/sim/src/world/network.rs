@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
-use sennit_wire::{NodeId, Origin, Request, Response, Time, Wire};
+use sennit_wire::{NodeId, Origin, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
 use crate::rng::{RngExt, ms};
@@ -108,13 +108,32 @@ impl World {
         *latest = until.max(*latest);
     }
 
-    /// The pairs of regions with any link cut between them, the lower first.
-    pub(crate) fn cuts_between_regions(&self) -> Vec<(Origin, Origin)> {
-        let pairs = self.network.cuts.keys().map(|(from, to)| (self.place_of(*from), self.place_of(*to)));
-        let mut pairs: Vec<_> =
-            pairs.filter(|(from, to)| from != to).map(|(from, to)| (from.min(to), from.max(to))).collect();
+    /// The one-way links between regions that are cut.
+    pub(crate) fn remote_cuts(&self) -> Vec<(Party, Party)> {
+        let cuts = self.network.cuts.keys().copied();
+        cuts.filter(|(from, to)| self.place_of(*from) != self.place_of(*to)).collect()
+    }
+
+    /// The pairs of regions in which some lane has no whole link from any of its replicas in one to any in the other,
+    /// the lower first.
+    pub(crate) fn split_regions(&self) -> Vec<(Origin, Origin)> {
+        let pairs = self.remote_cuts().into_iter().map(|(from, to)| (self.place_of(from), self.place_of(to)));
+        let mut pairs: Vec<_> = pairs.map(|(from, to)| (from.min(to), from.max(to))).collect();
         pairs.sort_unstable();
         pairs.dedup();
+        let is_whole = |one, other| !self.is_cut(one, other) && !self.is_cut(other, one);
+        let routes = |region| {
+            let servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
+            servers.map(|it| it.report().routes).max_by_key(|it| it.version).unwrap_or_default().lanes
+        };
+        pairs.retain(|(one, other)| {
+            let (near, far) = (routes(*one), routes(*other));
+            let is_joined = |(near, far): (&Route, &Route)| {
+                let reaches = |from| far.replicas.iter().any(|to| is_whole(from, Party::Node(*to)));
+                near.replicas.iter().copied().map(Party::Node).any(reaches)
+            };
+            near.is_empty() || far.is_empty() || !near.iter().zip(&far).all(is_joined)
+        });
         pairs
     }
 

@@ -1,0 +1,141 @@
+//! Promise 8: entries flow between two regions though some of their nodes cannot reach the other side.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{AppendId, Death, Party, ReaderId, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin, Time};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A reader, and how stale it is about the entries that are listed in `sent`.
+struct Tail {
+    reader: ReaderId,
+    seen: usize,
+    sent: BTreeMap<AppendId, Time>,
+}
+
+impl Tail {
+    fn new(world: &mut World, region: Origin, shards: &[u32]) -> Self {
+        let session = world.new_session(region);
+        Self {
+            reader: world.read(session, shards, Start::Oldest, Until::Forever),
+            seen: 0,
+            sent: BTreeMap::new(),
+        }
+    }
+
+    /// The age of the oldest entry that it has yet to get.
+    fn lag(&mut self, world: &World) -> Duration {
+        let delivered = &world.reading(self.reader).delivered;
+        delivered[self.seen..].iter().for_each(|append| _ = self.sent.remove(append));
+        self.seen = delivered.len();
+        self.sent.values().next().map_or(Duration::ZERO, |sent| world.now() - *sent)
+    }
+}
+
+/// The most that any region is ever behind, in 24 s of light load.
+fn longest_lag(world: &mut World) -> Duration {
+    let regions = world.regions();
+    let sessions = Vec::from_iter(regions.iter().map(|region| world.new_session(*region)));
+    let mut tails = Vec::from_iter(regions.iter().map(|region| Tail::new(world, *region, &[0, 1])));
+    let mut longest = Duration::ZERO;
+    for turn in 0..240 {
+        for session in &sessions {
+            let append = world.append(*session, &[turn % 2]);
+            tails.iter_mut().for_each(|tail| _ = tail.sent.insert(append, world.now()));
+        }
+        world.run_for(ms(100));
+        longest = tails.iter_mut().map(|tail| tail.lag(world)).fold(longest, Duration::max);
+    }
+    longest
+}
+
+/// The node can no longer call the other regions. It still reaches its own.
+fn cut_from_abroad(world: &mut World, node: NodeId) {
+    for other in world.all_nodes() {
+        if world.region_of(other) != world.region_of(node) {
+            world.cut(Party::Node(node), Party::Node(other));
+        }
+    }
+}
+
+/// BUG-363. Only a lane's gateway could pull, and nothing replaced it.
+#[test]
+fn entries_flow_though_one_node_cannot_reach_the_other_regions() {
+    for nodes in [&[3, 3][..], &[4, 4, 4]] {
+        for place in 0..3 {
+            let mut world = World::healthy(Shape::of(nodes, 2, 2));
+            let node = world.nodes_of(CENTRAL)[place];
+            cut_from_abroad(&mut world, node);
+            let lag = longest_lag(&mut world);
+            let status = world.status();
+            assert!(lag < ms(2000), "{nodes:?}, n{node}: {lag:?} behind\n{status}");
+            let named = format!("{} cannot reach east", status.nodes[usize::from(node.0)].name);
+            assert!(status.warnings.iter().any(|it| it.starts_with(&named)), "{status}");
+        }
+    }
+}
+
+/// BUG-363. Such a node never learns where the other region's lanes are, and the regions must be compared without it.
+#[test]
+fn entries_flow_though_one_node_has_not_reached_the_other_region_since_a_power_cut() {
+    for place in 0..3 {
+        let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+        let nodes = world.nodes_of(CENTRAL);
+        nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+        cut_from_abroad(&mut world, nodes[place]);
+        for other in world.nodes_of(EAST) {
+            world.cut(Party::Node(other), Party::Node(nodes[place]));
+        }
+        nodes.iter().for_each(|node| world.start(*node));
+        world.run_for(ms(5000));
+        let lag = longest_lag(&mut world);
+        assert!(lag < ms(2000), "n{}: {lag:?} behind\n{}", nodes[place], world.status());
+    }
+}
+
+/// BUG-363. One member of each lane is enough. Once the others are back, each record crosses only once again.
+#[test]
+fn entries_flow_though_two_nodes_of_three_cannot_reach_the_other_region() {
+    for spared in 0..3 {
+        let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+        let (east, mut central) = (world.nodes_of(EAST), world.nodes_of(CENTRAL));
+        let crossing = world.count_messages(move |it| {
+            let is_in_east = |party| east.iter().any(|node| Party::Node(*node) == party);
+            it.shipment().is_some() && is_in_east(it.from) && !is_in_east(it.to)
+        });
+        central.remove(spared);
+        central.iter().for_each(|node| cut_from_abroad(&mut world, *node));
+        let lag = longest_lag(&mut world);
+        assert!(lag < ms(2500), "{central:?}: {lag:?} behind\n{}", world.status());
+
+        world.mend_all();
+        let session = world.new_session(EAST);
+        world.append_in_turn(session, 0, 500);
+        world.run_for(ms(12_000));
+        crossing.take();
+        world.append_in_turn(session, 0, 1);
+        world.run_for(ms(1000));
+        let after_the_cut = crossing.take();
+        assert!((1..=9).contains(&after_the_cut), "{after_the_cut} messages of records crossed");
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-363"]
+fn open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
+    let mut world = World::healthy(shape);
+    let node = world.replicas(CENTRAL, Lane(0))[0];
+    cut_from_abroad(&mut world, node);
+    let lag = longest_lag(&mut world);
+    assert!(lag < ms(5000), "{lag:?} behind\n{}", world.status());
+}
