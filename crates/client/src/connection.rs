@@ -24,14 +24,13 @@ use sennit_wire::{
     NodeId, NodeInfo, Rejection, Response, VersionRange, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
 use crate::machine::Received;
 use crate::shared::{ConnectionFailure, Shared};
-use crate::transport::{Socket, StripedStream};
+use crate::transport::{Resolver, Socket, StripedStream};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
@@ -66,6 +65,7 @@ pub struct Dialer {
     /// Addresses by node name, where they differ from the listed ones.
     pub dial: BTreeMap<String, String>,
     pub tls: Option<TlsConnector>,
+    pub resolver: Resolver,
 }
 
 /// Trusts the cluster's own authority, and no other.
@@ -113,7 +113,13 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
 
 impl Dialer {
     async fn call(&self, node: &NodeInfo) -> Result<Socket, ConnectionFailure> {
-        dial(self.dial.get(&node.name).unwrap_or(&node.address), &node.name, self.tls.as_ref()).await
+        dial(
+            &self.resolver,
+            self.dial.get(&node.name).unwrap_or(&node.address),
+            &node.name,
+            self.tls.as_ref(),
+        )
+        .await
     }
 
     fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
@@ -129,9 +135,13 @@ impl Dialer {
 }
 
 /// With TLS, succeeds only if the other side has the authority's certificate for `name`.
-async fn dial(address: &str, name: &str, tls: Option<&TlsConnector>) -> Result<Socket, ConnectionFailure> {
-    let tcp =
-        timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(ConnectionFailure::Silent))??;
+async fn dial(
+    resolver: &Resolver,
+    address: &str,
+    name: &str,
+    tls: Option<&TlsConnector>,
+) -> Result<Socket, ConnectionFailure> {
+    let tcp = timeout(DIAL_TIMEOUT, resolver.connect(address)).await.or(Err(ConnectionFailure::Silent))??;
     let tls = tls.map(|tls| ServerName::try_from(name.to_owned()).map(|name| (tls, name))).transpose();
     let tls = tls.map_err(|error| ConnectionFailure::Untrusted(error.to_string()))?;
     let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(ConnectionFailure::Silent))?;
@@ -143,12 +153,14 @@ async fn dial(address: &str, name: &str, tls: Option<&TlsConnector>) -> Result<S
 
 /// Asks one node for its cluster file. Its certificate must name `host`, as an HTTPS server's would.
 pub async fn ask_for_cluster(
+    resolver: &Resolver,
     address: &str,
     host: &str,
     tls: Option<&TlsConnector>,
     token: Option<&str>,
 ) -> Result<Description, ConnectionFailure> {
-    let (socket, hello) = (dial(address, host, tls).await?, Hello::discovery(token.map(Into::into)));
+    let (socket, hello) =
+        (dial(resolver, address, host, tls).await?, Hello::discovery(token.map(Into::into)));
     match timeout(SILENCE, exchange(socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
         Greeting::Described(description) => Ok(description),
         Greeting::Rejected(rejection) => Err(ConnectionFailure::Rejected(rejection)),

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use sennit_wire::{Cluster, DEFAULT_PORT, Malformed, Origin, Rejection};
-use tokio::net::lookup_host;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use crate::shared::ConnectionFailure;
+use crate::transport::Resolver;
 use crate::{ConnectError, connection};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -116,9 +116,10 @@ impl Seed {
     ) -> Result<Discovered, ConnectionFailure> {
         let began = Instant::now();
         let (address, mut last) = (self.to_string(), ConnectionFailure::Silent);
+        let resolver = Resolver::default();
         let attempts = async {
             loop {
-                match connection::ask_for_cluster(&address, &self.host, tls, token).await {
+                match connection::ask_for_cluster(&resolver, &address, &self.host, tls, token).await {
                     Ok(description) => {
                         let cluster = Cluster::parse(&description.cluster_toml).ok();
                         let cluster = cluster.filter(|cluster| cluster.region(description.origin).is_some());
@@ -143,8 +144,9 @@ impl Seed {
         if let Some(origin) = find(self.to_string()) {
             return Some(origin);
         }
-        let resolved = timeout_at(deadline, lookup_host(self.to_string())).await.ok()?.ok()?;
-        let origins: Vec<Origin> = resolved.filter_map(|address| find(address.to_string())).collect();
+        let resolved =
+            timeout_at(deadline, Resolver::default().resolve(&self.to_string())).await.ok()?.ok()?;
+        let origins: Vec<Origin> = resolved.iter().filter_map(|address| find(address.to_string())).collect();
         origins.first().copied().filter(|first| origins.iter().all(|origin| origin == first))
     }
 

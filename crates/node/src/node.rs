@@ -86,6 +86,7 @@ impl Node {
         let metrics = Metrics::default();
         let shared = Arc::new(Shared {
             directory: NodeDirectory::new(&cluster, config.dial),
+            resolver: Default::default(),
             cluster,
             origin,
             me: info,

@@ -15,7 +15,6 @@ use std::time::Duration;
 use sennit::transport::{Socket, StripedStream};
 use sennit_protocol::{Channel, Input};
 use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, Wire};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -88,7 +87,7 @@ pub async fn keep_up(link: Rc<Link>) {
 
 async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<Socket, ConnectionError> {
     let tls = shared.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
-    Ok(Socket::call(TcpStream::connect(address).await?, tls).await?)
+    Ok(Socket::call(shared.resolver.connect(address).await?, tls).await?)
 }
 
 fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {

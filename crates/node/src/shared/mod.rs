@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
+use sennit::transport::Resolver;
 use sennit_wire::{BootId, Cluster, FileSetting, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 
@@ -41,6 +42,7 @@ pub struct Shared {
     /// The way to the network threads.
     pub io_threads: IoThreads,
     pub directory: NodeDirectory,
+    pub resolver: Resolver,
     pub tls: Option<Tls>,
     pub tokens: Tokens,
     /// What its config and its cluster file said, when it started, that other nodes' must say too.
