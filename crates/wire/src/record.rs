@@ -33,7 +33,7 @@ pub struct StreamState {
     pub entries: u64,
     /// The newest epoch with an entry.
     pub newest_entry: Epoch,
-    /// The head's wall clock, which is the time of the record's entries.
+    /// The time of the record's entries: the head's wall clock, or the last record's time if that is a little later.
     pub wall_ms: u64,
 }
 

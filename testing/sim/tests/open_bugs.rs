@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use sennit::{Client, Entry, Start, Until};
-use sennit_sim::{Limits, Process, Shape, World};
+use sennit::{Start, Until};
+use sennit_sim::{Limits, Shape, World};
 use sennit_storage::Disk;
 use sennit_wire::{Lane, NodeId, Origin, Stream};
 
@@ -50,50 +50,6 @@ fn open_bug_the_only_intact_copy_is_not_released_for_three_damaged_ones() {
         (world.reading(reader).ending.clone(), &world.reading(reader).delivered),
         (Some(Ok(())), &vec![entry])
     );
-}
-
-fn run<T: 'static>(world: &mut World, process: &Process, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
-    let client = process.client();
-    world.block_on(process, async move { task(client).await })
-}
-
-async fn read(client: &Client, start: Start) -> Vec<Entry> {
-    let (mut reader, mut entries) =
-        (client.session().read([0], start, Until::End).await.unwrap(), Vec::new());
-    while let Some(entry) = reader.next().await {
-        entries.push(entry.unwrap());
-    }
-    entries
-}
-
-/// Promise 13. No clock steps while its node leads: the next head's is simply two seconds slow.
-/// The bisection goes wrong only if a probe lands among the slow records, so the failover is not at the very middle.
-#[test]
-#[ignore = "open bug: BUG-346"]
-fn open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock() {
-    let mut world = World::healthy(Shape::of(&[3], 1, 1));
-    let replicas = world.replicas(EAST, Lane(0));
-    replicas.iter().for_each(|node| world.jump_wall_clock(*node, i64::MIN));
-    world.jump_wall_clock(replicas[0], 2000);
-    world.run_for(SECOND);
-    let process = world.new_process(EAST);
-    for number in 0..100 {
-        if number == 40 {
-            world.crash(replicas[0]);
-        }
-        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
-        world.run_for(SECOND / 10);
-    }
-    let skipped = run(&mut world, &process, async |client| {
-        let (all, mut skipped) = (read(&client, Start::Beginning).await, Vec::new());
-        assert!(all[40].time() < all[39].time(), "the fault never fired");
-        for time in all.iter().map(Entry::time) {
-            let got = read(&client, Start::Time(time)).await;
-            skipped.push(all.iter().filter(|entry| entry.time() >= time && !got.contains(entry)).count());
-        }
-        skipped
-    });
-    assert!(skipped.iter().all(|count| *count == 0), "entries skipped, for each entry's time: {skipped:?}");
 }
 
 /// Snapshots of a region's disks are taken a moment apart, as real ones are, and all are restored.

@@ -31,6 +31,7 @@ use sennit_wire::{
 };
 
 use super::LaneManifest;
+use crate::log::record_time_ms;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
     RegionUuids, Sources, TagLog,
@@ -453,7 +454,8 @@ impl Restore {
             chunks.add(Shard::ADMISSIONS, clock, None, (deps, Trailing(Sources::default())).to_bytes());
         }
         let (closed, deps) = (Epoch(self.epoch.0 - 1), deps.unwrap_or_default());
-        let stream_state = StreamState { clock, closed, deps, wall_ms: self.wall_ms, ..*before };
+        let wall_ms = record_time_ms(before.wall_ms, self.wall_ms);
+        let stream_state = StreamState { clock, closed, deps, wall_ms, ..*before };
         Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
     }
 

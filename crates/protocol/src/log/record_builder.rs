@@ -2,6 +2,7 @@
 //! [`RecordBuilder::finish`] encodes the draft, and the pipeline takes it from there.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_wire::{
@@ -18,6 +19,7 @@ use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
     TagLocks,
 };
+use crate::timeouts::MAX_CLOCK_SKEW;
 
 /// A draft this large becomes a record at once.
 const FULL_DRAFT_BYTES: usize = 512 << 10;
@@ -26,6 +28,13 @@ const FULL_DRAFT_BYTES: usize = 512 << 10;
 const BOOKKEEPING_BYTES: usize = 64;
 
 /// Something to do once the record that it waits with is committed.
+/// The time of a stream's next record. A read from a time bisects the records, so their times must not go back when a
+/// head with a slower clock takes over.
+pub(crate) fn record_time_ms(last_ms: u64, wall_ms: u64) -> u64 {
+    let is_credible = Duration::from_millis(last_ms.saturating_sub(wall_ms)) <= MAX_CLOCK_SKEW;
+    if is_credible { wall_ms.max(last_ms) } else { wall_ms }
+}
+
 #[derive(Debug)]
 pub(crate) enum OnCommit {
     Respond(ConnectionId, Response),
@@ -311,7 +320,7 @@ impl RecordBuilder {
             position: Position { generation: self.generation, index: index + 1 },
             clock: self.clock.newest(),
             closed: Epoch(open.0 - 1),
-            wall_ms: ctx.wall_ms,
+            wall_ms: record_time_ms(self.stream_state.wall_ms, ctx.wall_ms),
             ..self.stream_state
         };
         let committed = ctx.tip(self.stream.lane).position.index;

@@ -1,0 +1,65 @@
+//! Promise 13: a read from a time skips nothing, though the heads' clocks differ.
+
+use std::time::Duration;
+
+use sennit::{Client, Entry, Start, Until};
+use sennit_sim::{Process, Shape, World};
+use sennit_wire::{Lane, Origin};
+
+const EAST: Origin = Origin(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn run<T: 'static>(world: &mut World, process: &Process, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let client = process.client();
+    world.block_on(process, async move { task(client).await })
+}
+
+async fn read(client: &Client, start: Start) -> Vec<Entry> {
+    let (mut reader, mut entries) =
+        (client.session().read([0], start, Until::End).await.unwrap(), Vec::new());
+    while let Some(entry) = reader.next().await {
+        entries.push(entry.unwrap());
+    }
+    entries
+}
+
+/// No clock steps while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
+/// among the slow records, so the failover is not at the very middle.
+fn assert_nothing_is_skipped(skew_ms: i64) {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let replicas = world.replicas(EAST, Lane(0));
+    replicas.iter().for_each(|node| world.jump_wall_clock(*node, i64::MIN));
+    world.jump_wall_clock(replicas[0], skew_ms);
+    world.run_for(SECOND);
+    let wall_ms = |node| world.server(node).unwrap().report().wall_ms as i64;
+    assert!(wall_ms(replicas[0]) - wall_ms(replicas[1]) > skew_ms / 2, "the clocks do not differ");
+    let process = world.new_process(EAST);
+    for number in 0..100 {
+        if number == 40 {
+            world.crash(replicas[0]);
+        }
+        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
+        world.run_for(SECOND / 10);
+    }
+    let skipped = run(&mut world, &process, async |client| {
+        let (all, mut skipped) = (read(&client, Start::Beginning).await, Vec::new());
+        for time in all.iter().map(Entry::time) {
+            let got = read(&client, Start::Time(time)).await;
+            skipped.push(all.iter().filter(|entry| entry.time() >= time && !got.contains(entry)).count());
+        }
+        skipped
+    });
+    assert!(skipped.iter().all(|count| *count == 0), "entries skipped, for each entry's time: {skipped:?}");
+}
+
+/// BUG-346.
+#[test]
+fn a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock() {
+    [2000, 290_000].into_iter().for_each(assert_nothing_is_skipped);
+}
+
+#[test]
+#[ignore = "open bug: BUG-346"]
+fn open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower() {
+    assert_nothing_is_skipped(3_600_000);
+}
