@@ -766,3 +766,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-363, high** (outage). [One node that could not reach the other regions stopped every remote entry into its own](bug-363-one-cut-node-stopped-all-remote-entries.md).
 - **BUG-362, high** (outage). [With host names in the cluster file, a split could take a region down, or never heal](bug-362-slow-lookups-held-up-every-dial.md).
 - **BUG-346, medium** (wrong answer). [A read from a time skipped entries after a failover to a slower clock](bug-346-a-read-from-a-time-skipped-entries.md).
+- **BUG-391, medium** (late). [A slow link held up two regions whose own link was fast](bug-391-a-slow-link-was-worse-than-a-dead-one.md).

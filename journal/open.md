@@ -43,7 +43,7 @@ None is known that breaks a promise. These can surprise:
 
 - The main job costs what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
-- The pacer takes jitter for congestion, and a region on a slow link holds up the flow between the other two.
+- The pacer takes jitter for congestion.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.

@@ -44,14 +44,13 @@ impl Tail {
     }
 }
 
-/// No link is ever cut. East has a hot spot, which only its link to far is too thin for.
+/// BUG-391. No link is ever cut. East has a hot spot, which only its link to far is too thin for.
 #[test]
-#[ignore = "open bug: BUG-391"]
-fn open_bug_a_region_on_a_thin_link_does_not_hold_up_the_other_two() {
+fn a_region_on_a_thin_link_does_not_hold_up_the_other_two() {
     const THIN_BYTES_PER_S: f64 = 250e3;
     let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
     let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
-    let mut tail = Tail::new(&mut world, CENTRAL, &[0]);
+    let [mut tail, mut far_tail] = [CENTRAL, FAR].map(|region| Tail::new(&mut world, region, &[0]));
     let [east, far] =
         [EAST, FAR].map(|region| Vec::from_iter(world.nodes_of(region).into_iter().map(Party::Node)));
     let now = Rc::new(Cell::new(world.now()));
@@ -71,13 +70,16 @@ fn open_bug_a_region_on_a_thin_link_does_not_hold_up_the_other_two() {
     let mut longest = Duration::ZERO;
     // For 20 s, east writes 1 MB/s.
     for _ in 0..2000 {
-        tail.sent.insert(world.append_sized(sessions[0], &[0], 10_000), world.now());
+        let append = world.append_sized(sessions[0], &[0], 10_000);
+        tail.sent.insert(append, world.now());
+        far_tail.sent.insert(append, world.now());
         sessions[1..].iter().for_each(|session| _ = world.append(*session, &[0]));
         let end = world.now() + ms(10);
         while world.step(end) {
             now.set(world.now());
         }
         longest = longest.max(tail.lag(&world));
+        assert!(far_tail.lag(&world) < ms(5000), "far fell 5 s behind east, though central could relay");
     }
     println!("central fell {longest:?} behind east");
     assert!(
@@ -167,10 +169,9 @@ fn lag_in_far(world: &mut World) -> Duration {
     longest
 }
 
-/// The link between east and far carries small messages and loses large ones, as a tunnel with the wrong MTU does.
+/// BUG-391. The link between east and far carries small messages and loses large ones, as a tunnel with the wrong MTU does.
 #[test]
-#[ignore = "open bug: BUG-391"]
-fn open_bug_entries_go_round_a_link_that_carries_no_bulk() {
+fn entries_go_round_a_link_that_carries_no_bulk() {
     let mut world = World::healthy(Shape::of(&[4, 4, 4], 4, 4));
     let [east, far] =
         [EAST, FAR].map(|region| Vec::from_iter(world.nodes_of(region).into_iter().map(Party::Node)));

@@ -19,7 +19,7 @@ pub enum HeadMessage {
     Opened(Lane),
     /// To the epoch lane.
     Progress(Lane, Box<LaneProgress>),
-    /// To the epoch lane, from another region's: what that region has copied.
+    /// To the epoch lane, from another region's: what that region has copied. Only 0.3 sends it.
     Copied(Origin, Box<EpochVector>),
     /// To the epoch lane, if there is retention.
     Usage(Lane, Box<Usage>),

@@ -2,7 +2,7 @@
 //!
 //! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
 //! answers. The others pass it round, so each byte crosses to a region once. If the gateway cannot reach
-//! the other regions, another member [stands in](super::stand_in) for it.
+//! the other regions, another member [stands in](super::stand_in) for it. If its link is slow, it makes a [detour](super::detour).
 //!
 //! See journal/51.
 
@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
+use super::detour::Detour;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::source_probe::{SourceProbe, pull_nothing};
@@ -36,6 +37,7 @@ pub(super) struct Mirror {
     is_best_lacking: bool,
     pub probe: SourceProbe,
     stand_in: StandIn,
+    detour: Detour,
     /// The newest closed epoch that will be on disk at each LSN.
     pub unsynced: VecDeque<(Lsn, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
@@ -158,6 +160,26 @@ impl Mirror {
         }
     }
 
+    /// Begins or ends a gateway's pulling from another region than the one whose link is slow.
+    fn tick_detour(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
+        let is_gateway = gateway(ctx.origin, stream, placement) == ctx.me.node;
+        let Some(receiver) = self.receiver.as_ref().filter(|_| is_gateway) else {
+            return self.detour = Detour::default();
+        };
+        self.detour.tick(ctx, stream, receiver);
+        if self.detour.is_wanted(ctx.now) && !receiver.is_ready() {
+            let mut others = remote_sources(ctx, stream);
+            others.retain(|(region, _)| *region != receiver.source.0);
+            let lead = self.probe.lead(&ctx.store, stream);
+            if let Some(source) = others.iter().find(|(_, node)| Some(*node) == lead) {
+                self.detour.begin(ctx.now, *source);
+                self.holders.clear();
+            } else if receiver.silence(ctx.now) < SOURCE_PROBE_DELAY && !others.is_empty() {
+                self.probe.ask(ctx, stream, others.into_iter());
+            }
+        }
+    }
+
     /// Keeps the receiver while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
         self.follow_trim(&ctx.store, stream);
@@ -171,8 +193,12 @@ impl Mirror {
         self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
         self.follow_redirect(ctx, stream, placement);
         self.tick_stand_in(ctx, stream, placement);
+        self.tick_detour(ctx, stream, placement);
         let mut sources = sources(ctx, stream, placement);
-        sources.splice(..0, self.holders.front().copied().into_iter().chain(self.stand_in.source));
+        sources.splice(
+            ..0,
+            self.holders.front().copied().into_iter().chain(self.stand_in.source).chain(self.detour.source()),
+        );
         // A gateway probes its peers, but turns to one only if that is ahead.
         let turns = sources.len();
         let peers = placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node));

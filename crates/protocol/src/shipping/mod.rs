@@ -13,6 +13,7 @@
 
 mod backfill;
 mod bundler;
+mod detour;
 mod mirror;
 mod mirrors;
 mod receiver;

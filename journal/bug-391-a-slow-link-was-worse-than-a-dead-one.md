@@ -1,0 +1,19 @@
+# BUG-391: a slow link held up two regions whose own link was fast
+
+2027-01-02. Severity: medium (late). Status: fixed.
+
+**How it showed.** In the simulator, east wrote four times what its link to far could carry, and central fell 2.1 s behind east on a link with no limit. With a link that carried small
+messages and no records, far got nothing for 30 s, though central had it all. A dead link did neither.
+
+**Causes.** A region admitted no more than 200 epochs beyond what the other regions had copied, so the slowest link set everybody's pace. And a gateway left its source only if that fell silent.
+
+**Fix.** The pacing of admissions is deleted. A gateway that gets under half of what it is offered in a second, and under 4 MiB, asks the other regions, and pulls from the first that has the
+records (`shipping/detour.rs`). It goes back after 10 s, or at once if that is no faster.
+
+**Tests.** `a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/slow_heals.rs`, and mutant 591.
+
+**Cost.** A region's entries depend on all that it has admitted, so a region that is slow by every path now gets its neighbours' entries no sooner than the backlog that they depend on.
+If a region's own link is the limit, each gateway tries a detour about every 12 s, and what was on its way then crosses twice. That has not been measured. `Copied` between epoch lanes is no longer sent, and is ignored.
+
+**What is left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
+With two regions there is no way round, even if only one node's link loses its records.
