@@ -33,6 +33,7 @@
 //! | `check` | What must hold at every step, judged with a view of everything |
 //! | `shape`, `limits`, `workload`, `surge`, `topics`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
+//! | `policy` | A second world, in which retention changes at the worst moments |
 //! | `campaign` | Many seeds on many cores |
 
 #[macro_use]
@@ -44,6 +45,7 @@ mod check;
 mod faults;
 mod limits;
 mod liveness;
+mod policy;
 mod rng;
 mod run;
 mod shape;
