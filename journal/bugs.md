@@ -767,3 +767,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-362, high** (outage). [With host names in the cluster file, a split could take a region down, or never heal](bug-362-slow-lookups-held-up-every-dial.md).
 - **BUG-346, medium** (wrong answer). [A read from a time skipped entries after a failover to a slower clock](bug-346-a-read-from-a-time-skipped-entries.md).
 - **BUG-391, medium** (late). [A slow link held up two regions whose own link was fast](bug-391-a-slow-link-was-worse-than-a-dead-one.md).
+- **BUG-321, medium** (lost data). [The only intact copy was released for three damaged ones](bug-321-holders-vouched-without-reading.md).
+- **BUG-386, medium** (early expiry). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
+- **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).

@@ -6,7 +6,6 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 None is known that breaks a promise. These can surprise:
 
-- A token that may append to `_group.NAME` needs no `--trim` to create it with an age, of an hour at least. The group's places, and its own copy of each result, then expire. Members need that, and can delete the group anyway.
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 - BUG-346: a read from a time can skip entries if a lane's head is over five minutes behind the one before (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`).
 

@@ -124,6 +124,14 @@ impl LogReplay {
                 }
             }
             MetaRecord::Trim(stream, trim) => self.trims.push((stream, trim)),
+            // If that one was damaged, this is lost with it, and the lane tells the store of both again.
+            MetaRecord::ExtendTrim(stream, before, change) => {
+                if let Some((_, trim)) =
+                    self.trims.iter_mut().rfind(|it| it.0 == stream && it.1.index() == before)
+                {
+                    trim.extend(change);
+                }
+            }
             MetaRecord::Release(stream, first, last) if first <= last => {
                 self.catalog.stream(stream).released.insert(first..=last)
             }

@@ -48,6 +48,20 @@ impl Trim {
         self.newest.iter().map(|(shard, stamp)| (*shard, *stamp))
     }
 
+    /// Leaves out the shards that have lost nothing since `before`. [`Self::extend`] undoes that.
+    pub fn since(&self, before: &Self) -> Self {
+        let changed = self.shards().filter(|(shard, stamp)| before.newest.get(shard) < Some(stamp));
+        let (newest, open_reservations) = (changed.collect(), self.open_reservations.clone());
+        Self { through: self.through, newest, blanket: self.blanket, open_reservations }
+    }
+
+    /// Moves on to a later trim, of which `change` has what differs [since](Self::since) this one.
+    pub fn extend(&mut self, change: Self) {
+        self.newest.extend(change.newest);
+        (self.through, self.open_reservations) = (change.through, change.open_reservations);
+        self.blanket = self.blanket.max(change.blanket);
+    }
+
     /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
     pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
         if shard != Shard::ADMISSIONS {

@@ -128,8 +128,13 @@ impl LogWriter {
     }
 
     pub fn put_meta(&mut self, meta: &MetaRecord) {
+        self.put_meta_at(sennit_wire::BASE_VERSION, meta);
+    }
+
+    /// For a variant that the folder's `version` has added.
+    pub fn put_meta_at(&mut self, version: u32, meta: &MetaRecord) {
         let mut encoder = Encoder::default();
-        meta.encode(&mut encoder);
+        encoder.at_version(version, |out| meta.encode(out));
         let fragments: Vec<_> = encoder.drain().collect();
         self.put(fragments.iter().map(Bytes::len).sum(), ItemBody::Meta(fragments));
     }

@@ -124,6 +124,14 @@ impl TopicRetention {
         Self(choices)
     }
 
+    /// The setting as if a region had created the topic with `retain` too. A retention that was set since stays as it is.
+    pub fn created_again(&self, retain: Retain) -> Self {
+        let is_as_created = self.0.iter().all(|it| it.count == u64::from(it.retain.is_some()));
+        let longer =
+            |it: &RetentionChoice| RetentionChoice { retain: it.retain.map(|it| it.longer(retain)), ..*it };
+        if is_as_created { Self(self.0.iter().map(longer).collect()) } else { self.clone() }
+    }
+
     /// How many choices led to it. In any one region it rises with each change that is made or heard of.
     pub fn revision(&self) -> u64 {
         self.0.iter().fold(0, |sum, choice| sum.saturating_add(choice.count))

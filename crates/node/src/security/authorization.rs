@@ -78,7 +78,7 @@ impl Authorization {
     }
 
     /// An age deletes entries, so it needs the grant to trim. A group's own topic is the exception: whoever may append
-    /// to it can already move the group's places, or delete the group.
+    /// to it can already move the group's places, or delete the group. And the next member to join lengthens it again.
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
         let Grants { append, trim, admin, .. } = &self.grants;

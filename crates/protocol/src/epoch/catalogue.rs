@@ -11,8 +11,8 @@
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
 use sennit_wire::{
-    Cluster, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp,
-    TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
+    Cluster, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response,
+    Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
@@ -41,6 +41,14 @@ pub(crate) fn create_topic(
         log(ctx, builder, definition);
         if principal != Principal::UNLIMITED {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
+        }
+    } else if new.name.starts_with(GROUP_PREFIX) {
+        // Each member asks for what its topic needs. Whoever came first needed no grant to trim, and must not shorten that.
+        let known = &known[&topic].definition;
+        let retention = known.retention.created_again(definition.retain());
+        if retention != known.retention && known.name == new.name {
+            tracing::info!(name = new.name, retain = %new.retain, "lengthening the retention of a group's log");
+            log(ctx, builder, TopicDefinition { retention, ..known.clone() });
         }
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))

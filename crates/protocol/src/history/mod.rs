@@ -29,7 +29,10 @@ use crate::diagnostics::QueueSize;
 use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
 use crate::replica::Replica;
 use crate::state::{Inventory, RangeState};
-use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT};
+use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT, VOUCH_TIMEOUT};
+
+/// A release is of about this much at most, so that its vouchers can read it before it times out.
+const MAX_RELEASE_BYTES: u64 = 16 << 20;
 
 pub(crate) struct HistoryKeeper {
     began: Time,
@@ -46,6 +49,8 @@ pub(crate) struct HistoryKeeper {
     releaser: Releaser,
     /// Requests to answer once all that had been written when they came is durable.
     vouch_requests: VecDeque<(Lsn, NodeId, VouchRequest)>,
+    /// Those whose records are then being read back, and when their releasers will have given up.
+    reading_back: Vec<(Time, NodeId, VouchRequest)>,
     loss_count: u64,
     /// The version of this node's inventory that first showed its latest damage.
     damaged_version: Option<InventoryVersion>,
@@ -68,6 +73,7 @@ impl HistoryKeeper {
             leaving: BTreeSet::new(),
             releaser: Releaser::default(),
             vouch_requests: VecDeque::new(),
+            reading_back: Vec::new(),
             loss_count: 0,
             damaged_version: None,
             holds_since: (ctx.me.boot_id, 0),
@@ -88,7 +94,7 @@ impl HistoryKeeper {
     pub fn queues(&self) -> [QueueSize; 2] {
         [
             QueueSize::items("repairs", self.repairs.len()),
-            QueueSize::items("vouch_requests", self.vouch_requests.len()),
+            QueueSize::items("vouch_requests", self.vouch_requests.len() + self.reading_back.len()),
         ]
     }
 
@@ -148,6 +154,13 @@ impl HistoryKeeper {
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         let durable = ctx.store.durable();
         while let Some((_, from, request)) = self.vouch_requests.pop_front_if(|(mark, ..)| *mark <= durable) {
+            ctx.store.read_back(request.stream, request.unseen());
+            self.reading_back.push((ctx.now + VOUCH_TIMEOUT, from, request));
+        }
+        self.reading_back.retain(|(deadline, ..)| ctx.now < *deadline);
+        let is_read =
+            |(.., it): &mut (Time, NodeId, VouchRequest)| !ctx.store.is_reading_back(it.stream, it.unseen());
+        for (_, from, request) in self.reading_back.extract_if(.., is_read).collect::<Vec<_>>() {
             if let Some(vouch) = self.vouch(ctx, replicas, &request) {
                 ctx.send(from, Message::History(HistoryMessage::Vouch(vouch)));
             }
@@ -297,9 +310,12 @@ impl HistoryKeeper {
         );
         let trimmed = (0, replica.log().trimmed_through(stream.origin));
         let end = doubtful_end(ctx, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
+        // H2: a copy that has not been read may be damaged, and the one that is released the last that is not.
         let held = self.releaser.vouchable(ctx.now, request).into_iter().flat_map(|part| {
-            let (first, last) = (*part.start(), end.min(*part.end()));
-            ctx.store.held(stream).map(move |it| (first.max(*it.start()), last.min(*it.end())))
+            ctx.store
+                .found_intact(stream, *part.start()..=end.min(*part.end()))
+                .into_iter()
+                .map(RangeInclusive::into_inner)
         });
         let is_durable = |&(first, last): &(Index, Index)| ctx.store.holds_durably(stream, first..=last);
         let parts = held.filter(|(first, last)| first <= last).filter(is_durable).chain([trimmed]).collect();
@@ -366,5 +382,10 @@ fn releasable(
         .take_while(is_within);
     let first = whole.next()?;
     assert!(first.end.clock <= admitted || first.first >= suspect, "H3: {first:?} is not admitted");
+    let mut bytes = first.bytes;
+    let whole = whole.take_while(|it| {
+        bytes += it.bytes;
+        bytes <= MAX_RELEASE_BYTES || it.first >= suspect
+    });
     Some(first.first..=whole.last().map_or(first.last, |last| last.last))
 }

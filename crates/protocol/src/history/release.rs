@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! releaser: stops vouching for the range ──VouchRequest──▶ each other holder
-//!           deletes it, if each record ◀─────Vouch──────── names the parts that it has on disk,
+//!           deletes it, if each record ◀─────Vouch──────── names the parts that it has read from its disk,
 //!           has `replicas` vouchers                        but for those that it is releasing
 //! ```
 //!
@@ -35,6 +35,11 @@ struct PendingRelease {
 impl VouchRequest {
     pub fn indexes(&self) -> RangeInclusive<Index> {
         self.first..=self.last
+    }
+
+    /// Those that need vouchers.
+    pub fn unseen(&self) -> RangeInclusive<Index> {
+        self.first.max(self.seen.saturating_add(1))..=self.last
     }
 }
 

@@ -239,7 +239,15 @@ impl Trimmer {
                 position.index >= builder.state.retention.trimmed_through(origin),
                 "T6: a trim went back"
             );
-            builder.change(ctx, Change::Retention(Box::new(RetentionChange::Trim(origin, point))));
+            // A trim names every shard that has ever lost an entry, and its record counts towards `retain_bytes`.
+            let change = match before.filter(|_| ctx.version() >= 5) {
+                Some(before) => RetentionChange::ExtendTrim(
+                    origin,
+                    TrimPoint { trim: point.trim.since(&before.trim), ..point },
+                ),
+                None => RetentionChange::Trim(origin, point),
+            };
+            builder.change(ctx, Change::Retention(Box::new(change)));
         }
     }
 

@@ -30,6 +30,11 @@ impl RetentionState {
     pub fn apply(&mut self, change: RetentionChange) {
         match change {
             RetentionChange::Trim(origin, point) => drop(self.trims.insert(origin, point)),
+            RetentionChange::ExtendTrim(origin, change) => {
+                let point = self.trims.entry(origin).or_default();
+                point.trim.extend(change.trim);
+                point.regions = change.regions;
+            }
             RetentionChange::Age(ages) => self.ages = ages,
             RetentionChange::Cutoffs(origin, change) => self.cutoffs.entry(origin).or_default().raise(change),
             RetentionChange::TopicAge(age_ms, ages) if ages == Ages::default() => {
@@ -80,6 +85,9 @@ pub(crate) enum RetentionChange {
     TopicAge(u64, Ages),
     #[wire(since = 5)]
     Suspend(bool),
+    /// A trim with only the shards that have lost entries since the last.
+    #[wire(since = 5)]
+    ExtendTrim(Origin, TrimPoint),
 }
 
 impl RetentionChange {

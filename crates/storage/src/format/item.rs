@@ -63,6 +63,9 @@ pub enum MetaRecord {
     /// This record is committed, and so are all before it.
     Commit(Lane, Position),
     Trim(Stream, Trim),
+    /// What has changed since the stream's trim of this index, which is earlier in the log.
+    #[wire(since = 5)]
+    ExtendTrim(Stream, Index, Trim),
     /// In a checkpoint, an attachment whose own file was not yet durable.
     Attachment {
         lane: Lane,

@@ -1,10 +1,11 @@
 //! Background work, which no append ever waits for.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
+use sennit_wire::{Encoder, Index, Origin, Record, Stream, Wire};
 
 use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
 use super::trim_scan::TrimScan;
@@ -21,6 +22,8 @@ use crate::{Disk, Failure, Scratch, Trim};
 
 /// How much one step of the scrubber reads.
 const SCRUB_BYTES: u64 = 400 << 10;
+/// The same for reading back, which someone waits for.
+const READ_BACK_BYTES: u64 = 2 << 20;
 
 pub enum BackgroundJob {
     /// Only learns the free space, as every background job does.
@@ -38,6 +41,8 @@ pub enum BackgroundJob {
     Sample(u64, Vec<Span>, CompactionLimits, DropRules),
     Compact(Box<Compaction>),
     Scrub(Span),
+    /// Verifies the first records of the span.
+    ReadBack(Span),
     WriteAttachment(AttachmentId, Bytes),
     DeleteAttachments(Vec<AttachmentId>),
 }
@@ -59,6 +64,7 @@ pub enum BackgroundOutcome {
     Deleted,
     Sampled(u64, Result<CompressionSample, ReadFault>),
     Compacted(CompactionStep),
+    ReadBack(Result<RangeInclusive<Index>, ReadFault>),
     Scrubbed {
         through: Index,
         bytes: u64,
@@ -120,6 +126,11 @@ impl BackgroundJob {
                 compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
             ),
             Self::Scrub(span) => scrub(&span, disk, scratch),
+            Self::ReadBack(span) => {
+                let records = span.read_front(disk, scratch, READ_BACK_BYTES, 0);
+                let last = |records: Vec<Record>| records.last().map_or(0, Record::index).min(span.last);
+                BackgroundOutcome::ReadBack(records.map(|records| span.first..=last(records)))
+            }
             Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
                 Ok(true) => {
                     BackgroundOutcome::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64)

@@ -37,6 +37,7 @@ impl Store {
         (self.wall_ms, self.retention.shipped) = (wall_ms, *shipped);
         self.scrubber.wait_ms = self.scrubber.wait_ms.saturating_sub(elapsed_ms);
         self.background.rescan_in_ms = self.background.rescan_in_ms.saturating_sub(elapsed_ms);
+        self.read_back.pass(elapsed_ms);
         self.background.measure_in_ms = match self.space() {
             Space::Plenty => self.background.measure_in_ms.saturating_sub(elapsed_ms),
             Space::Low | Space::Exhausted => 0,
@@ -69,7 +70,8 @@ impl Store {
             self.plan_deletion().or_else(|| self.plan_index()).or_else(|| self.plan_trim_scan());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
-        let background_job = background_job.or_else(|| self.plan_compaction());
+        let background_job =
+            background_job.or_else(|| self.plan_read_back()).or_else(|| self.plan_compaction());
         let background_job = background_job.or_else(|| self.plan_rescan()).or_else(|| self.plan_scrub())?;
         self.background.in_flight = true;
         Some(JobKind::Background(background_job, std::mem::take(&mut self.background.filed)))
@@ -167,6 +169,10 @@ impl Store {
             BackgroundOutcome::TrimScanned(_, Err(fault)) => {
                 self.background.due = false;
                 self.handle_fault(fault);
+            }
+            BackgroundOutcome::ReadBack(result) => {
+                self.read_back.handle_read(result.as_ref().ok().cloned());
+                result.err().into_iter().for_each(|fault| self.handle_fault(fault));
             }
             BackgroundOutcome::Scrubbed { through, bytes, fault } => {
                 self.scrubber.handle_scrubbed(through, bytes);

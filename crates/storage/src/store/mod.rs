@@ -13,6 +13,7 @@ mod compaction;
 mod cutoffs;
 mod eviction;
 mod find;
+mod read_back;
 mod release;
 mod retention;
 mod scrub;
@@ -34,6 +35,7 @@ use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
 pub(crate) use self::cutoffs::DropRules;
 use self::find::Reads;
+use self::read_back::ReadBack;
 pub use self::release::HeldRange;
 use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
@@ -78,6 +80,7 @@ pub struct Store {
     retention: Retention,
     space_tracker: SpaceTracker,
     scrubber: Scrubber,
+    read_back: ReadBack,
     background: BackgroundScheduler,
     totals: DiskReport,
     /// When a read last failed.
@@ -117,11 +120,13 @@ impl Store {
             reads: Reads::default(),
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
+            read_back: ReadBack::default(),
             background: BackgroundScheduler::default(),
             read_error_ms: None,
             totals: DiskReport { damage_found: replay.damage, ..DiskReport::default() },
         };
         store.count_rolled_bytes();
+        store.start_scrub_anywhere(seed);
         Ok((store, replay.recovered))
     }
 

@@ -23,6 +23,9 @@ use crate::{Lsn, Trim};
 /// Bounds the time that one trim scan or one measurement takes from the protocol's thread.
 const MAX_PIECES: usize = 4096;
 
+/// A trim of up to this many shards is written whole, so that it can be read though the one before is damaged.
+const MAX_REPEATED_SHARDS: usize = 256;
+
 #[derive(Debug, Default)]
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
@@ -99,7 +102,12 @@ impl Store {
         if is_local {
             self.prove_commits(stream);
         }
-        self.writer.put_meta(&MetaRecord::Trim(stream, trim.clone()));
+        let before = &self.log(stream).trim;
+        let meta = match self.version >= 5 && before.shards().nth(MAX_REPEATED_SHARDS).is_some() {
+            true => MetaRecord::ExtendTrim(stream, before.index(), trim.since(before)),
+            false => MetaRecord::Trim(stream, trim.clone()),
+        };
+        self.writer.put_meta_at(self.version, &meta);
         self.catalog.invalidate_live_bytes(stream, 0..=index);
         self.catalog.stream(stream).raise_trim(trim);
         (self.background.due, self.checkpoints.is_occupied) = (true, true);

@@ -1,4 +1,6 @@
 //! The scrubber reads every record slowly, so that damage is repaired before a second copy has any.
+//!
+//! A pass over a large disk takes days. Each process starts at a random byte, so that restarts leave no part unread for good.
 
 use std::ops::{Bound, RangeInclusive};
 
@@ -16,6 +18,9 @@ const REST_MS: u64 = 6 * 60 * 60 * 1000;
 pub struct Scrubber {
     /// The stream in hand, and what is left of the records that it had when its turn came.
     place: Option<(Stream, RangeInclusive<Index>)>,
+    /// Where the pass in hand began, if not at the beginning. It goes round to there.
+    start: Option<(Stream, Index)>,
+    has_wrapped: bool,
     pub wait_ms: u64,
 }
 
@@ -29,6 +34,21 @@ impl Scrubber {
 }
 
 impl Store {
+    pub(super) fn start_scrub_anywhere(&mut self, seed: u64) {
+        let total: u64 = self.catalog.streams.values().map(|log| log.extent_map.bytes()).sum();
+        let mut left = fastrand::Rng::with_seed(seed).u64(..total.max(1));
+        for (stream, log) in &self.catalog.streams {
+            for piece in log.extent_map.overlapping(1..=Index::MAX) {
+                if left < piece.bytes {
+                    self.scrubber.start = Some((*stream, piece.first));
+                    self.scrubber.place = Some((*stream, piece.first..=log.tip.index()));
+                    return;
+                }
+                left -= piece.bytes;
+            }
+        }
+    }
+
     pub(super) fn plan_scrub(&mut self) -> Option<BackgroundJob> {
         while self.scrubber.wait_ms == 0 {
             let mut after = Bound::Unbounded;
@@ -41,9 +61,16 @@ impl Store {
                 after = Bound::Excluded(*stream);
             }
             let next = self.catalog.streams.range((after, Bound::Unbounded)).next();
-            self.scrubber.place = next.map(|(stream, log)| (*stream, 1..=log.tip.index()));
-            if next.is_none() {
-                self.scrubber.wait_ms = REST_MS;
+            let Scrubber { place, start, has_wrapped, .. } = &mut self.scrubber;
+            *place = next.and_then(|(stream, log)| match start.filter(|_| *has_wrapped) {
+                Some((first, _)) if first < *stream => None,
+                Some((first, index)) if first == *stream => Some((first, 1..=index - 1)),
+                _ => Some((*stream, 1..=log.tip.index())),
+            });
+            if place.is_none() && start.is_some() && !*has_wrapped {
+                *has_wrapped = true;
+            } else if place.is_none() {
+                self.scrubber = Scrubber { wait_ms: REST_MS, ..Scrubber::default() };
             }
         }
         None

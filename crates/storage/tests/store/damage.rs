@@ -53,6 +53,22 @@ fn the_scrubber_finds_damage_that_nobody_reads() {
 }
 
 #[test]
+fn the_scrubber_reaches_the_last_stream_though_the_node_always_restarts_first() {
+    let mut rig = Rig::new(small());
+    rig.fill(LOCAL, 1..=40);
+    rig.fill(REMOTE, 41..=80);
+    rig.spoil_entry(45);
+    for _ in 0..100 {
+        rig = rig.restart();
+        rig.pass(100);
+        if rig.gaps(REMOTE).iter().any(|(first, last)| (*first..=*last).contains(&45)) {
+            return;
+        }
+    }
+    panic!("the damage was never found");
+}
+
+#[test]
 fn damage_anywhere_in_an_index_loses_nothing() {
     let mut whole = Rig::new(small());
     whole.fill(LOCAL, 1..=30);

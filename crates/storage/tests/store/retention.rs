@@ -203,3 +203,28 @@ fn what_is_left_of_an_extent_or_a_bundle_never_counts_for_more_than_its_size() {
         largest_sample(&rig, &records);
     }
 }
+
+#[test]
+fn a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart() {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
+    rig.store.raise_version(5);
+    rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..5000), 1));
+    rig.roll();
+    for index in 2..=4 {
+        rig.fill(REMOTE, index..=index);
+        rig.roll();
+    }
+    rig.settle();
+    let trims = [1, 2, 3].map(|index| rig.trim_scan(REMOTE, through(index)).unwrap());
+    let given_bytes = trims.each_ref().map(|trim| {
+        let before = rig.store.given_bytes();
+        rig.store.apply_trim(REMOTE, trim);
+        rig.store.given_bytes() - before
+    });
+    assert!(given_bytes[1..].iter().all(|bytes| bytes * 20 < given_bytes[0]), "{given_bytes:?}");
+    // Only the log is written, and no file of trims.
+    let write = rig.store.poll_job().unwrap();
+    rig.store.handle_done(write.run(&rig.disk, &mut Default::default())).unwrap();
+    assert!(rig.files(".trims").is_empty());
+    assert!(*rig.restart().store.trim(REMOTE) == trims[2]);
+}

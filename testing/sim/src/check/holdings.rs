@@ -128,7 +128,7 @@ impl Holdings {
         releases
     }
 
-    /// H2. A copy with a flipped bit counts until its node notices, since that is the promise's stated limit.
+    /// H2. A copy with a flipped bit counts until its node notices, since it may have flipped after it was read back.
     fn judge_release(&self, world: &World, node: NodeId, Release { stream, indexes }: &Release) {
         let (region, last) = (world.region_of(node), indexes[indexes.len() - 1]);
         let (mut copies, wanted) = (vec![Vec::new(); indexes.len()], world.shape.tuning.replicas.into());

@@ -1,0 +1,16 @@
+# BUG-386: one token's million shards halved everybody's retention
+
+2027-01-02. Severity: medium (early expiry). Status: fixed.
+
+**How it showed.** One token appended a byte to each of a million shards. From then on the region kept half of its `retain_bytes`, and wrote nearly three times as much to disk.
+
+**The cause.** A trim has a stamp for each shard that has ever lost an entry. Each trim logged all of them, in a record that counts towards `retain_bytes`, and each store wrote them once more.
+
+**The fix.** A lane logs only the shards that changed (`ExtendTrim`). So does a store, once a trim has over 256.
+
+**The tests.** `a_trim_logs_no_more_for_the_shards_that_lost_their_entries_long_ago`, `a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart`, and mutant 586.
+
+**The cost.** Two variants, in records and in the store's log. They are written from version 5 on, so the fix needs a finalized upgrade.
+
+**What is left.** The whole map is still in memory, in each checkpoint, and in the file that is written when a segment is deleted. Each trim copies it. Any token's flood of entries still expires others' through
+`retain_bytes`, as SECURITY.md says.
