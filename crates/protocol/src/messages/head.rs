@@ -3,7 +3,7 @@
 use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, TopicId, Wire};
 
 use super::atomic::AtomicMessages;
-use super::retention::{Horizons, Usage};
+use super::retention::{HeadTime, Horizons, Usage};
 use crate::state::{Admission, ControllerEpoch};
 
 /// From one head to another.
@@ -31,10 +31,10 @@ pub enum HeadMessage {
     ShardCounts(Vec<(TopicId, u32)>),
     /// To the epoch lane, from that of a region whose retention waits to read this one's log.
     #[wire(since = 5)]
-    CatalogueQuery(Origin),
-    /// The answer: what the region has admitted, and the newest epoch in which it had by then logged a topic.
+    CatalogueQuery(Origin, HeadTime),
+    /// The answer: the newest epoch in which the region has logged a topic.
     #[wire(since = 5)]
-    Catalogued { region: Origin, admitted: Box<EpochVector>, newest_definition: Epoch },
+    Catalogued { region: Origin, asked: HeadTime, newest_definition: Epoch },
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

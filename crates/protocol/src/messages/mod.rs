@@ -101,7 +101,7 @@ impl PeerMessage {
             | Message::Shipping(_)
             | Message::Head(
                 _,
-                HeadMessage::Copied(..) | HeadMessage::CatalogueQuery(_) | HeadMessage::Catalogued { .. },
+                HeadMessage::Copied(..) | HeadMessage::CatalogueQuery(..) | HeadMessage::Catalogued { .. },
             ) => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)

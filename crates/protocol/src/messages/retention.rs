@@ -75,7 +75,7 @@ pub(crate) struct Horizons {
     /// When the lane sent the last [`Usage`] that came before them. Their lease counts from then.
     #[wire(since = 5)]
     pub asked: HeadTime,
-    /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention before it did.
+    /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention meanwhile.
     #[wire(since = 5)]
     pub shipped: EpochVector,
 }

@@ -124,7 +124,7 @@ impl Trimmer {
             return;
         }
         if let Some(advancer) = advancer {
-            self.shipped = advancer.shipped_with_topics_known(ctx, builder);
+            self.shipped = advancer.shipped_with_topics_known(ctx, log, builder);
             self.count_ages(ctx, builder);
             self.send_horizons_if_due(ctx, log);
         }
@@ -300,7 +300,7 @@ impl Trimmer {
         let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
         let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
-            let dated = Usage { sent: HeadTime::now(ctx, self.generation), ..usage.clone() };
+            let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
             ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
             self.reported = usage;
         }
@@ -351,7 +351,7 @@ impl Trimmer {
         let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
         let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
-        self.handle_horizons(ctx, horizons(HeadTime::now(ctx, self.generation), None));
+        self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
         for lane in (0..ctx.layout.lanes).map(Lane) {
             let asked = self.usages.get(&lane).map(|usage| usage.sent).unwrap_or_default();

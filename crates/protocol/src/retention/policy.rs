@@ -12,7 +12,7 @@ use sennit_wire::{EpochVector, Generation, Time};
 
 use super::size::place_at;
 use crate::context::{NodeContext, RemoteRegions};
-use crate::messages::{HeadTime, Horizons, TopicHorizons};
+use crate::messages::{Horizons, TopicHorizons};
 use crate::state::{LaneState, OrderPlace};
 use crate::timeouts::HORIZONS_LEASE;
 
@@ -54,8 +54,7 @@ impl Policy {
         if ctx.version() < 5 {
             // That version says none of these, so the horizons count as made when they arrive.
             horizons.as_of.generation = epoch_lanes_generation(ctx);
-            (horizons.asked, horizons.shipped) =
-                (HeadTime::now(ctx, generation), RemoteRegions::shipped(ctx));
+            (horizons.asked, horizons.shipped) = (ctx.head_time(generation), RemoteRegions::shipped(ctx));
         } else if before.is_some_and(|before| horizons.as_of < before.as_of) {
             return false;
         }
@@ -83,12 +82,6 @@ impl Policy {
             let shipped = horizons.shipped.lowest(&RemoteRegions::shipped(ctx));
             Expired { default, topics: horizons.topics.as_ref(), shipped }
         })
-    }
-}
-
-impl HeadTime {
-    pub fn now(ctx: &NodeContext, generation: Generation) -> Self {
-        Self { generation, nanos: ctx.now.0 }
     }
 }
 

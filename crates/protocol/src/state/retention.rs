@@ -24,6 +24,9 @@ pub(crate) struct RetentionState {
     /// In the epoch lane: it may have lost a change of policy, so nothing expires until an operator confirms that (T9).
     #[wire(since = 5)]
     pub is_suspended: bool,
+    /// In the epoch lane: the catalogue has every topic that any region had logged by the time that these epochs were shipped.
+    #[wire(since = 5)]
+    pub checked: EpochVector,
 }
 
 impl RetentionState {
@@ -35,6 +38,7 @@ impl RetentionState {
                 point.trim.extend(change.trim);
                 point.regions = change.regions;
             }
+            RetentionChange::Checked(shipped) => self.checked.merge(&shipped),
             RetentionChange::Age(ages) => self.ages = ages,
             RetentionChange::Cutoffs(origin, change) => self.cutoffs.entry(origin).or_default().raise(change),
             RetentionChange::TopicAge(age_ms, ages) if ages == Ages::default() => {
@@ -47,7 +51,12 @@ impl RetentionState {
 
     /// The clocks of retention start again in a restored region.
     pub fn for_manifest(&self) -> Self {
-        Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() }
+        Self {
+            ages: Ages::default(),
+            topic_ages: BTreeMap::new(),
+            checked: EpochVector::default(),
+            ..self.clone()
+        }
     }
 
     pub fn explicit_cutoffs(&self) -> ExplicitCutoffs {
@@ -88,6 +97,8 @@ pub(crate) enum RetentionChange {
     /// A trim with only the shards that have lost entries since the last.
     #[wire(since = 5)]
     ExtendTrim(Origin, TrimPoint),
+    #[wire(since = 5)]
+    Checked(EpochVector),
 }
 
 impl RetentionChange {
