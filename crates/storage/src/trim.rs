@@ -50,7 +50,8 @@ impl Trim {
 
     /// Leaves out the shards that have lost nothing since `before`. [`Self::extend`] undoes that.
     pub fn since(&self, before: &Self) -> Self {
-        let changed = self.shards().filter(|(shard, stamp)| before.newest.get(shard) < Some(stamp));
+        let unshared = self.newest.not_shared_with(&before.newest).map(|(shard, stamp)| (*shard, *stamp));
+        let changed = unshared.filter(|(shard, stamp)| before.newest.get(shard) < Some(stamp));
         let (newest, open_reservations) = (changed.collect(), self.open_reservations.clone());
         Self { through: self.through, newest, blanket: self.blanket, open_reservations }
     }
