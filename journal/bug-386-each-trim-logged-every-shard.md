@@ -1,6 +1,6 @@
 # BUG-386: one token's million shards halved everybody's retention
 
-2027-01-02. Severity: medium (early expiry). Status: fixed.
+2027-01-02. Severity: medium (early expiry). Status: the retention is fixed, and the disk writes in part.
 
 **How it showed.** One token appended a byte to each of a million shards. From then on the region kept half of its `retain_bytes`, and wrote nearly three times as much to disk.
 
@@ -12,5 +12,6 @@
 
 **The cost.** Two variants, in records and in the store's log. They are written from version 5 on, so the fix needs a finalized upgrade.
 
-**What is left.** The whole map is still in memory, in each checkpoint, and in the file that is written when a segment is deleted. Each trim copies it. Any token's flood of entries still expires others' through
+**What is left.** With a million shards the region now kept 247 MiB of 256. But a node wrote 469 MB for 49 MB of appends, against 220 MB with 16 shards. The whole map is still in each checkpoint, and in
+the file that is written when a segment is deleted (`open_bug_deleting_a_segment_writes_no_more_for_many_shards`). Any token's flood of entries still expires others' through
 `retain_bytes`, as SECURITY.md says.

@@ -11,6 +11,7 @@ None is known that breaks a promise. These can surprise:
 
 ## Stalls and other bugs
 
+- Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).

@@ -41,8 +41,8 @@ pub enum BackgroundJob {
     Sample(u64, Vec<Span>, CompactionLimits, DropRules),
     Compact(Box<Compaction>),
     Scrub(Span),
-    /// Verifies the first records of the span.
-    ReadBack(Span),
+    /// Verifies the first records of the spans.
+    ReadBack(Vec<Span>),
     WriteAttachment(AttachmentId, Bytes),
     DeleteAttachments(Vec<AttachmentId>),
 }
@@ -64,7 +64,8 @@ pub enum BackgroundOutcome {
     Deleted,
     Sampled(u64, Result<CompressionSample, ReadFault>),
     Compacted(CompactionStep),
-    ReadBack(Result<RangeInclusive<Index>, ReadFault>),
+    /// The records that were intact, up to the first that was not.
+    ReadBack(Vec<RangeInclusive<Index>>, Option<ReadFault>),
     Scrubbed {
         through: Index,
         bytes: u64,
@@ -126,11 +127,7 @@ impl BackgroundJob {
                 compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
             ),
             Self::Scrub(span) => scrub(&span, disk, scratch),
-            Self::ReadBack(span) => {
-                let records = span.read_front(disk, scratch, READ_BACK_BYTES, 0);
-                let last = |records: Vec<Record>| records.last().map_or(0, Record::index).min(span.last);
-                BackgroundOutcome::ReadBack(records.map(|records| span.first..=last(records)))
-            }
+            Self::ReadBack(spans) => read_back(&spans, disk, scratch),
             Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
                 Ok(true) => {
                     BackgroundOutcome::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64)
@@ -203,6 +200,23 @@ impl Ballast {
         }
         Ok(true)
     }
+}
+
+fn read_back(spans: &[Span], disk: &dyn Disk, scratch: &mut Scratch) -> BackgroundOutcome {
+    let (mut intact, mut bytes) = (Vec::new(), 0);
+    for span in spans {
+        let records = match span.read_front(disk, scratch, READ_BACK_BYTES - bytes, 0) {
+            Ok(records) => records,
+            Err(fault) => return BackgroundOutcome::ReadBack(intact, Some(fault)),
+        };
+        let last = records.last().map_or(0, Record::index).min(span.last);
+        intact.extend((span.first <= last).then_some(span.first..=last));
+        bytes += records.iter().map(|record| record.bytes().len() as u64).sum::<u64>();
+        if bytes >= READ_BACK_BYTES {
+            break;
+        }
+    }
+    BackgroundOutcome::ReadBack(intact, None)
 }
 
 /// Verifies the first records of a span, and after its last ones the extent's whole index.

@@ -170,9 +170,9 @@ impl Store {
                 self.background.due = false;
                 self.handle_fault(fault);
             }
-            BackgroundOutcome::ReadBack(result) => {
-                self.read_back.handle_read(result.as_ref().ok().cloned());
-                result.err().into_iter().for_each(|fault| self.handle_fault(fault));
+            BackgroundOutcome::ReadBack(intact, fault) => {
+                self.read_back.handle_read(intact, fault.is_some());
+                fault.into_iter().for_each(|fault| self.handle_fault(fault));
             }
             BackgroundOutcome::Scrubbed { through, bytes, fault } => {
                 self.scrubber.handle_scrubbed(through, bytes);

@@ -13,6 +13,8 @@ use crate::ranges::RangeSet;
 const REMEMBERED_MS: u64 = 60_000;
 /// Further requests are ignored.
 const MAX_WANTED: usize = 64;
+/// In one job. A small retention makes extents of a record or two.
+const MAX_SPANS: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct ReadBack {
@@ -30,11 +32,13 @@ impl ReadBack {
         }
     }
 
-    /// None if the read failed. That ends the request, since the same read might fail for ever.
-    pub fn handle_read(&mut self, intact: Option<RangeInclusive<Index>>) {
-        match (self.wanted.front(), intact.filter(|range| !range.is_empty())) {
-            (Some((stream, _)), Some(range)) => self.intact.entry(*stream).or_default().insert(range),
-            _ => drop(self.wanted.pop_front()),
+    /// A fault ends the request, since the same read might fail for ever.
+    pub fn handle_read(&mut self, intact: Vec<RangeInclusive<Index>>, has_failed: bool) {
+        let Some((stream, _)) = self.wanted.front() else { return };
+        let is_over = has_failed || intact.is_empty();
+        intact.into_iter().for_each(|range| self.intact.entry(*stream).or_default().insert(range));
+        if is_over {
+            self.wanted.pop_front();
         }
     }
 }
@@ -65,16 +69,15 @@ impl Store {
     pub(super) fn plan_read_back(&mut self) -> Option<BackgroundJob> {
         let none = RangeSet::default();
         while let Some((stream, range)) = self.read_back.wanted.front() {
-            let mut unread = self.read_back.intact.get(stream).unwrap_or(&none).gaps(range.clone());
-            let span = unread.find_map(|part| {
-                let piece = self.log(*stream).extent_map.overlapping(part.clone()).next()?;
-                Some(self.catalog.span(piece, &part))
-                    .filter(|span| span.ends_before(self.writer.durable_place))
-            });
-            if let Some(span) = span {
-                return Some(BackgroundJob::ReadBack(span));
+            let unread = self.read_back.intact.get(stream).unwrap_or(&none).gaps(range.clone());
+            let (extent_map, catalog) = (&self.log(*stream).extent_map, &self.catalog);
+            let spans = unread
+                .flat_map(|part| extent_map.overlapping(part.clone()).map(move |it| catalog.span(it, &part)));
+            let durable = spans.filter(|span| span.ends_before(self.writer.durable_place));
+            let spans: Vec<_> = durable.take(MAX_SPANS).collect();
+            if !spans.is_empty() {
+                return Some(BackgroundJob::ReadBack(spans));
             }
-            drop(unread);
             self.read_back.wanted.pop_front();
         }
         None

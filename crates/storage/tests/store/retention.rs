@@ -228,3 +228,23 @@ fn a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart() {
     assert!(rig.files(".trims").is_empty());
     assert!(*rig.restart().store.trim(REMOTE) == trims[2]);
 }
+
+#[test]
+#[ignore = "open bug: BUG-386"]
+fn open_bug_deleting_a_segment_writes_no_more_for_many_shards() {
+    let written_bytes = |shards: u32| {
+        let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
+        rig.store.raise_version(5);
+        rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..shards), 1));
+        for index in 2..=4 {
+            rig.roll();
+            rig.fill(REMOTE, index..=index);
+        }
+        rig.trim(REMOTE, 1);
+        rig.trim(REMOTE, 2);
+        rig.pass(100);
+        rig.contents(&rig.files(".trims").pop().expect("a segment was deleted")).len()
+    };
+    let (few, many) = (written_bytes(3), written_bytes(5000));
+    assert!(many < 4 * few, "it wrote {many} bytes, and {few} with three shards");
+}
