@@ -62,7 +62,8 @@ fn for_variants(name: &syn::Ident, data: &DataEnum) -> syn::Result<Code> {
         let (variant, path) = (&variant.ident, format!("{name}::{}", variant.ident));
         let require = since.map(|since| quote!(out.require_version(#since, #path);));
         encodes.push(quote!(Self::#variant #pattern => { #require out.byte(#tag); #encode }));
-        decodes.push(quote!(#tag => Ok(Self::#variant #decode),));
+        let check = since.map(|since| quote!(input.require_version(#since)?;));
+        decodes.push(quote!(#tag => { #check Ok(Self::#variant #decode) }));
         let describe = group("variant", variant, describe);
         describes.extend(match since {
             Some(since) => quote!(schema.variant_since(#since, |schema| { #describe });),

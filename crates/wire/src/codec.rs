@@ -281,18 +281,29 @@ pub struct Decoder {
     bytes: Bytes,
     at: usize,
     version: u32,
+    /// Whether a label gave that version. What has none may hold a variant of any version.
+    is_labelled: bool,
     /// How much more memory the items of lists may take.
     room_bytes: usize,
 }
 
 impl Decoder {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, at: 0, version: BASE_VERSION, room_bytes: usize::MAX }
+        Self { bytes, at: 0, version: BASE_VERSION, is_labelled: false, room_bytes: usize::MAX }
     }
 
     #[inline]
     pub fn version(&self) -> u32 {
         self.version
+    }
+
+    /// Refuses a variant that the value's own version lacks. It could not be written again.
+    #[inline]
+    pub fn require_version(&self, since: u32) -> Result<(), Malformed> {
+        match self.is_labelled && self.version < since {
+            true => Err(Malformed("it has a variant of a later version than its own")),
+            false => Ok(()),
+        }
     }
 
     /// Has `decode` read what [`Encoder::versioned`] wrote.
@@ -311,9 +322,10 @@ impl Decoder {
         if version > PROTOCOL_VERSION {
             return Err(Malformed("it is of a later protocol version"));
         }
-        let outer = std::mem::replace(&mut self.version, version);
+        let outer = (self.version, self.is_labelled);
+        (self.version, self.is_labelled) = (version, true);
         let value = decode(self);
-        self.version = outer;
+        (self.version, self.is_labelled) = outer;
         value
     }
 

@@ -132,6 +132,12 @@ mod tests {
     }
 
     #[test]
+    fn a_new_variant_is_not_read_under_an_old_label() {
+        assert!(New::from_versioned_bytes(encode_at(5, &New::Split(3))).is_err());
+        assert_eq!(New::from_versioned_bytes(New::Split(3).to_versioned_bytes(5)), Ok(New::Split(3)));
+    }
+
+    #[test]
     fn a_new_variant_is_not_sent_at_an_old_version() {
         let (mut framer, mut expected) = (Framer::default(), Framer::default());
         let too_new = TooNew { variant: "New::Split", since: 5 };
