@@ -771,3 +771,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-386, medium** (early expiry). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
 - **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).
 - **BUG-400, low** (crash). [A variant of version 5 was decoded in a message of version 4](bug-400-a-new-variant-was-read-under-an-old-label.md).
+- **BUG-395, medium** (partly). [A catch-up queued seconds of records on a thin link](bug-395-a-thin-link-filled-with-queued-credit.md).

@@ -20,7 +20,6 @@ None is known that breaks a promise. These can surprise:
 - On links of 2 MB/s or less, one entry of 1 MiB can cost a healthy node its lanes ([186](186-a-node-that-is-receiving-is-not-silent.md#what-is-left), `open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second`).
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
-- Restarts can make one node every lane's gateway, and its own restart then wastes 4 MiB of a thin link (`open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`).
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).

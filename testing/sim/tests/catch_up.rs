@@ -129,8 +129,8 @@ fn a_thin_link_is_not_filled_with_repeats() {
 }
 
 #[test]
-#[ignore = "open bug, BUG-395: restarts can leave one node as every lane's gateway, and its own restart then wastes all the credit"]
-fn open_bug_a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move() {
+#[ignore = "long; .ci/run runs it"]
+fn a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move() {
     (2..=24).for_each(assert_a_thin_link_has_few_repeats);
 }
 

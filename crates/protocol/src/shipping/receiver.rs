@@ -14,7 +14,7 @@ use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessag
 use crate::state::{GenerationHistory, TrimPoint};
 use crate::timeouts::{
     BUSY_PULL_INTERVAL, CREDIT_PERIOD, CUT_SILENCE_THRESHOLD, FIRST_LOSS_TIMEOUT, IDLE_PULL_INTERVAL,
-    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LIVE_COPY_AGE, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT,
+    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_CREDIT_AGE, MAX_LIVE_COPY_AGE, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT,
     SOURCE_SILENCE_TIMEOUT, TICK,
 };
 
@@ -209,6 +209,7 @@ impl MirrorReceiver {
 
     fn pull(&mut self, ctx: &mut NodeContext) {
         (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), ctx.now);
+        self.window.record_grant(ctx.now, self.allowed, self.allowed.saturating_sub(self.taken));
         self.granted_bytes_per_s = self.grant(ctx);
         let pull = Pull {
             receiver: ctx.me.node,
@@ -306,6 +307,7 @@ impl MirrorReceiver {
         );
         self.taken += bytes;
         self.window.record_taken(now, bytes);
+        self.window.time_grant(now, self.taken, self.backlog_bytes > 0);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
         self.advanced = now;
         self.loss.handle_progress();
@@ -344,10 +346,24 @@ impl MirrorReceiver {
 /// It is twice what was lately taken in a quarter of a second. So it grows to fill a long link, and when
 /// the link or the disk is the limit, no more than half a second's worth queues for it. That matters most
 /// when a pull begins again: what the last one asked for cannot be recalled, and will arrive first.
+///
+/// Feeds that share a thin link each get their credit's worth in one burst, which says nothing of their share. So one
+/// grant at a time is also timed, and if a backlog takes too long to use it up, the window is cut in proportion.
 pub(super) struct CreditWindow {
     taken: RateWindow,
     min_bytes: u64,
     max_bytes: u64,
+    timed: Option<Grant>,
+    /// What would have been used up in [`MAX_CREDIT_AGE`], if the last grant took longer.
+    limit_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Grant {
+    made: Time,
+    /// The count of bytes taken at which it is used up.
+    allowed: u64,
+    outstanding_bytes: u64,
 }
 
 impl CreditWindow {
@@ -360,11 +376,32 @@ impl CreditWindow {
             (share_bytes, MAX_CREDIT_BYTES)
         };
         let max_bytes = if feed.is_backfill { MAX_HISTORY_CREDIT_BYTES } else { max_bytes };
-        Self { taken: RateWindow::new(CREDIT_PERIOD), min_bytes, max_bytes }
+        Self { taken: RateWindow::new(CREDIT_PERIOD), min_bytes, max_bytes, timed: None, limit_bytes: None }
     }
 
     pub fn bytes(&self) -> u64 {
-        (2 * self.taken.bytes()).clamp(self.min_bytes, self.max_bytes)
+        let bytes = (2 * self.taken.bytes()).clamp(self.min_bytes, self.max_bytes);
+        self.limit_bytes.map_or(bytes, |limit| limit.clamp(MIN_SHARE_CREDIT_BYTES, bytes))
+    }
+
+    fn record_grant(&mut self, made: Time, allowed: u64, outstanding_bytes: u64) {
+        self.timed.get_or_insert(Grant { made, allowed, outstanding_bytes });
+    }
+
+    fn time_grant(&mut self, now: Time, taken: u64, has_backlog: bool) {
+        // A source with nothing more to send leaves its credit unused, however fast the link is.
+        let Some(grant) = self.timed.filter(|_| has_backlog) else {
+            (self.timed, self.limit_bytes) = (None, None);
+            return;
+        };
+        let (age, is_used_up) = (now - grant.made, taken >= grant.allowed);
+        let share = MAX_CREDIT_AGE.as_secs_f64() / age.max(TICK).as_secs_f64();
+        if age > MAX_CREDIT_AGE || (is_used_up && self.limit_bytes.is_some()) {
+            self.limit_bytes = Some((grant.outstanding_bytes as f64 * share) as u64);
+        }
+        if is_used_up {
+            self.timed = None;
+        }
     }
 
     /// Whether so much new credit is worth a message.
@@ -387,6 +424,7 @@ impl CreditWindow {
     }
 
     pub fn record_loss(&mut self) {
+        (self.timed, self.limit_bytes) = (None, None);
         self.taken.set(self.taken.bytes().min(CARRIED_CREDIT_BYTES / 2));
     }
 }
