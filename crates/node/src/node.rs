@@ -5,9 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use sennit_protocol::{Config, Input, Server};
-use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
+use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
 use sennit_wire::BootId;
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, LocalOptions};
@@ -30,7 +31,7 @@ use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
 use crate::shared::pool::Pool;
 use crate::shared::rounds::Rounds;
-use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT};
+use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
 use crate::{clock, http};
 
 /// Room for thousands of clients that all connect at once. The kernel may allow less.
@@ -67,14 +68,9 @@ impl Node {
         let http_address = http_address.map(|address| resolve(address, may_be_exposed)).transpose()?;
 
         let path = config.data;
-        let disk = FileDisk::open(&path).map_err(|cause| NodeError::Folder { path: path.clone(), cause })?;
-        let disk = wrap_disk(disk, &path);
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
-        let seed = u64::from_le_bytes(random());
         let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
-        let (store, recovered) =
-            Store::open(&*disk, identity, config.storage.options(), seed, clock::wall_ms())
-                .map_err(unusable)?;
+        let (disk, store, recovered) = open_store(&path, wrap_disk, identity, &config.storage.options())?;
         let rounds = Rounds::new(config.tuning.round);
         let file_settings = file_settings(&cluster, &config.tuning);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
@@ -210,6 +206,29 @@ fn resolve(address: &str, may_be_exposed: bool) -> Result<SocketAddr, NodeError>
         Ok(resolved)
     } else {
         Err(NodeError::Exposed(resolved))
+    }
+}
+
+/// A read error fails the start, and may pass. A node that exited at once would soon use up its service's restarts.
+fn open_store(
+    path: &Path,
+    wrap_disk: WrapDisk,
+    identity: Identity,
+    options: &Options,
+) -> Result<(Arc<dyn Disk>, Store, Recovered), NodeError> {
+    let began = Instant::now();
+    loop {
+        // Each try has handles of its own, since those that failed may go on failing.
+        let disk = FileDisk::open(path).map_err(|cause| NodeError::Folder { path: path.into(), cause })?;
+        let (disk, seed) = (wrap_disk(disk, path), u64::from_le_bytes(random()));
+        match Store::open(&*disk, identity, options.clone(), seed, clock::wall_ms()) {
+            Ok((store, recovered)) => return Ok((disk, store, recovered)),
+            Err(OpenError::Io(error)) if disk.read_errors() > 0 && began.elapsed() < REOPEN_TIMEOUT => {
+                warn!(%error, "cannot read the data folder, and will try again");
+                thread::sleep(REOPEN_INTERVAL);
+            }
+            Err(cause) => return Err(NodeError::Data { path: path.into(), cause: Box::new(cause) }),
+        }
     }
 }
 

@@ -2,6 +2,13 @@
 
 use std::time::Duration;
 
+// Starting
+
+/// How long a node goes on trying a data folder that fails reads. Ten such starts outlast the 300 s in which
+/// `deploy/sennit.service` allows ten, so systemd never gives up on it.
+pub const REOPEN_TIMEOUT: Duration = Duration::from_secs(35);
+pub const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
+
 // Stopping, and the engine's thread
 
 /// How long a node waits for its lanes to be taken over before it stops anyway.

@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use sennit::{Start, Until};
 use sennit_node::provision::{self, Site};
 use sennit_node::{Node, NodeConfig, NodeError};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, patiently};
 
 fn complaint(fixture: &Fixture, name: &str) -> String {
     Node::start(&fixture.config_file(name), false).err().expect("the node should not start").to_string()
@@ -90,6 +91,25 @@ fn a_data_folder_serves_only_its_own_node_and_one_process_at_a_time() {
         thief.configure(name, |config| config.data = fixture.path("east-1/data"));
         assert!(complaint(thief, name).contains("cannot use the data"));
     }
+}
+
+/// BUG-471. A folder in a file's place stands in for a disk that fails reads.
+#[tokio::test]
+async fn a_node_waits_for_a_read_error_at_its_start_to_pass() {
+    let mut fixture = Fixture::secure(&[("east", 1)]).started();
+    fixture.client("east", &fixture.admin).await.session().append(0, "kept").await.unwrap();
+    drop(fixture.take("east-1"));
+    let (identity, aside) = (fixture.path("east-1/data/identity"), fixture.path("aside"));
+    fs::rename(&identity, &aside).and_then(|()| fs::create_dir(&identity)).unwrap();
+    let mending = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        fs::remove_dir(&identity).and_then(|()| fs::rename(&aside, &identity)).unwrap();
+    });
+    fixture.start("east-1");
+    mending.join().unwrap();
+    let session = fixture.client("east", &fixture.admin).await.session();
+    let mut reader = session.read([0], Start::Beginning, Until::Forever).await.unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().unwrap().data, "kept");
 }
 
 #[test]
