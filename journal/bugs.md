@@ -772,3 +772,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).
 - **BUG-400, low** (crash). [A variant of version 5 was decoded in a message of version 4](bug-400-a-new-variant-was-read-under-an-old-label.md).
 - **BUG-395, medium** (partly). [A catch-up queued seconds of records on a thin link](bug-395-a-thin-link-filled-with-queued-credit.md).
+- **BUG-470, high** (loss). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
+- **BUG-471, medium** (outage). [A read error that passed could leave a node down for good](bug-471-a-passing-read-error-stranded-a-node.md).

@@ -231,8 +231,8 @@ pub enum Outage {
     )]
     Unfounded,
     #[error(
-        "the region has stopped, because it has found two histories of itself, as after a restore from a \
-         backup; see `sennit status`"
+        "the region has stopped, because it is retired, or has found two histories of itself, as after a restore \
+         from a backup; see `sennit status`"
     )]
     Stopped,
     /// A client finds this out for itself. No node says it.

@@ -208,6 +208,61 @@ fn a_third_region_that_took_the_new_history_admits_no_effect_of_the_old() {
     assert_eq!(visible(&mut world, CENTRAL), [&expected[..], &[last]].concat());
 }
 
+fn retire_far(world: &mut World) {
+    [EAST, CENTRAL].into_iter().for_each(|region| world.order(region, AdminCommand::Retire(FAR)));
+    world.run_for(AMPLE);
+}
+
+/// BUG-470. No other region would ever get what it acknowledged.
+#[test]
+fn a_retired_region_that_is_started_again_acknowledges_nothing() {
+    let mut world = World::healthy(Shape::plain(3));
+    let (deposit, spend) = deposit_and_spend(&mut world);
+    world.nodes_of(FAR).into_iter().for_each(|node| world.crash(node));
+    retire_far(&mut world);
+    world.nodes_of(FAR).into_iter().for_each(|node| world.start(node));
+    assert!(is_refused(&mut world, FAR));
+    world.run_for(AMPLE);
+    let session = world.new_session(FAR);
+    let append = world.append(session, &[0]);
+    assert_eq!(world.await_append(append), Err(AppendError::Refused(Refused::Outage(Outage::Stopped))));
+    assert_eq!(visible(&mut world, FAR), [deposit, spend], "what it has can still be saved");
+    assert!(!is_refused(&mut world, EAST));
+}
+
+fn with_far_retired_in_a_split() -> World {
+    let mut world = World::healthy(Shape::plain(3));
+    [EAST, CENTRAL].into_iter().for_each(|region| cut(&mut world, region, FAR));
+    retire_far(&mut world);
+    world
+}
+
+#[test]
+fn a_region_that_was_retired_in_a_split_stops_when_it_hears_from_any_survivor() {
+    let mut world = with_far_retired_in_a_split();
+    mend(&mut world, CENTRAL, FAR);
+    world.run_for(AMPLE);
+    assert!(is_refused(&mut world, FAR));
+    assert!(!is_refused(&mut world, CENTRAL));
+}
+
+/// It cannot tell this from a split, in which it must take appends.
+#[test]
+#[ignore = "open bug: BUG-347"]
+fn open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing() {
+    assert!(is_refused(&mut with_far_retired_in_a_split(), FAR));
+}
+
+#[test]
+fn a_region_that_is_retired_by_mistake_serves_again_once_the_other_is_retired() {
+    let mut world = World::healthy(Shape::plain(3));
+    world.order(FAR, AdminCommand::Retire(EAST));
+    world.run_for(AMPLE);
+    assert!(is_refused(&mut world, EAST));
+    retire_far(&mut world);
+    assert!(!is_refused(&mut world, EAST) && !is_refused(&mut world, CENTRAL));
+}
+
 #[test]
 fn a_region_stops_if_only_the_replicas_of_one_lane_are_restored() {
     let mut world = World::healthy(Shape::of(&[9, 3, 3], 2, 2));

@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use sennit_wire::Report;
+use sennit_wire::{Outage, Report};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -70,6 +70,8 @@ pub async fn ready(State(state): State<Arc<HttpState>>) -> Result<&'static str, 
         Err(Problem::unavailable("the node has not joined its region yet"))
     } else if report.replicas.iter().any(|replica| replica.waiting.is_some()) {
         Err(Problem::unavailable("one of the node's lanes is not serving yet"))
+    } else if report.routes.outage == Some(Outage::Stopped) {
+        Err(Problem::unavailable(Outage::Stopped))
     } else {
         Ok("ready\n")
     }

@@ -259,16 +259,27 @@ impl RemoteRegions {
     }
 
     /// The regions that an operator has retired elsewhere. Retiring cannot be undone, so a region
-    /// is not believed if anyone has retired it in turn, nor about one that still answers.
+    /// is not believed about one that still answers.
     pub fn retired_elsewhere(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+        let regions = &ctx.regions.regions;
+        Self::said_to_be_retired(ctx)
+            .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_pings >= MISSED_IF_RETIRED))
+    }
+
+    /// Whether another region has retired this one, and so would never get what it acknowledged.
+    pub fn is_home_retired(ctx: &NodeContext) -> bool {
+        Self::said_to_be_retired(ctx).any(|origin| origin == ctx.origin)
+    }
+
+    /// A region is not believed if anyone has retired it in turn.
+    fn said_to_be_retired(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
         let regions = &ctx.regions.regions;
         let is_trusted = move |origin: &Origin| {
             !ctx.map.retired.contains(origin) && regions.values().all(|it| !it.retired.contains(origin))
         };
-        let said =
-            regions.iter().filter(move |(origin, _)| is_trusted(origin)).flat_map(|(_, it)| &it.retired);
-        said.copied()
-            .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_pings >= MISSED_IF_RETIRED))
+        let witnesses =
+            regions.iter().filter(move |(origin, it)| !it.retired.is_empty() && is_trusted(origin));
+        witnesses.flat_map(|(_, it)| &it.retired).copied()
     }
 
     /// For each origin, the newest epoch that every living region has admitted. Retention goes no

@@ -202,6 +202,9 @@ impl Server {
             }
             // Its routes say why, and the client asks another node.
             _ if self.controller.divergence.is_stopped() => {}
+            Request::Append(Append { lane, .. }) if RemoteRegions::is_home_retired(ctx) => {
+                ctx.respond(from, Response::Retry { lane })
+            }
             Request::Append(Append { lane, .. }) if ctx.now < self.verify_until && !ctx.is_verified() => {
                 reached!("an append waited for the other regions after a cold start");
                 ctx.respond(from, Response::Retry { lane })
