@@ -17,3 +17,5 @@
 | 160 widening tests at once, on two cores | 6 of 120 | 7 of 120, and 3 of 120 |
 
 **What is left.** The last row. If the relay's own thread or a node gets no processor for a second, the link is still dropped, as it should be, and the test fails.
+
+**Review.** An independent review compared the tests before and after. Only the relay's thread differs, so they are as strict.

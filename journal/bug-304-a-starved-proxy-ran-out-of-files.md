@@ -13,3 +13,5 @@ as on a real network. `Rig::drop` reports a failure to run `status`.
 **Test.** `a_call_that_is_given_up_before_its_round_trip_never_reaches_the_node` fails without the fix. No test covers the bound on waiting calls alone.
 
 To see the collapse, start `sennit dev`, move its process (not its nodes) to one core with `taskset -a -p`, and run 60 busy loops on that core. Before, it went from 930 open files to the limit of 20,000 within 12 s. Now it had 1,500 at most.
+
+**Review.** An independent review found no assertion changed. The proxy drops only calls across a delayed link whose caller has closed, which a real network would not deliver either.

@@ -11,3 +11,5 @@
 **Test.** `tests_that_run_at_once_never_share_a_network` takes 100 networks. Drawn at random, as before, that many would all differ less than once in a billion runs.
 
 **What is left.** At a load average of 250, `recipes.toml`, `s3_that_dies…`, `the_default_cluster…` and `a_damaged_entry_is_repaired…` have each failed. [BUG-304](bug-304-a-starved-proxy-ran-out-of-files.md) may explain that, but it has not been shown.
+
+**Review.** An independent review found the three tests as strict. That of a dead node now begins with a node that has never listened, and still requires a refusal and then a connection.

@@ -12,3 +12,5 @@ The region could admit them on its word. H2 had left `replicas` copies on other 
 **Test.** `a_node_that_released_a_suspect_end_reports_no_copy_until_it_has_it_again`, and mutant 509. The seed passes with this fix alone, on the commit where it failed.
 
 **Cost.** In that rare case, admission waits for the node to fetch the records again.
+
+**Review.** An independent review found, by reading, no other release of records that are not admitted: eviction takes only admitted ones, and a restart forgets that a copy was whole.

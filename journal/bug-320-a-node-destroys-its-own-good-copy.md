@@ -27,3 +27,7 @@ which traces the program's renames and fsyncs. Each failed before the fix. Mutan
 Each save of a bookmark or context file takes two fsyncs.
 
 **What is left.** A record that failed a read, or a pack that failed at start-up, is not tried again until a restart, so its last replica reports it lost meanwhile. The simulator's disks return no read errors.
+
+**Review.** An independent review let read errors come and go at random over every kind of file, among appends, repairs, trims, compactions and power cuts. Nothing was lost in 3,000 seeds, and
+`read_errors_at_random_lose_nothing` keeps 500 of them. The refusal to start could strand a node after the error had passed, which was [BUG-471](bug-471-a-passing-read-error-stranded-a-node.md). A lasting error, which 0.3.0 repaired from peers, does need an operator.
+If even an index that was just rewritten cannot be read, the store rebuilds it over and over while that lasts. What is left has a test, `open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`.

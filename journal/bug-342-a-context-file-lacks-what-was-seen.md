@@ -13,3 +13,5 @@ and a batch whose reader had closed the pipe or had acted at once. Two commands 
 `a_command_keeps_what_another_has_added_to_its_context_file`. Each failed before the fix. Mutant 542.
 
 **The cost.** A context may be one batch ahead of what its holder took, which only makes others wait for that batch. A command that is frozen in mid-save holds up the others that share its file.
+
+**Review.** An independent review had 40 commands share one new context file, and removed or spoiled the file under a running command. The file ended with the newest stamp, and each failure to save it was reported.

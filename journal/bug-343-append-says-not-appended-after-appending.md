@@ -11,3 +11,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The test.** `an_append_that_fails_after_appending_does_not_say_that_it_appended_nothing`, which failed before the fix. Mutant 543. Two older tests expected 1 after an entry was appended, and now expect 3.
 
 **The cost.** A script that appends several lines sees 3 where it saw 1 or 4. The stamps that were printed, and the message, say which lines are in the log.
+
+**Review.** An independent review tried a full stdout and stderr, a closed pipe, SIGINT, SIGTERM, an oversized later line, a key, a named writer and a context file that vanished. Each exited with 3.

@@ -16,5 +16,8 @@ Date: 2027-01-02. Severity: medium. Status: fixed.
 
 **The cost.** Scripts may need `--region` or `--bucket none`. `retire` waits for its timeout before it refuses, since the survivors take a moment to miss a region that was just stopped.
 
-**What is left.** A region that is cut off from the operator and from every survivor cannot be told from a destroyed one, and nothing stops a retired region that is started again from acknowledging appends.
+**What is left.** A region that is cut off from the operator and from every survivor cannot be told from a destroyed one.
 The check is the command's: the SDK's `order` does not make it.
+
+**Review.** An independent review reran the commands, which held. It then started a retired region again, which acknowledged appends. That is [BUG-470](bug-470-a-retired-region-acknowledged-appends.md), and is fixed.
+One that stays cut off has a test, `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`.

@@ -13,3 +13,6 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The cost.** A small disk has about 80 segments, and so writes checkpoints more often.
 
 **What is left.** The size is chosen at start-up. A small disk that 0.3.0 has already filled keeps its large segments, and needs more space once if none of them can be freed whole.
+
+**Review.** An independent review reran both cases, which held. What is left now has a test, `open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`. It was not fixed:
+a segment is freed only whole, and such a disk has no room for a copy of what is still wanted of one.

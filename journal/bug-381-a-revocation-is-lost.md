@@ -11,3 +11,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The test.** `commands_that_run_at_once_lose_no_change_to_a_clusters_files`. Before the fix it lost 6 of 16 revocations, 5 of 16 new tokens and 9 of 16 nodes. Mutant 581.
 
 **The cost.** Such commands take turns. An editor, or a copy of the file on another machine, takes no lock.
+
+**Review.** An independent review read the locking, and reran the race on a real disk. No revocation was lost.

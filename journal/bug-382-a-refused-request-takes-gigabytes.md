@@ -14,3 +14,6 @@ Permits count that memory. Grants are checked before the wait, and a request wit
 **The cost.** A request that names over 1,024 shards is decoded twice. An SDK of 0.3.0 cannot trim at a bookmark that has more than about 4,000 different places in one lane.
 
 **What is left.** Grants are checked after that one bounded decoding, since they depend on the shards that the request names.
+
+**Review.** An independent review looked for a legal request that is now refused, and found none from this release's SDK. It tried 300,000 empty entries, and a read and a trim of 16,384 shards.
+The sending of a trim in pieces had no test, and now has `a_trim_at_a_bookmark_of_thousands_of_places_is_accepted` and mutant 673.

@@ -16,3 +16,5 @@ The same load now gets 8 followers, which took 1.1 GB, and then 429. Other token
 **What is left.** One follower still holds a record for each cursor (`testing/open_bugs/bug_383.py`), and none counts as more than a quarter of the pool, however many it has. One cursor for each lane would not do: a replica would
 call the read trimmed for entries that a part had already passed. Cursors would have to give back what they have fetched, and fetch it again. The parts that a reader from `oldest` finds are counted only
 after it has fetched them, and only for a follower. A group member's are not counted.
+
+**Review.** An independent review read the fix, and found no way round the check of the token. The script still shows what is left, at the same threshold.

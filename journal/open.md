@@ -7,6 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 None is known that breaks a promise. These can surprise:
 
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
+- BUG-347: a retired region acknowledges appends, which no other region gets, until it hears from a survivor ([why](bug-470-a-retired-region-acknowledged-appends.md), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - BUG-346: a read from a time can skip entries if a lane's head is over five minutes behind the one before (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`).
 
 ## Stalls and other bugs
@@ -14,6 +15,9 @@ None is known that breaks a promise. These can surprise:
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
+- BUG-320, in part: a record that has failed a read is not tried again until its node restarts, so its last replica calls it lost (`open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`).
+- BUG-345, in part: an SDK's reader from `oldest` has the beginning as its bookmark until it gives an entry or ends, and to resume from that fails as trimmed (`open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark`).
+- BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).

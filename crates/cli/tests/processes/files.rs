@@ -3,7 +3,7 @@
 use std::fs;
 
 use futures::future::join_all;
-use sennit::{Context, Stamp};
+use sennit::{Context, Stamp, Start, Until};
 use tokio::io::AsyncWriteExt;
 
 use crate::rig::{Rig, Scratch, Shell, until};
@@ -92,6 +92,26 @@ async fn a_read_from_the_oldest_that_printed_nothing_is_resumed() {
     run("read --shard 3 --from oldest --bookmark mark").await;
     run("append --shard 3 new").await;
     assert!(run("read --shard 3 --from oldest --bookmark mark").await.ends_with("new\n"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "open bug: BUG-345"]
+async fn open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark() {
+    let rig = Rig::one_region(|_| {}).await;
+    let run = async |words| rig.shell.run(words).await.succeeds();
+    run("append --shard 3 old").await;
+    run("read --shard 3 --bookmark all").await;
+    run("trim --shard 3 --before all").await;
+    until("every replica to have the trim", async || {
+        let reads = join_all((0..12).map(|_| run("read --shard 3 --from oldest"))).await;
+        reads.iter().all(String::is_empty)
+    })
+    .await;
+    run("append --shard 3 new").await;
+    let session = sennit::Client::start(rig.options(sennit::Origin(0))).unwrap().session();
+    let mark = session.read([3], Start::Oldest, Until::End).await.unwrap().bookmark();
+    let mut resumed = session.read([3], Start::Bookmark(mark), Until::End).await.unwrap();
+    assert_eq!(resumed.next().await.unwrap().unwrap().data, "new");
 }
 
 #[tokio::test]

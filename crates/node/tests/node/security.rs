@@ -4,10 +4,12 @@ use std::fs;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use sennit::{ReadError, Start, Until};
 use sennit_wire::{
-    AdminCommand, Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Origin, PROTOCOL_VERSION,
-    Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Retain, SNAPSHOT_SHARDS, Seek,
-    Selection, Sequence, Shard, Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
+    AdminCommand, Append, AppendId, Body, Bookmark, BookmarkPart, Caller, Epoch, Grants, Greeting, Lane,
+    NodeId, Origin, PROTOCOL_VERSION, Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request,
+    Response, Retain, SNAPSHOT_SHARDS, Seek, Selection, Sequence, Shard, Stamp, Stream, Token, Wire,
+    WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -313,4 +315,31 @@ async fn a_request_that_would_decode_to_many_megabytes_is_not_decoded() {
         client.send(&request).await;
         assert_eq!(client.answer().await, None);
     }
+}
+
+/// As one request, a lane's part of it would be more than a node decodes.
+#[tokio::test]
+async fn a_trim_at_a_bookmark_of_thousands_of_places_is_accepted() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let client = fixture.client("east", &fixture.admin).await;
+    let (session, mut shards) = (client.session(), Vec::new());
+    for number in 0..12 {
+        shards.extend(client.create_topic(&format!("topic{number}"), 1024).await.unwrap().shards());
+    }
+    let (last, mut stamp) = (*shards.last().unwrap(), Stamp::ZERO);
+    eventually(async || {
+        stamp = session.append(last, "old").await.unwrap();
+        stamp.epoch() > Epoch(1)
+    })
+    .await;
+    let at_its_own_place = |(tick, shard): (u64, &Shard)| {
+        let mut part = BookmarkPart { shards: vec![(*shard, *shard)], ..BookmarkPart::default() };
+        part.began[Origin(0)] =
+            if *shard == last { stamp } else { Stamp::new(Epoch(1), tick, Lane(0), Origin(0)) };
+        Bookmark::new(session.context().cluster, part)
+    };
+    let before = Bookmark::join(&Vec::from_iter((1..).zip(&shards).map(at_its_own_place))).unwrap();
+    session.trim(shards, &before).await.unwrap();
+    let mut reader = session.read([last], Start::Beginning, Until::End).await.unwrap();
+    assert!(matches!(reader.next().await, Some(Err(ReadError::Trimmed { .. }))));
 }

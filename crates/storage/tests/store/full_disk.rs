@@ -112,26 +112,46 @@ fn a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full() {
     assert_eq!(rig.store.space(), Space::Plenty);
 }
 
+/// Two streams share every segment, and neither compresses.
+fn add_to_two_streams(rig: &mut Rig, random: &mut fastrand::Rng) {
+    let index = rig.tip(REMOTE) + 1;
+    for stream in [REMOTE, Stream { lane: Lane(1), ..REMOTE }] {
+        let (mut chunks, data) = (ChunksBuilder::default(), (0..16_000).map(|_| random.u8(..)));
+        chunks.add(Shard(0), clock(stream, index), None, data.collect());
+        rig.store.add(Record::build(header(stream, index), b"", &mut chunks));
+    }
+    rig.pass(1);
+}
+
 #[test]
 fn a_small_disk_that_has_filled_frees_what_is_released() {
     for reserve_bytes in [Options::default().reserve_bytes, 1 << 20] {
         let disk = MemoryDisk::new();
         disk.set_capacity(16 << 20);
         let mut rig = Rig::open(disk, Options { reserve_bytes, ..Options::default() }, 0);
-        let (mut random, mut last) = (fastrand::Rng::with_seed(1), 0);
+        let mut random = fastrand::Rng::with_seed(1);
         while rig.store.space() != Space::Exhausted {
-            last += 1;
-            // Two streams share every segment, and neither compresses.
-            for stream in [REMOTE, Stream { lane: Lane(1), ..REMOTE }] {
-                let (mut chunks, data) = (ChunksBuilder::default(), (0..16_000).map(|_| random.u8(..)));
-                chunks.add(Shard(0), clock(stream, last), None, data.collect());
-                rig.store.add(Record::build(header(stream, last), b"", &mut chunks));
-            }
-            rig.pass(1);
+            add_to_two_streams(&mut rig, &mut random);
         }
-        rig.store.release(REMOTE, 1..=last);
+        rig.store.release(REMOTE, 1..=rig.tip(REMOTE));
         (0..90).for_each(|_| rig.pass(1000));
         assert_eq!(rig.store.space(), Space::Plenty);
         assert!(rig.store.report().free_bytes > 6 << 20, "{:?}", rig.store.report());
     }
+}
+
+/// The segments of 0.3.0 are a quarter of a disk of 1 GiB. So are these, since the disk is made small only afterwards.
+#[test]
+#[ignore = "open bug: BUG-366"]
+fn open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released() {
+    let mut rig = Rig::new(Options { segment_bytes: 4 << 20, ..Options::default() });
+    let mut random = fastrand::Rng::with_seed(1);
+    while rig.disk.used_bytes() < 31 << 19 {
+        add_to_two_streams(&mut rig, &mut random);
+    }
+    rig.disk.set_capacity(rig.disk.used_bytes() + (512 << 10));
+    let mut rig = rig.restart();
+    rig.store.release(REMOTE, 1..=rig.tip(REMOTE));
+    (0..90).for_each(|_| rig.pass(1000));
+    assert_eq!(rig.store.space(), Space::Plenty);
 }

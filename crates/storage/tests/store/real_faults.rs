@@ -1,11 +1,13 @@
 //! Faults that pass must not cost records.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use sennit_storage::*;
+use sennit_wire::{Record, Shard};
 
 use crate::rig::*;
 
@@ -50,9 +52,14 @@ impl Disk for Flaky {
         self.errors.load(Relaxed)
     }
 
+    /// A file that is made anew has other sectors.
+    fn create(&self, name: &str) -> io::Result<()> {
+        self.failing.lock().unwrap().0.retain(|it| it != name);
+        self.disk.create(name)
+    }
+
     pass_on! {
         list() -> Vec<(String, u64)>;
-        create(name: &str) -> ();
         create_or_reuse(name: &str) -> ();
         recycle(name: &str) -> ();
         allocate(name: &str, length: u64) -> ();
@@ -229,4 +236,68 @@ fn a_segment_that_is_created_twice_has_its_synced_records() {
     assert_eq!(rig.store.durable(), rig.store.written());
     drop(rig);
     assert_eq!(Rig::open(open(), small(), 1).store.last(LANE).index, last + 3);
+}
+
+/// Errors come and go over any files, among appends, reads, repairs, trims, compactions and restarts.
+#[test]
+fn read_errors_at_random_lose_nothing() {
+    for seed in 0..500 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::open(Flaky::default(), if seed % 3 == 0 { small() } else { compacting() }, 0);
+        for _ in 0..60 {
+            let stream = if random.bool() { LOCAL } else { REMOTE };
+            let tip = rig.tip(stream);
+            match random.u8(..12) {
+                0..=2 => rig.fill(stream, tip + 1..=tip + random.u64(1..12)),
+                3 | 4 => {
+                    let (start, share) = (4096 * random.u64(..10), random.u8(1..4));
+                    let range = if random.bool() { 0..u64::MAX } else { start..start + 4096 };
+                    let names = rig.files("").into_iter().filter(|_| random.u8(..3) < share);
+                    rig.disk.fail_reads_in(names.collect(), range);
+                }
+                5 => rig.disk.fail_reads(Vec::new()),
+                6 => (1..=tip).step_by(3).for_each(|index| drop(rig.read(stream, index))),
+                7 | 8 => rig.pass([100, 61_000, 7 * 3_600_000][random.usize(..3)]),
+                9 => rig.trim(stream, random.u64(..=tip / 2)),
+                10 => rig.gaps(stream).into_iter().take(1).for_each(|(it, _)| rig.fill(stream, it..=it)),
+                _ => {
+                    rig.store.record_commits();
+                    rig.settle();
+                    rig.disk.disk.power_loss(seed);
+                    rig.wall_ms += 1;
+                    let open =
+                        || Store::open(&rig.disk, IDENTITY, rig.options.clone(), rig.wall_ms, rig.wall_ms);
+                    let opened = open().or_else(|_| {
+                        rig.disk.fail_reads(Vec::new());
+                        open()
+                    });
+                    rig.store = opened.unwrap().0;
+                    rig.pass(0);
+                    assert_eq!(rig.tip(stream), tip, "seed {seed}");
+                }
+            }
+        }
+        rig.disk.fail_reads(Vec::new());
+        rig.pass(100);
+        let mut rig = rig.restart();
+        for stream in [LOCAL, REMOTE] {
+            let first = rig.store.trim(stream).index() + 1;
+            let records = rig.read(stream, first);
+            let entries = records.iter().flat_map(Record::chunks).filter(|chunk| chunk.shard == Shard(0));
+            let stamps = entries.flat_map(|chunk| chunk.entries()).map(|entry| entry.unwrap().stamp);
+            // A bundle is given whole, so it can repeat a record that was repaired.
+            let stamps = BTreeSet::from_iter(stamps.filter(|stamp| *stamp >= clock(stream, first)));
+            let expected = BTreeSet::from_iter((first..=rig.tip(stream)).map(|index| clock(stream, index)));
+            assert_eq!((rig.gaps(stream), stamps), (vec![], expected), "seed {seed}");
+        }
+    }
+}
+
+/// On the last replica, its readers are told meanwhile that the record is lost.
+#[test]
+#[ignore = "open bug: BUG-320"]
+fn open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart() {
+    let mut rig = after_errors_in_the_first_segment();
+    (0..24).for_each(|_| rig.pass(3_600_000));
+    assert_eq!(rig.gaps(REMOTE), []);
 }
