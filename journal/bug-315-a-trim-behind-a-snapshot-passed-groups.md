@@ -25,5 +25,4 @@ once the floor is raised, and makes the same trim by hand.
 at most one snapshot in each of its client's timeouts. Each trim takes a round trip to the farthest region, a read of the snapshot, and one small record.
 Only a group's log says which topic it reads, so the token must read every group of the cluster. `SnapshotError::Group` has changed its shape, and has two new siblings.
 
-**What is left.** A group that is created after the trim has begun is overtaken, and is told so. Python shows no warning, so there only `save_snapshot` says why a machine does not trim.
-With a full disk the trim can append no record, and waits only for the groups as of the last one.
+**What is left.** A group that is created after the trim has begun is overtaken, and is told so.

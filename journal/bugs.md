@@ -774,3 +774,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-395, medium** (partly). [A catch-up queued seconds of records on a thin link](bug-395-a-thin-link-filled-with-queued-credit.md).
 - **BUG-470, high** (loss). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
 - **BUG-471, medium** (outage). [A read error that passed could leave a node down for good](bug-471-a-passing-read-error-stranded-a-node.md).
+- **BUG-480, high.** [A trim behind a snapshot on a full disk passed a group beyond a split](bug-480-a-trim-on-a-full-disk-passed-a-group.md).
+- **BUG-481, medium.** [A trim behind a snapshot passed an expired group that could still go on](bug-481-a-trim-passed-an-expired-groups-last-plan.md).
+- **BUG-482, medium.** [A Python state machine stopped trimming in silence](bug-482-python-hid-a-blocked-trim.md).
+- **BUG-483, medium, open.** [A trim behind a snapshot cannot free a disk that has no room for another region's backlog](bug-483-a-full-disk-cannot-hear-from-a-region.md).
+- **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
+- **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).

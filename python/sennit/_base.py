@@ -180,6 +180,12 @@ class Member:
 @dataclass(eq=False, repr=False)
 class SnapshotWriter:
     _native: _native.SnapshotWriter
+    _is_broken: bool = False
+
+    def _check_whole(self) -> None:
+        """A write that raises may have added its data or not, and the checksum would pass either way."""
+        if self._is_broken:
+            raise SnapshotError("an earlier write of this snapshot failed or was interrupted; begin it again", True)
 
 
 @dataclass(eq=False, repr=False)

@@ -348,11 +348,15 @@ class SnapshotWriter(_base.SnapshotWriter):
     """A snapshot that is being saved. It is never found unless `finish` is called."""
 
     def write(self, data: Data) -> None:
-        """Adds data, waiting only for room."""
+        """Adds data, waiting only for room. Once this has raised anything, the snapshot cannot be finished."""
+        self._check_whole()
+        self._is_broken = True
         self._native.write(data).wait()
+        self._is_broken = False
 
     def finish(self) -> Snapshot:
         """Makes it visible, once all of it is durable. Raises Superseded if this region has saved another meanwhile."""
+        self._check_whole()
         return self._native.finish().wait()
 
 

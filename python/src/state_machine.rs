@@ -70,6 +70,18 @@ impl StateMachine {
     fn lock(&self) -> PyResult<OwnedMutexGuard<sennit::StateMachine<State>>> {
         self.0.lock().inspect(|machine| self.1.set(machine.state()))
     }
+
+    /// It logs before the call begins, so that an exception from a handler hides no outcome.
+    fn begin_call(&self) -> PyResult<OwnedMutexGuard<sennit::StateMachine<State>>> {
+        let machine = self.lock()?;
+        if let Some(warning) = machine.take_warning() {
+            Python::attach(|py| {
+                let logger = py.import("logging")?.call_method1("getLogger", ("sennit",))?;
+                logger.call_method1("warning", (warning,)).map(drop)
+            })?;
+        }
+        Ok(machine)
+    }
 }
 
 #[pymethods]
@@ -80,17 +92,17 @@ impl StateMachine {
     }
 
     fn catch_up(&self) -> PyResult<Task> {
-        let mut machine = self.lock()?;
+        let mut machine = self.begin_call()?;
         self.0.threads.task(async move { machine.catch_up().await.map(drop).map_err(from_state) })
     }
 
     fn follow(&self) -> PyResult<Task> {
-        let mut machine = self.lock()?;
+        let mut machine = self.begin_call()?;
         self.0.threads.task(async move { machine.follow().await.map(drop).map_err(from_state) })
     }
 
     fn update(&self, keys: Vec<Data>, decide: Py<PyAny>) -> PyResult<Task> {
-        let (mut machine, shown) = (self.lock()?, self.1.clone());
+        let (mut machine, shown) = (self.begin_call()?, self.1.clone());
         // The reason for making no entry is None, or what `decide` raised.
         let decide = move |state: &State| {
             shown.set(state);
@@ -106,7 +118,7 @@ impl StateMachine {
     }
 
     fn save_snapshot(&self) -> PyResult<Task> {
-        let (mut machine, client) = (self.lock()?, self.0.client.clone());
+        let (mut machine, client) = (self.begin_call()?, self.0.client.clone());
         self.0.threads.task(async move {
             Ok(Snapshot::new(machine.save_snapshot().await.map_err(from_state)?, &client))
         })

@@ -147,3 +147,27 @@ def test_an_entry_comes_again_if_its_commit_is_cancelled_before_it_begins(cluste
             assert (await anext(member)).data == b"a"
 
     asyncio.run(main())
+
+
+def test_a_read_that_was_put_back_does_not_hide_a_timeout_of_the_members_client(cluster, orders, shard):
+    session, far = cluster.connect(timeout=5).session(), cluster.connect(region="far").session()
+    with session.join_group(f"billing-{shard}", orders, follow=False) as member:
+        assert next(member).data == b"a"
+        with interrupted():
+            next(member)
+        with cluster.split():
+            far.append(shard, "unheard")
+            with pytest.raises(sennit.ContextError):
+                session.follow(far.context)
+        with pytest.raises(sennit.Replaced):
+            next(member)
+        assert next(member).data == b"a"
+
+
+def test_a_snapshot_cannot_be_finished_after_an_interrupted_write(cluster, session, orders, shard):
+    writer = session.begin_snapshot(f"state-{shard}", session.read(orders).bookmark)
+    with interrupted():
+        writer.write("piece")
+    for call in [lambda: writer.write("piece"), writer.finish]:
+        with pytest.raises(sennit.SnapshotError):
+            call()

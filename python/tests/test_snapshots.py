@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import os
 import pickle
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -125,3 +126,16 @@ def test_asyncio_has_the_same_calls(cluster, name, topic):
         assert await (await session.load_snapshot(name)).read_to_end() == b'{"ann":5}'
 
     asyncio.run(main())
+
+
+def test_a_machine_that_cannot_trim_in_the_background_logs_why(cluster, name, topic, caplog):
+    machine = cluster.connect(timeout=5).session().state_machine(name, topic, {}, add, snapshot_every=1, trim=True)
+    deadline = time.monotonic() + 90
+    with cluster.split():
+        while not any(it.name == "sennit" and "far" in it.getMessage() for it in caplog.records):
+            assert time.monotonic() < deadline
+            try:
+                machine.update("ann", lambda _: "1")
+            except sennit.SennitError as error:
+                assert error.retryable or isinstance(error, sennit.OutcomeUnknown)
+            time.sleep(0.05)

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    Bookmark, Entry, Functions, ReadError, Retain, Session, Snapshot, SnapshotError, Start, StateError,
-    StateMachine, StateOptions, Topic, TrimError, Until,
+    Bookmark, Entry, Functions, GroupError, ReadError, Retain, Session, Snapshot, SnapshotError, Start,
+    StateError, StateMachine, StateOptions, Topic, TrimError, Until,
 };
 use sennit_sim::{Fate, Output, Party, Process, Shape, World};
-use sennit_wire::{Origin, ReadAnswer, Request, Response};
+use sennit_wire::{AdminCommand, Lane, Origin, ReadAnswer, Request, Response};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -562,5 +562,185 @@ fn an_update_whose_own_entry_fails_in_apply_says_so_and_does_not_deny_the_entry(
         world.clear_filter();
         world.run_until("the update", |_| updated.is_ready());
         assert_eq!(updated.take(), Some(1));
+    }
+}
+
+async fn join_and_leave(session: &Session, name: &str) {
+    session.join_group(name, &topic(session).await, Default::default()).await.unwrap().leave().await
+}
+
+/// How many entries are left, once any trim has been applied.
+fn entries_left(world: &mut World, process: &Process) -> u64 {
+    world.run_for(ms(2000));
+    run(world, process, async |session| count(&session, Start::Oldest).await.unwrap().0)
+}
+
+#[test]
+fn a_lost_region_stops_trims_behind_a_snapshot_only_until_it_is_retired() {
+    let (mut world, processes) = start(3, |shape| shape.client.timeout = ms(2000));
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+    });
+    world.destroy_region(WEST);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+    world.order(EAST, AdminCommand::Retire(WEST));
+    world.run_for(ms(2000));
+    run(&mut world, &processes[0], async |session| trim(&session).await.unwrap());
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}
+
+#[test]
+fn a_trim_behind_a_snapshot_waits_for_a_region_that_was_added_after_its_client_connected() {
+    let mut world = World::with_regions(1, Shape::plain(2), 1);
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    let processes = [world.new_process(EAST)];
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+    });
+    world.add_region();
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(ms(2000));
+    }
+    world.run_for(ms(10_000));
+    world.isolate(WEST);
+    let newcomer = world.new_process(WEST);
+    run(&mut world, &newcomer, async |session| join_and_leave(&session, "mailer").await);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+    world.mend_all();
+    world.run_for(ms(2000));
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert_eq!(trimmed.unwrap().unwrap().left_for, ["mailer"]);
+}
+
+/// East has a floor that it has yet to trim to, since a group held it until just now, and a newer snapshot.
+fn start_with_an_unused_floor() -> (World, Vec<Process>) {
+    let (mut world, processes) = start(2, |shape| shape.client.timeout = ms(3000));
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        join_and_leave(&session, "old").await;
+        save(&session, "1").await;
+        assert_eq!(trim(&session).await.unwrap().unwrap().left_for, ["old"]);
+        session.client().delete_group("old").await.unwrap();
+    });
+    world.run_for(ms(2000));
+    (world, processes)
+}
+
+fn fill_east(world: &mut World, free_bytes: Option<u64>) {
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, free_bytes));
+    world.run_for(ms(2000));
+}
+
+#[test]
+fn a_trim_on_a_full_disk_does_not_pass_a_group_that_began_beyond_a_split() {
+    let (mut world, processes) = start_with_an_unused_floor();
+    fill_east(&mut world, Some(0));
+    // The split is too young for any node to have noticed it.
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    fill_east(&mut world, None);
+    assert_eq!(entries_left(&mut world, &processes[0]), 1);
+    assert!(matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+}
+
+#[test]
+fn a_trim_on_a_full_disk_goes_to_the_earlier_floor() {
+    let (mut world, processes) = start_with_an_unused_floor();
+    fill_east(&mut world, Some(0));
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::Append(_))), "{trimmed:?}");
+    fill_east(&mut world, None);
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}
+
+/// The record by which west admits the floor comes after a backlog that east has no room for.
+#[test]
+#[ignore = "open bug: BUG-483"]
+fn open_bug_a_trim_behind_a_snapshot_frees_a_disk_that_has_no_room_for_another_regions_backlog() {
+    let (mut world, processes) = start_with_an_unused_floor();
+    world.isolate(WEST);
+    run(&mut world, &processes[0], async |session| trim(&session).await.unwrap_err());
+    run(&mut world, &processes[1], async |session| {
+        let mut pending = Vec::new();
+        for shard in (0..4u32).cycle().take(30_000) {
+            pending.push(session.submit(shard, [1; 1000]).await);
+        }
+        for outcome in pending {
+            outcome.await.unwrap();
+        }
+    });
+    fill_east(&mut world, Some(0));
+    world.mend_all();
+    world.run_for(ms(10_000));
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(!matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+}
+
+/// Such a group goes on from that plan's places if it is joined from `oldest`.
+#[test]
+fn a_trim_behind_a_snapshot_does_not_pass_an_expired_group_whose_last_plan_is_left() {
+    let (mut world, processes) = start(1, |_| {});
+    let worker = world.new_process(EAST);
+    let mut member = run(&mut world, &worker, async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+        session.join_group("mailer", &topic(&session).await, Default::default()).await.unwrap()
+    });
+    // A record comes between the place that the member has read to and its last plan.
+    let client = Party::Client(worker.id);
+    world.drop_messages(move |it| it.to == client && matches!(it.response(), Some(Response::Read { .. })));
+    let (log, end) = run(&mut world, &processes[0], async |session| {
+        let log = session.client().topic("_group.mailer").await.unwrap();
+        session.append(&log, "another member's record").await.unwrap();
+        (log.clone(), session.read([&log], Start::End, Until::End).await.unwrap().bookmark())
+    });
+    world.spawn(&worker, async move { member.leave().await });
+    world.run_for(ms(100));
+    world.clear_filter();
+    run(&mut world, &processes[0], async move |session| session.trim([&log], &end).await.unwrap());
+    world.run_for(ms(2000));
+    run(&mut world, &processes[0], async |session| {
+        assert_eq!(session.client().describe_group("mailer").await, Err(GroupError::Expired));
+        trim(&session).await.unwrap();
+    });
+    assert_eq!(entries_left(&mut world, &processes[0]), 1);
+}
+
+/// The group begins in another region just before the trim, in bad weather.
+#[test]
+fn a_trim_behind_a_snapshot_passes_no_group_of_another_region_whatever_is_late() {
+    for seed in 0..std::env::var("SEEDS").map_or(5, |count| count.parse().unwrap()) {
+        let (mut random, mut world) = (fastrand::Rng::with_seed(seed), World::new(Shape::plain(3), seed));
+        world.await_health();
+        world.allow_unfired_faults();
+        let [east, west] = [EAST, WEST].map(|region| world.new_process(region));
+        run(&mut world, &east, async |session| {
+            append(&session).await;
+            save(&session, "1").await;
+        });
+        world.run_for(ms(1000));
+        let (slow_lane, delay) = (Lane(random.u16(..5) as _), ms(random.u64(..3000)));
+        world.delay_messages(delay, move |it| {
+            it.shipment().is_some_and(|it| it.stream.lane == slow_lane && it.stream.origin == WEST)
+        });
+        let nodes = world.nodes_of(EAST);
+        world.slow_disk(random.choice(nodes.clone()).unwrap(), ms(random.u64(..300)));
+        world.delay_link(random.choice(nodes.clone()).unwrap(), ms(random.u64(..100)));
+        run(&mut world, &west, async |session| join_and_leave(&session, "mailer").await);
+        let session = east.client().session();
+        let trimmed = world.spawn(&east, async move { trim(&session).await });
+        world.run_for(ms(random.u64(..1000)));
+        if random.bool() {
+            world.crash(random.choice(world.all_nodes().collect::<Vec<_>>()).unwrap());
+        }
+        world.run_until("the trim", |_| trimmed.is_ready());
+        assert_eq!(trimmed.take().unwrap().unwrap().unwrap().left_for, ["mailer"], "seed {seed}");
     }
 }

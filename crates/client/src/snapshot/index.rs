@@ -107,11 +107,6 @@ impl SnapshotIndex {
             .max_by_key(|it| (it.stamp.origin() == here, it.stamp))
     }
 
-    /// The last record that a region had appended when this was loaded.
-    pub fn last_record(&self, origin: Origin) -> Stamp {
-        self.as_of.delivered[origin]
-    }
-
     /// Appends the index, unless this region has appended one with this tag since it was loaded.
     pub async fn append(&self, session: &Session, tag: &str) -> Result<Stamp, AppendError> {
         let conditions = Conditions::new().tag(tag).unless_changed(&self.as_of);

@@ -205,8 +205,8 @@ fn topic_name(name: &str) -> Result<String, SnapshotError> {
 /// A place that this region may trim to (S2).
 pub(crate) struct Floor {
     place: Bookmark,
-    /// A record of this region's that has the floor. A trim waits for the groups that others had when it reached them.
-    pub record: Stamp,
+    /// A record that this trim has appended, if it could. It waits for the groups that others had when that reached them.
+    pub record: Option<Stamp>,
 }
 
 /// The snapshots of one name, as of when they were looked up.
@@ -291,7 +291,7 @@ impl Series {
 
     pub fn floor(&self) -> Option<Floor> {
         let place = self.index.floors.get(&self.here())?.clone();
-        Some(Floor { place, record: self.index.last_record(self.here()) })
+        Some(Floor { place, record: None })
     }
 
     /// Raises the region's floor to the newest (S2). None if another client has moved it since the lookup.
@@ -302,7 +302,7 @@ impl Series {
         self.index.floors.insert(self.here(), place.clone());
         match self.index.append(&self.session, FLOOR_TAG).await {
             Err(error) if error.conflict().is_some() => Ok(None),
-            outcome => Ok(Some(Floor { place, record: outcome? })),
+            outcome => Ok(Some(Floor { place, record: Some(outcome?) })),
         }
     }
 
@@ -320,7 +320,7 @@ impl Series {
         self.session.follow(&floor.context()).await?;
         let (client, mut left_for) = (self.session.client(), Vec::new());
         if shards.iter().any(|shard| shard.topic().is_some()) {
-            let heard = client.shared().run(HearFromRegions::new(record.epoch())).await;
+            let heard = client.shared().run(HearFromRegions::new(record.map(Stamp::epoch))).await;
             heard.map_err(SnapshotError::RegionUnheard)?;
             left_for = client.rewind_to_groups(&mut before).await?;
         }
