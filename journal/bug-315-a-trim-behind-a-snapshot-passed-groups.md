@@ -26,3 +26,8 @@ at most one snapshot in each of its client's timeouts. Each trim takes a round t
 Only a group's log says which topic it reads, so the token must read every group of the cluster. `SnapshotError::Group` has changed its shape, and has two new siblings.
 
 **What is left.** A group that is created after the trim has begun is overtaken, and is told so.
+
+**Review.** An independent review broke it twice: on a full disk ([BUG-480](bug-480-a-trim-on-a-full-disk-passed-a-group.md)), and with an expired group's last plan ([BUG-481](bug-481-a-trim-passed-an-expired-groups-last-plan.md)).
+It made Python show the warning ([BUG-482](bug-482-python-hid-a-blocked-trim.md)), and found a disk that stays full ([BUG-483](bug-483-a-full-disk-cannot-hear-from-a-region.md), open).
+The fix held with a retired region, with one that was added after the client connected, and in 60 seeds with a late lane, slow nodes and a crash. Each is now a test. A group that is created during a trim fares as if it came just after, which is no fault.
+The changed test still catches mutant 180, and has the same final assertions. The trim now asks for reports less often the longer it waits.

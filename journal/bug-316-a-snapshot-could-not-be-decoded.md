@@ -16,3 +16,5 @@ Each failed before the fix. Mutant 516.
 
 **What is left.** An encoding of the application's own that drops something, such as a skipped field, cannot be noticed. A replica checks the checksum of a snapshot that someone else saved before it trims behind it,
 but does not decode it.
+
+**Review.** An independent review read the paths that save, and saw mutant 516 caught. It found nothing, and tried no other states.

@@ -18,3 +18,6 @@ each had all 2,000 orders, the ledger's balance matched its 900 answers, and the
 **The cost.** A program that gathers several reads repeats them after an unrelated timeout of the same client, and makes no progress for as long as one comes between every two commits.
 
 **What is left.** The member cannot know of an exception in the application's own code, or in another client. Those need `rewind`.
+
+**Review.** An independent review ran two copies of the guide's Rust worker through an outage of 36 s: 3,000 invoices for 3,000 orders. The counter's reproduction was clean, and mutant 517 is caught.
+A Python read that had been put back hid a timeout ([BUG-484](bug-484-a-put-back-read-hid-a-timeout.md)). An application's own exception cannot be told from a deliberate skip, so `rewind` stays the rule.

@@ -16,3 +16,6 @@ HTTP needed no change, since each read rewinds. Nor did the command line, which 
 **The cost.** `commit_with` is a plain function that returns a future or a coroutine. Its callers do not change.
 
 **What is left.** One run of asyncio members under faults had incomplete results, and was never explained. [BUG-410](bug-410-a-member-ended-early.md) would do that, but that run was not repeated.
+
+**Review.** An independent review ran blocking, asyncio and HTTP members through twelve rounds of pauses and kills of nodes, with interrupts, cancellations, mistaken results and dropped connections, with `rewind` and without.
+Each of five groups had each of 6,000 entries in exactly one result. `sennit read`, with a group and with a bookmark, printed them all though it was signalled in each round. Mutant 518 is caught.

@@ -16,3 +16,6 @@ Each failed before the fix.
 **The cost.** Each read copies a bookmark, and the last batch stays in memory until the next read. The speed was not measured.
 
 **What is left.** An interrupt that Python raises in the caller's own frame, even just as the read returns, is the caller's: it must rewind, or resume from a bookmark that it saved.
+
+**Review.** In an independent review, a reader had each of 6,000 entries once, through 19,029 interrupts by real signals and 953 resumptions from its bookmark. Members held too ([BUG-318](bug-318-a-member-did-not-go-back-after-its-own-errors.md)).
+A snapshot's writer had the same fault ([BUG-485](bug-485-an-interrupted-write-was-repeated.md)). By reading, a signal's handler that itself raises a `SennitError` is taken for the read's own error, and nothing is put back.

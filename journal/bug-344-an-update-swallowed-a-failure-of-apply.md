@@ -12,3 +12,5 @@ It counts as unknown, so promise 16 holds. Python raises the original exception,
 **The tests.** `an_update_whose_own_entry_fails_in_apply_says_so_and_does_not_deny_the_entry` and `test_an_update_raises_what_apply_raises_for_its_own_entry`. Each failed before the fix. Mutant 544.
 
 **The cost.** A new variant. In Python, an exception from `apply` no longer means that nothing was appended.
+
+**Review.** An independent review ran the reproduction again, which was clean, and saw mutant 544 caught.

@@ -13,3 +13,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The cost.** One `getpid` in each destructor.
 
 **What is left.** A process with threads is never wholly safe to fork: `parking_lot` has a table of its own, whose locks a child could inherit. That has not been seen.
+
+**Review.** An independent review ran the reproduction again, which was clean, and saw mutant 567 caught.

@@ -11,3 +11,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The test.** `a_member_that_is_rewound_more_often_than_its_first_entry_takes_still_gets_it`, which failed before the fix. Mutant 568.
 
 **The cost.** None.
+
+**Review.** An independent review ran the reproduction again, which was clean, and saw mutant 568 caught. Two HTTP members that dropped batches and connections at random had each of 6,000 entries in one result.

@@ -20,3 +20,5 @@ and exit with 0. A record with the last generation left a group that could be ne
 
 **What is left.** A plan that 0.3.0 accepted holds a trim until its group is deleted. A stranger's group still stops a trim whose token may not read it, and a very long log slows every trim.
 After a record at the very limit of generations, a deletion is ignored for as long as the head's clock is behind that record's time.
+
+**Review.** An independent review saw mutant 585 caught, and ran the reproductions again, changed to accept that the forged plan is refused. They were clean. By reading, it found no encoding of a plan that a member takes and a node misses.

@@ -13,3 +13,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The cost.** None.
 
 **What is left.** Another member cannot tell, so it may end while such an id still owns shards. Their member then gets them again.
+
+**Review.** An independent review saw mutant 610 caught. Two of the guide's Rust workers, which have an end, finished all 3,000 orders through an outage of 36 s.
