@@ -780,3 +780,20 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-483, medium, open.** [A trim behind a snapshot cannot free a disk that has no room for another region's backlog](bug-483-a-full-disk-cannot-hear-from-a-region.md).
 - **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
 - **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).
+- **BUG-334, critical** (open). [Snapshots and groups are often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
+- **BUG-335, critical** (open). [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
+- **BUG-336, critical** (open). [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
+- **BUG-341, critical** (open). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
+- **BUG-348, critical** (open). [A retry under a key of the caller's choosing can duplicate](bug-348-a-retry-under-a-chosen-key-duplicates.md).
+- **BUG-349, critical** (open). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
+- **BUG-350, critical** (open). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
+- **BUG-369, high** (open). [Many readers from bookmarks starve](bug-369-queued-readers-starve.md).
+- **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
+- **BUG-371, medium** (open). [After a panic in one of a client's tasks, its calls wait out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
+- **BUG-384, high** (open). [Small requests take unbounded time](bug-384-small-requests-take-unbounded-time.md).
+- **BUG-387, high** (open). [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
+- **BUG-392, medium** (open). [One lane catches up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
+- **BUG-393, medium** (open). [The pacer takes jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
+- **BUG-394, medium** (open). [A heal misses its second if a node goes silent as the link returns](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
+- **BUG-396, high** (open). [Appends can stop in a long split, or when two of four nodes crash](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md).
+- **BUG-397, medium** (open). [A catch-up paused for 12 s, once](bug-397-a-catch-up-paused-once.md).
