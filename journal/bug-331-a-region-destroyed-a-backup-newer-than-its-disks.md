@@ -31,4 +31,7 @@ makes its other checks of the new bucket.
 - Until an upgrade is finalized, only the nodes that lead the lane know, so other lanes may go on.
 - A copy of a data folder whose log accounts for all of an idle region's bucket cannot be told from that region after a power cut. It takes the bucket, and the live region then stops using it and says so.
   The runbook therefore gives such a copy read-only access.
-- Two histories that begin to write within the same few seconds may each get some lanes' manifests in before both stop. A restore does not notice that.
+
+**Review.** An independent review ran the reproductions again, and upgraded a cluster of 0.3.0 node by node, with one step back. Nothing tripped the rule. It broke the fix in two ways, both now mended:
+[BUG-492](bug-492-a-good-verdict-outlived-an-overrule.md) and [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md). The changed test did not check that the old backup stayed the same, and nothing took the place of the mutant for
+abandoned cutoffs. The test now checks both (mutant 694). What is left is shown by `open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized` and `open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`.

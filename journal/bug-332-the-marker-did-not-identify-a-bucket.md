@@ -25,4 +25,7 @@
 A failed restore must be run again with the same `--dir`, or with a new prefix. There are two new kinds of file in a bucket, which 0.3.0 ignores. Each job on a folder reads one more file.
 
 **What is left.** A block-level snapshot or an S3 replica that lacks nothing is the same as the original in every way that a node can see. If a lane's head sees it, the region uses it, and the original becomes the old copy.
-Any node that sees the original then says so. A bucket of 0.3.0 has neither protection until this version has written a manifest there.
+Any node that sees the original then says so. A folder of 0.3.0 has no record of its inode until this version has written a manifest there.
+
+**Review.** An independent review ran the reproductions again, and they passed. A copy from before an upgrade got through, which is [BUG-491](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
+The simulator's operator gave `mark-bucket` again and again, which could have hidden a lost order. It now gives it once. `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing` shows what is left.

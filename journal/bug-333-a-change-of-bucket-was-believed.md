@@ -20,3 +20,5 @@ objects is also [an old copy](bug-332-the-marker-did-not-identify-a-bucket.md). 
 **The cost.** Each change of head lists the lane's objects: one request for each thousand, with all of a stream's names in memory at once. A move pauses eviction for 10 s. Inventories have two new fields at version 5.
 
 **What is left.** A listing does not show an object that was copied with damage; the scrub finds that. There is no pause until an upgrade is finalized, and a node that restarts in the middle of a move forgets its pause.
+
+**Review.** An independent review read the pause and the listing, and ran the three reproductions again. It found no fault.

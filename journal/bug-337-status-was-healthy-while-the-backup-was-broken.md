@@ -21,3 +21,5 @@ A node also tells the others of a loss at once, since they went on evicting for 
 
 **What is left.** No check can know at once that an old object is lost. So `status` shows how lately every object has been read (`status_says_how_lately_every_object_has_been_read`).
 A new head begins that count again.
+
+**Review.** An independent review ran the reproductions again, and they passed. But the loss of a stream's newest object went unnoticed, which is [BUG-490](bug-490-the-loss-of-the-newest-object-went-unnoticed.md).

@@ -15,3 +15,5 @@
 **The test.** `a_restore_does_not_choose_between_two_lives_of_a_region`, and mutant 539.
 
 **The cost.** One more step in such a restore.
+
+**Review.** An independent review read the choice for several regions and clusters, and ran the reproduction again. It found no fault.

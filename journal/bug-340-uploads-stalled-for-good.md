@@ -18,3 +18,5 @@ the lane gives up that file, and writes it again afterwards. Deleting first was 
 **The cost.** A new change, `BucketIsNew`, at version 5. The reserves, and one more read for each manifest in a folder.
 
 **What is left.** An upload can take the room in the moment after a reserve is given up; other lanes have their own. A folder that 0.3.0 filled has no reserve, and nor has an S3 bucket with a quota. Those need a little room from an operator.
+
+**Review.** An independent review read both fixes, and ran both reproductions again. It found no fault.

@@ -797,3 +797,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-394, medium** (open). [A heal misses its second if a node goes silent as the link returns](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
 - **BUG-396, high** (open). [Appends can stop in a long split, or when two of four nodes crash](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md).
 - **BUG-397, medium** (open). [A catch-up paused for 12 s, once](bug-397-a-catch-up-paused-once.md).
+- **BUG-490, high.** [The loss of the newest object went unnoticed](bug-490-the-loss-of-the-newest-object-went-unnoticed.md).
+- **BUG-491, critical.** [A copy from before an upgrade was taken for the bucket](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
+- **BUG-492, high.** [A good verdict on the bucket outlived an overrule](bug-492-a-good-verdict-outlived-an-overrule.md).
+- **BUG-493, high.** [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).

@@ -36,7 +36,10 @@ None is known that breaks a promise. These can surprise:
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
 - Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
-- A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332). What is evicted to it must later be copied
+- BUG-331, in part: until an upgrade from 0.3.0 is finalized, only an overruled lane's own nodes leave the backup alone, and other lanes' retention can destroy it (`open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized`).
+- BUG-331, in part: a copy of an idle region's disks that is given write access takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
+- BUG-338, in part: a stream that 0.3.0 has repaired is not evicted until retention passes the repair, or the region moves to a new bucket (`open_bug_what_lies_before_a_replacement_of_0_3_0_can_be_evicted`).
+- A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
@@ -63,8 +66,6 @@ None is known that breaks a promise. These can surprise:
 - In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The cause is not known, and promise 8 may be at stake. In seven others at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
 - `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
-- Two histories of a region that begin to write to one bucket within the same few seconds may each get some lanes' manifests in before both stop, and a restore would not notice. A copy of an idle region's data folder that is given
-  write access takes the bucket from the live region, which then says so ([BUG-331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md)). Both are from reading the code.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.

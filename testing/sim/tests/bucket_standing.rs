@@ -356,3 +356,173 @@ fn status_says_how_lately_every_object_has_been_read() {
     world.run_for(30 * SECOND);
     assert!(age_ms(&world).is_none_or(|it| it >= 30_000), "{}", world.status());
 }
+
+/// BUG-490. Each manifest still names the object, and the scrub would take minutes to come to it.
+#[test]
+fn the_loss_of_the_newest_object_shows_within_seconds() {
+    let mut world = world_with(Shape::plain(1), None);
+    let appends = append(&mut world, 0, 1500);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let path = objects(&world).pop().unwrap();
+    world.harm_object(&path, ObjectHarm::Delete);
+    world.run_for(7 * SECOND);
+    await_uploads(&mut world);
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// As version 0.3.0 would have written it, whose manifests' names say nothing of the marker or of the objects.
+fn as_before_the_upgrade(bucket: &MemoryBucket) -> MemoryBucket {
+    let old = MemoryBucket::default();
+    for (path, bytes) in bucket.objects().iter() {
+        let path = match path.split_once('.').filter(|_| path.contains("/manifests/")) {
+            Some((name, tags)) if tags.ends_with(".copy") => format!("{name}.copy"),
+            Some((name, _)) => name.into(),
+            None => path.clone(),
+        };
+        let marker = "This folder belongs to a region of Sennit.\n0123456789abcdef\n";
+        old.objects()
+            .insert(path.clone(), if path.ends_with("/identity") { marker.into() } else { bytes.clone() });
+    }
+    old
+}
+
+/// BUG-491.
+#[test]
+fn a_copy_of_the_bucket_from_before_an_upgrade_is_an_old_copy_too() {
+    let mut world = world_with(Shape::plain(1), None);
+    let mut appends = append(&mut world, 0, 600);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let copy = as_before_the_upgrade(world.bucket());
+    replace_contents(&mut world, &copy);
+    power_cut(&mut world);
+    appends.extend(append(&mut world, 0, 20));
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    replace_contents(&mut world, &copy);
+    appends.extend(append(&mut world, 0, 20));
+    world.run_for(6 * SECOND);
+    assert_problem(&world, OLD_COPY);
+    let manifests = |bucket: &MemoryBucket| {
+        Vec::from_iter(bucket.objects().keys().filter(|path| path.contains("/manifests/")).cloned())
+    };
+    assert_eq!(manifests(world.bucket()), manifests(&copy));
+    world.mark_bucket(EAST);
+    await_uploads(&mut world);
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// Loses every copy of lane 0 in a region of seven, and overrules it. Returns the entries that only the bucket has.
+fn overrule_lane_0(world: &mut World, have_the_new_disks_a_bucket: bool) -> Vec<AppendId> {
+    let appends = append(world, 0, 50);
+    await_uploads(world);
+    let members = world.replicas(EAST, STREAM.lane);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.run_for(10 * SECOND);
+    if !have_the_new_disks_a_bucket {
+        world.hide_bucket_from(members);
+    }
+    for _ in 0..20 {
+        (0..5).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
+        world.run_for(SECOND / 5);
+    }
+    appends
+}
+
+/// The disks are filling, so the operator sets a short retention.
+fn assert_retention_spares_the_backup(world: &mut World) {
+    world.run_for(10 * SECOND);
+    let backup = world.bucket().clone();
+    (0..4).for_each(|shard| drop(append(world, shard, 20)));
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    world.run_for(10 * SECOND);
+    assert_same(world.bucket(), &backup);
+}
+
+/// BUG-492. Only a head calls a bucket foreign, and this one cannot see it.
+#[test]
+fn an_overruled_lane_whose_head_has_no_bucket_stops_the_other_lanes_too() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
+    let appends = overrule_lane_0(&mut world, false);
+    assert_retention_spares_the_backup(&mut world);
+    world.hide_bucket_from(Vec::new());
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}
+
+#[test]
+#[ignore = "open bug: BUG-331"]
+fn open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized() {
+    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+    overrule_lane_0(&mut world, true);
+    assert_retention_spares_the_backup(&mut world);
+}
+
+/// The first start is the copy's, and the second is the real region's after a power cut.
+#[test]
+#[ignore = "open bug: BUG-331"]
+fn open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone() {
+    let mut world = world_with(Shape::plain(1), None);
+    append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let disks = world.back_up_region(EAST);
+    for _ in 0..2 {
+        world.roll_back(&disks);
+        world.run_for(10 * SECOND);
+    }
+    assert!(is_backed_up(&world), "{}", world.status());
+}
+
+/// BUG-493. A copy of a region's disks is started beside the region, and is slow to write lane 0's manifest. The simulator
+/// runs one history at a time, so the bucket is put together as their race leaves it: lane 0 is the region's, and the
+/// other lanes are the copy's.
+#[test]
+fn a_restore_does_not_mix_the_lanes_of_two_histories() {
+    fn append_to_two_lanes(world: &mut World) {
+        let session = world.new_session(EAST);
+        for _ in 0..5 {
+            let append = world.append(session, &[0, 1]);
+            world.await_append(append).unwrap();
+        }
+        world.kill_client(world.client_of(session));
+        world.run_for(3 * SECOND);
+    }
+    let mut world = world_with(Shape::plain(1), None);
+    let early = append(&mut world, 0, 5);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let (disks, common) = (world.back_up_region(EAST), world.bucket().clone());
+    append_to_two_lanes(&mut world);
+    let of_the_region = world.bucket().clone();
+
+    world.roll_back(&disks);
+    replace_contents(&mut world, &common);
+    world.refuse_writes(Some("/0/manifests/"));
+    world.run_for(5 * SECOND);
+    append_to_two_lanes(&mut world);
+    world.refuse_writes(None);
+    let mixed = world.bucket().clone();
+    of_the_region.objects().retain(|path, _| path.split('/').nth(1) == Some("0"));
+    mixed.objects().extend(of_the_region.objects().clone());
+    let lane_0 = restored(&mut world, &mixed);
+    assert_eq!(lane_0, [early, world.replay(EAST, &[1])].concat(), "atomic entries were torn");
+}
+
+#[test]
+#[ignore = "open bug: BUG-332"]
+fn open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing() {
+    let mut world = world_with(Shape::plain(1), Some(0));
+    append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let (original, first) = (world.bucket().clone(), tip(&world) + 1);
+    // The simulator's bucket stands for the copy from here on. No node can see a difference.
+    append(&mut world, 0, 200);
+    world.run_for(5 * SECOND);
+    replace_contents(&mut world, &original);
+    assert!(holders(&world, first) > 0, "only the copy has those entries");
+}

@@ -394,7 +394,9 @@ fn a_restore_gives_the_history_that_went_on() {
     let Excluded { mut world, absent, kept, .. } =
         exclude_the_only_copy_in(World::healthy(shape), 3, trim_everything);
     // BUG-331: the bucket has the only backup of the other history, so the region says so, and needs a new one.
+    let backup = world.bucket().objects().clone();
     world.run_for(10 * SECOND);
+    assert!(*world.bucket().objects() == backup, "the other history's backup was changed");
     let status = world.status();
     assert!(status.problems.iter().any(|it| it.contains("has a backup that its log lacks")), "{status}");
     assert!(has_cutoffs(&world) && status.regions[0].bucket.as_ref().unwrap().lag_ms > 0);
@@ -402,6 +404,12 @@ fn a_restore_gives_the_history_that_went_on() {
     world.start(absent);
     world.run_for(5 * SECOND);
     world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
+    // A copy that has the other history's trims is no better, though it has no manifests.
+    world.bucket().objects().retain(|path, _| !path.contains("/manifests/"));
+    world.run_for(10 * SECOND);
+    let status = world.status();
+    assert!(status.problems.iter().any(|it| it.contains("has a backup that its log lacks")), "{status}");
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://newer".into())).unwrap();
     world.bucket().objects().clear();
     world.outwait(|world| {
         let status = world.status();

@@ -241,7 +241,7 @@ impl StreamUploads {
             return;
         }
         match &mut self.stage {
-            ArchiveStage::Idle if may_write(ctx, stream.lane) => {
+            ArchiveStage::Idle if may_write(ctx, stream.lane) && has_claimed_every_lane(ctx) => {
                 let is_due = is_waiting
                     && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered));
                 let archive = builder.state.archives.get(&stream.origin);
@@ -312,6 +312,11 @@ impl StreamUploads {
 /// O7 and O8: whether this head may put anything in the bucket, or commit an object that is there.
 fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
     is_marker_shared(ctx) && ctx.ranges.own_verdicts.is_accounted(lane) && RangeMap::may_change_bucket(ctx)
+}
+
+/// O8: whether no other history can write a manifest any more. Before version 5 a node hears only of its own lanes.
+fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
+    ctx.version() < 5 || ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane))
 }
 
 /// The oldest lost records that some disk of the region has, or some other object.
@@ -430,7 +435,7 @@ impl Publisher {
             return false;
         };
         let [unnamed, named] = self.waiting_since;
-        if let BucketOutcome::Surveyed(Standing::Accounted { manifest }) = outcome {
+        if let BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }) = outcome {
             (self.published, self.written) = (published, manifest.map(|as_of| (as_of, now)));
             self.waiting_since = [unnamed, None];
         } else {

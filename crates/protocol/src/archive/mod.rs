@@ -21,7 +21,7 @@ mod uploader;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Answer, BucketOutcome, Standing, Ticket};
+use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
     BucketMismatch, BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp,
     Stream, Wire,
@@ -112,9 +112,8 @@ impl Archiver {
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);
         for (lane, archivist) in &mut self.archivists {
-            let is_own = archivist.handle_outcome(ctx.now, ticket, outcome);
-            if is_own && matches!(outcome, BucketOutcome::Surveyed(Standing::Foreign(_) | Standing::Behind)) {
-                self.surveyor.doubt(*lane);
+            if archivist.handle_outcome(ctx.now, ticket, outcome) {
+                self.surveyor.overhear(*lane, outcome);
             }
         }
     }

@@ -3,6 +3,7 @@
 //! | What is read                         | By whom            | How often                          |
 //! |--------------------------------------|--------------------|------------------------------------|
 //! | The names of a stream's objects      | Its lane's head    | When it takes over, or finds a new marker |
+//! | Whether its latest object is there   | Its lane's head    | With each survey. If not, the names again |
 //! | A stream's oldest object             | Its lane's head    | Each minute                        |
 //! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
 //! | The objects after a lost one         | Whoever found that | At once                            |
@@ -14,7 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{BucketOutcome, Marker, Ticket};
+use sennit_storage::{BucketOutcome, Marker, Standing, Ticket};
 use sennit_wire::{Index, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
@@ -116,6 +117,15 @@ impl Scrubber {
     }
 
     pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+        // Whatever took the latest object may have taken others.
+        if let BucketOutcome::Surveyed(Standing::Accounted { lacking: Some((stream, first)), .. }) = outcome
+            && ctx.store.lost_in_bucket(*stream).all(|lost| !lost.contains(first))
+            && self.has_listed(ctx, *stream)
+            && let Some(scrub) = self.streams.get_mut(stream)
+        {
+            scrub.listed = Marker::Unknown;
+            scrub.suspect.get_or_insert(*first);
+        }
         let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
         for scrub in self.streams.values_mut() {
             if let Some((_, check)) = scrub.running.take_if(|(awaited, _)| *awaited == ticket) {

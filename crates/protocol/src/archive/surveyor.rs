@@ -13,6 +13,10 @@
 //! committed a record since the listing, which proves that it had no successor.
 //!
 //! A verdict can be out of date. So the jobs that write a manifest, delete, or lead to an object's commit compare again.
+//!
+//! Two histories that part after the last manifests both account for the bucket, and could each take some lanes. So a
+//! region uploads nothing until it has *claimed* every lane, with a manifest of its present controller epoch. Until then
+//! its manifests name only objects that both histories have.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +34,8 @@ use crate::timeouts::{FOLLOWER_SURVEY_INTERVAL, SURVEY_INTERVAL, SURVEY_RETRY_IN
 pub(super) struct Surveyor {
     /// One for each lane that this node is a member of.
     lanes: BTreeMap<Lane, LaneSurvey>,
+    /// For each lane that is serving, and of which no node says anything: since when.
+    silent_since: BTreeMap<Lane, Time>,
 }
 
 #[derive(Default)]
@@ -42,6 +48,7 @@ struct LaneSurvey {
     /// How many objects the lane had committed when the last one began.
     objects: u64,
     finding: Finding,
+    is_claimed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +83,7 @@ pub(super) fn expectation(ctx: &NodeContext, log: &Log) -> Expectation {
             .collect(),
         latest: latest.collect(),
         lists_cutoffs: false,
+        looks_for_latest: false,
     }
 }
 
@@ -101,10 +109,11 @@ impl Surveyor {
             survey.tick(ctx, replica);
         }
         let lanes = self.lanes.iter().filter_map(|(lane, it)| Some((*lane, it.verdict()?))).collect();
-        let own = Verdicts { marker: ctx.ranges.verdicts.marker, lanes };
+        let claimed = self.lanes.iter().filter(|(_, it)| it.is_claimed).map(|(lane, _)| *lane).collect();
+        let own = Verdicts { marker: ctx.ranges.verdicts.marker, lanes, claimed };
         ctx.ranges.is_stale |= own != ctx.ranges.own_verdicts;
         ctx.ranges.own_verdicts = own;
-        hear_verdicts(ctx);
+        hear_verdicts(ctx, &mut self.silent_since);
     }
 
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
@@ -113,8 +122,9 @@ impl Surveyor {
                 continue;
             };
             survey.ended_at = Some(now);
+            survey.look_for_claim(outcome);
             survey.finding = match (outcome, survey.finding) {
-                (BucketOutcome::Surveyed(Standing::Accounted { manifest }), _) => {
+                (BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }), _) => {
                     Finding::Accounted(began, *manifest)
                 }
                 (BucketOutcome::Surveyed(Standing::Behind), _) => Finding::Behind,
@@ -128,9 +138,12 @@ impl Surveyor {
         }
     }
 
-    /// Another job has found that the lane does not account for the bucket.
-    pub fn doubt(&mut self, lane: Lane) {
-        if let Some(survey) = self.lanes.get_mut(&lane).filter(|it| it.verdict() == Some(None)) {
+    /// Another job has compared the lane with the bucket.
+    pub fn overhear(&mut self, lane: Lane, outcome: &BucketOutcome) {
+        let Some(survey) = self.lanes.get_mut(&lane) else { return };
+        survey.look_for_claim(outcome);
+        let is_mismatch = matches!(outcome, BucketOutcome::Surveyed(Standing::Foreign(_) | Standing::Behind));
+        if is_mismatch && survey.verdict() == Some(None) {
             (survey.finding, survey.running, survey.ended_at) = (Finding::Unknown, None, None);
         }
     }
@@ -143,6 +156,14 @@ impl Surveyor {
 }
 
 impl LaneSurvey {
+    /// A lane that has no manifest yet needs no claim, so a node without the bucket does not keep a new region from it.
+    fn look_for_claim(&mut self, outcome: &BucketOutcome) {
+        if let BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }) = outcome {
+            let epoch = self.generation.controller_epoch();
+            self.is_claimed |= manifest.is_none_or(|as_of| as_of.generation.controller_epoch() == epoch);
+        }
+    }
+
     /// As in [`Verdicts::lanes`].
     fn verdict(&self) -> Option<Option<BucketMismatch>> {
         match self.finding {
@@ -173,25 +194,43 @@ impl LaneSurvey {
         };
         let is_due = self.ended_at.is_none_or(|ended_at| ctx.now - ended_at >= interval);
         if is_due && self.running.is_none() && ctx.store.marker().is_present() {
-            let expected = Expectation { lists_cutoffs: !is_accounted, ..expectation(ctx, replica.log()) };
+            let expected = Expectation {
+                lists_cutoffs: !is_accounted,
+                looks_for_latest: is_head,
+                ..expectation(ctx, replica.log())
+            };
             (self.running, self.objects) = (Some((ctx.store.survey(expected), ctx.now)), objects);
         }
     }
 }
 
 /// Takes the worst that any node says of each lane. If none says anything, as during a failover, the last word stands.
-fn hear_verdicts(ctx: &mut NodeContext) {
+/// A good one soon lapses once the lane serves again, since it may have been overruled and its head may see no bucket.
+fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) {
     let own = &ctx.ranges.own_verdicts;
     let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
     let all = others.map(|(_, it)| &it.inventory.verdicts).filter(|it| it.marker == own.marker).chain([own]);
     let mut heard = BTreeMap::<Lane, Option<BucketMismatch>>::new();
-    for (lane, verdict) in all.flat_map(|it| &it.lanes) {
+    let all = Vec::from_iter(all);
+    let claimed = Vec::from_iter(all.iter().flat_map(|it| &it.claimed).copied());
+    for (lane, verdict) in all.iter().flat_map(|it| &it.lanes) {
         heard.entry(*lane).and_modify(|worst| *worst = (*worst).max(*verdict)).or_insert(*verdict);
     }
+    ctx.ranges.verdicts.claimed.extend(claimed);
     let before = ctx.ranges.verdicts.mismatch();
     // Before version 5, nobody else would correct what this node found in a lane that it has left.
     if ctx.version() < 5 {
         ctx.ranges.verdicts.lanes.clear();
+    }
+    for lane in ctx.layout.all_lanes() {
+        if heard.contains_key(&lane)
+            || !ctx.ranges.verdicts.is_accounted(lane)
+            || !RangeMap::is_serving(ctx, lane)
+        {
+            silent_since.remove(&lane);
+        } else if ctx.now - *silent_since.entry(lane).or_insert(ctx.now) >= SURVEY_INTERVAL {
+            ctx.ranges.verdicts.lanes.remove(&lane);
+        }
     }
     ctx.ranges.verdicts.lanes.append(&mut heard);
     match ctx.ranges.verdicts.mismatch() {

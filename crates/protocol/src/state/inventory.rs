@@ -1,6 +1,6 @@
 //! What one node says that it holds. All of a region's inventories make its range map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{HeldRange, Marker};
 use sennit_wire::{BucketMismatch, Generation, Index, Lane, Stream, StreamState, Wire};
@@ -27,6 +27,8 @@ pub(crate) struct Verdicts {
     pub marker: Marker,
     /// None if the lane accounts for it. A lane of which that is not known is left out.
     pub lanes: BTreeMap<Lane, Option<BucketMismatch>>,
+    /// The lanes whose newest manifest there, if any, is of their present controller epoch. It stops any other history.
+    pub claimed: BTreeSet<Lane>,
 }
 
 impl Verdicts {

@@ -15,6 +15,9 @@ use super::reader::unless_lost;
 use super::writer::{checked, checksummed, damaged};
 use super::{Bucket, FileIdentity, RegionFolder};
 
+/// Ends every marker but those of version 0.3.
+const LAST_LINE: &str = "The names of its manifests have this file's checksum.\n";
+
 /// What a node last found where its region's identity should be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
 pub enum Marker {
@@ -70,6 +73,15 @@ impl Marker {
             bucket.put(&folder.of_original(), checksummed((marker, file).to_bytes()))?;
         }
         Ok(())
+    }
+
+    /// Whether version 0.3 wrote it. If not, an operator has marked the bucket since that version's manifests.
+    pub(super) fn is_of_0_3(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<bool> {
+        let bytes = bucket.get(&folder.of_marker(), None)?;
+        match self == Self::Present(checksum(&bytes)) {
+            true => Ok(!bytes.ends_with(LAST_LINE.as_bytes())),
+            false => Err(io::Error::other("the bucket's marker has just changed")),
+        }
     }
 
     pub fn is_present(self) -> bool {
@@ -131,5 +143,6 @@ pub fn claim(bucket: &dyn Bucket, folder: RegionFolder, id: u64, marker_id: u64)
 
 /// Makes the bucket this region's. The file's path has the region's UUID. `id` must be random.
 pub(super) fn write_marker(bucket: &dyn Bucket, folder: RegionFolder, id: u64) -> io::Result<()> {
-    bucket.put(&folder.of_marker(), format!("This folder belongs to a region of Sennit.\n{id:016x}\n").into())
+    let text = format!("This folder belongs to a region of Sennit.\n{id:016x}\n{LAST_LINE}");
+    bucket.put(&folder.of_marker(), text.into())
 }

@@ -7,12 +7,12 @@
 //! the record that it is as of, the bucket's marker then, and how many objects each origin's archive had taken
 //! ```
 //!
-//! Version 0.3 wrote no marker and no versions, and ignores them.
+//! Version 0.3 wrote no marker and no versions, and ignores them. Its manifests are judged by their record alone.
 
 use std::sync::Arc;
 use std::{fmt, io};
 
-use sennit_wire::{Generation, Lane, Position, Stream};
+use sennit_wire::{Generation, Index, Lane, Position, Stream};
 
 use super::writer::SECOND_COPY;
 use super::{Bucket, Marker, Object, RegionFolder, sortable};
@@ -29,13 +29,16 @@ pub struct Expectation {
     pub latest: Vec<(Stream, Object)>,
     /// Whether to judge the lane's files of cutoffs too, of which there may be many.
     pub lists_cutoffs: bool,
+    /// Whether to look for the latest objects even if a manifest names them.
+    pub looks_for_latest: bool,
 }
 
 /// How a bucket compares with an [`Expectation`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// The log accounts for it. `manifest` is what the newest manifest under the present marker is as of.
-    Accounted { manifest: Option<Position> },
+    /// The log accounts for it. `manifest` is what the newest manifest under the present marker is as of. `lacking`
+    /// is the first record of a latest object that was looked for in vain.
+    Accounted { manifest: Option<Position>, lacking: Option<(Stream, Index)> },
     /// It has a file as of this record, which is not in the log.
     Foreign(Position),
     /// It lacks a committed object, and so does its manifest. A bucket that has lost an object still has the manifest.
@@ -89,17 +92,24 @@ impl Expectation {
         if let Some(as_of) = self.first_foreign(&names).or_else(|| self.first_foreign(&cutoffs)) {
             return Ok(Standing::Foreign(as_of));
         }
+        let mut lacking = None;
         for (stream, object) in &self.latest {
-            if self.is_unnamed(&names, marker, *stream) && !exists(bucket, &folder.path_of(*stream, object))?
-            {
+            let is_unnamed = |names: &[String]| -> io::Result<bool> {
+                let is_older = stream.origin == folder.region && is_untagged_and_older(marker, names, object);
+                Ok(self.is_unnamed(names, marker, *stream)
+                    || (is_older && marker.is_of_0_3(bucket, folder)?))
+            };
+            let is_wanted = self.looks_for_latest || is_unnamed(&names)?;
+            if is_wanted && !exists(bucket, &folder.path_of(*stream, object))? {
                 // A head may have named the object since the listing, and then trimmed it.
                 names = bucket.list(&folder.of_manifests(self.lane), "~")?;
-                if self.is_unnamed(&names, marker, *stream) {
+                if is_unnamed(&names)? {
                     return Ok(Standing::Behind);
                 }
+                lacking.get_or_insert((*stream, object.first));
             }
         }
-        Ok(Standing::Accounted { manifest: under(marker, &names).map(|file| file.as_of).last() })
+        Ok(Standing::Accounted { manifest: under(marker, &names).map(|file| file.as_of).last(), lacking })
     }
 
     pub(super) fn first_foreign(&self, names: &[String]) -> Option<Position> {
@@ -114,6 +124,12 @@ impl Expectation {
         let named = under(marker, names).map(|file| version(&file.versions)).max();
         named.is_some_and(|named| named < version(&self.versions))
     }
+}
+
+/// Whether the lane has manifests of version 0.3, all from before this object of its own region, and no others that count.
+fn is_untagged_and_older(marker: Marker, names: &[String], object: &Object) -> bool {
+    let newest = under(Marker::Unknown, names).map(|file| file.as_of.index).max();
+    under(marker, names).next().is_none() && newest.is_some_and(|index| index <= object.last())
 }
 
 /// The files that were written while the bucket had this marker, oldest first.

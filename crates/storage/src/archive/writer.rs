@@ -217,7 +217,7 @@ impl Publication {
         for &(stream, last) in &self.trimmed {
             delete_before(bucket, &folder.of_stream(stream), &sortable(last + 1))?;
         }
-        Ok(Standing::Accounted { manifest: Some(self.as_of) })
+        Ok(Standing::Accounted { manifest: Some(self.as_of), lacking: None })
     }
 }
 

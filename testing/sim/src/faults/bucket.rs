@@ -217,10 +217,12 @@ impl Losses {
         }
         world.roll_back_bucket(region, earlier);
         self.count("buckets rolled back");
+        let mut is_ordered = false;
         world.outwait(|world| {
             world.run_for(ms(500));
             liveness::attend(world, faults);
-            if world.status().problems.iter().any(|it| it.contains("is an old copy")) {
+            if !is_ordered && world.status().problems.iter().any(|it| it.contains("is an old copy")) {
+                is_ordered = true;
                 world.mark_bucket(region);
             }
             let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));

@@ -83,6 +83,11 @@ impl World {
         self.bucket_limit = Some(bytes);
     }
 
+    /// Every write fails whose path has this in it.
+    pub fn refuse_writes(&mut self, part: Option<&'static str>) {
+        self.unwritable = part;
+    }
+
     /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
     pub fn hide_bucket_from(&mut self, nodes: Vec<NodeId>) {
         self.without_bucket = nodes;
@@ -198,6 +203,7 @@ impl World {
             bucket: bucket.unwrap_or(&self.bucket),
             fault,
             limit: self.bucket_limit,
+            unwritable: self.unwritable,
             random,
             checks,
             read: Mutex::default(),
@@ -269,6 +275,7 @@ struct Faulty<'a> {
     bucket: &'a MemoryBucket,
     fault: BucketFault,
     limit: Option<usize>,
+    unwritable: Option<&'static str>,
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
     read: Mutex<Vec<String>>,
@@ -307,6 +314,9 @@ impl Faulty<'_> {
 impl Bucket for Faulty<'_> {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.may_fail()?;
+        if self.unwritable.is_some_and(|part| path.contains(part)) {
+            return Err(io::Error::other("the write is refused"));
+        }
         let used = || self.bucket.objects().values().map(Bytes::len).sum::<usize>();
         if self.limit.is_some_and(|limit| used() + bytes.len() > limit) {
             return Err(io::ErrorKind::StorageFull.into());

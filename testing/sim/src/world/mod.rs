@@ -90,6 +90,7 @@ pub struct World {
     bucket_faults: BTreeMap<Origin, BucketFault>,
     without_bucket: Vec<NodeId>,
     bucket_limit: Option<usize>,
+    unwritable: Option<&'static str>,
     /// The nodes that see a bucket of their own in place of the shared one.
     other_buckets: BTreeMap<NodeId, MemoryBucket>,
     clients: Vec<SimClient>,
@@ -181,6 +182,7 @@ impl World {
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
             bucket_limit: None,
+            unwritable: None,
             other_buckets: BTreeMap::new(),
             now: Time(0),
             random,

@@ -138,7 +138,7 @@ impl World {
             opened => return self.exit(id, &opened.err()),
         };
         // A new cluster begins at the newest version, as `admin found` arranges.
-        if is_new && store.version() < PROTOCOL_VERSION {
+        if is_new && !self.shape.is_unfinalized && store.version() < PROTOCOL_VERSION {
             store.raise_version(PROTOCOL_VERSION);
         }
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
