@@ -17,6 +17,7 @@ import sennit
 from applications import Programs
 from cluster import REGIONS, Cluster
 from adapters import CommandLine, Http, ClientState, Python, from_python, listed, outcome_of
+from ledgers import Bookkeeping
 from record import Recorder
 
 # Few shards, so that clients meet. They cover every lane, and some share one.
@@ -27,7 +28,7 @@ WRITER_WINDOW = 24
 FLOOD_BYTES = 100_000
 
 
-class Role(Programs):
+class Role(Programs, Bookkeeping):
     def __init__(self, folder, recorder, seed, name, region):
         self.folder, self.recorder, self.name, self.region = folder, recorder, name, region
         self.cluster = Cluster(folder / "cluster")

@@ -13,16 +13,24 @@ import applications
 import backups
 import self_tests
 import interface
+import ledgers
 import safety
 import security
 import timing
+import trespass
 from cluster import Cluster, Stuck
+from drills import DRILLS, Drill
 from record import Record
 from trial import FAULTS, SCENARIOS, Trial
 
 
 def checks_of(record):
+    if record.marks["posting"]:
+        return ledgers.CHECKS
     optional = (applications.CHECKS if record.marks["produced"] else []) + (backups.CHECKS if record.marks["restored"] else [])
+    optional += backups.APPLICATION_CHECKS if record.marks["restored_stock"] else []
+    optional += timing.PATH_CHECKS if record.marks["open_path"] else []
+    optional += trespass.CHECKS if record.marks["trespass"] else []
     return safety.CHECKS + timing.CHECKS + optional
 
 
@@ -73,6 +81,7 @@ def report(folder, forge):
     gc.disable()
     record, passed = Record(folder / "record"), True
     outcomes = Counter(attempt.outcome for append in record.appends.values() for attempt in append.attempts)
+    outcomes.update(mark["outcome"] for mark in record.marks["posted"])
     loads = [sample["load"] for sample in record.marks["machine"]]
     print(f"  appends {dict(outcomes)}, {sum(len(leg.deliveries) for leg in record.legs)} deliveries; "
           f"load {min(loads):.0f} to {max(loads):.0f}")
@@ -115,7 +124,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3], help="one run for each")
     parser.add_argument("--rate", type=int, default=1000, help="pipelined appends a second in each region")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
-    parser.add_argument("--scenarios", "--ordeals", nargs="*", choices=SCENARIOS, default=list(SCENARIOS), help="further runs")
+    parser.add_argument("--scenarios", "--ordeals", nargs="*", choices=[*SCENARIOS, *DRILLS], default=[*SCENARIOS, *DRILLS], help="further runs")
     parser.add_argument("--scenario-seed", "--ordeal-seed", type=int, default=4, metavar="SEED")
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
@@ -133,6 +142,9 @@ def main():
         results.append(in_a_folder(f"Seed {seed}", trial))
     for name in options.scenarios:
         def scenario(folder):
+            if name in DRILLS:
+                Drill(folder, options.scenario_seed, options.rate).run(name)
+                return report(folder, forge=False)
             dev_options, faults = SCENARIOS[name]
             Trial(folder, options.scenario_seed, options.rate, dev_options).run(faults)
             return report(folder, forge=name in ("applications", "bucket"))

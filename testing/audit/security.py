@@ -13,9 +13,9 @@ import sennit
 from interface import expect, lines
 
 
-def https(cluster, token, path, body=None):
+def https(cluster, token, path, body=None, method=None):
     headers = {"Authorization": f"Bearer {token}"} if token else {}
-    request = urllib.request.Request(f"https://{cluster.status()['nodes'][0]['http']}{path}", body, headers)
+    request = urllib.request.Request(f"https://{cluster.status()['nodes'][0]['http']}{path}", body, headers, method=method)
     trust = ssl.create_default_context(cafile=cluster.folder / "authority.pem")
     try:
         response = urllib.request.urlopen(request, timeout=60, context=trust)

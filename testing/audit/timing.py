@@ -133,6 +133,19 @@ def backlogs_drain(record):
     return ((max(delays), at, f"the last from {pair}") for delays, at, pair in backlogs(record))
 
 
+@limit(5)
+def entries_take_an_open_path(record):
+    """8, 9: While a fast path joins two regions, entries cross within 5 s, whatever ails another link or one node's route."""
+    for path in record.marks["open_path"]:
+        for origin, region in path["pairs"]:
+            for append in acknowledged_between(record, origin, path["since"], path["at"] - 5):
+                # Other sessions read, and so may have to wait for what comes by the slow link.
+                if append.pipelined:
+                    began = max(append.acknowledged, path["opened"])
+                    yield record.known[region].get(append.name, inf) - began, began, f"{append.name} in {region}"
+
+
+PATH_CHECKS = [entries_take_an_open_path]
 CHECKS = [
     dead_clients_appends_finish, dead_clients_block_nobody, split_regions_go_on, split_regions_fail_over,
     appends_cross_no_link, entries_go_round_a_cut, entries_flow_after_a_heal, backlogs_drain,

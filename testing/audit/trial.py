@@ -10,7 +10,8 @@ import sys
 import threading
 import time
 from contextlib import contextmanager
-from itertools import combinations
+from itertools import combinations, permutations
+from math import inf
 from pathlib import Path
 from random import Random
 
@@ -19,7 +20,9 @@ from applications import KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
 from cluster import REGIONS, Cluster, Stuck, Unhealthy
 from adapters import TIMEOUT_S, ClientState, Python
+from deployment import Deployment
 from record import Recorder
+from trespass import Trespasses
 
 FAULTS = [
     "kill_a_node", "kill_the_leader", "pause_a_head", "wipe_all_but_one", "roll_back_disks", "corrupt_a_disk",
@@ -50,10 +53,17 @@ SCENARIOS = {
     "bucket": (["--max-bytes", "256MiB", "--bucket"], FAULTS + ["lose_the_bucket", "rehearse_a_restore"]),
     "bucket_losses": (["--max-bytes", "256MiB", "--bucket"], ["empty_in_a_move", "empty_in_a_repair", "empty_in_a_split", "empty_in_a_power_cut"]),
     "settings": (["--direct", "--retain-age", f"{RETAIN_AGE_S}s"], ["change_retention_behind_a_node", "add_a_node", "kill_every_node"] * 2),
+    "restores": (["--direct", "--bucket"], ["rehearse_a_restore"] * 5 + ["kill_and_freeze_members", "kill_a_node", "isolate_a_region"]),
+    "host_names": (["--dial-names"], ["restart_with_no_name_server", "heal_with_slow_lookups", "wipe_all_but_one"]),
+    "lost_route": (["--dial-addresses"], ["lose_a_route"] * 3 + ["kill_a_node"]),
+    "slow_link": (["--direct", "--link=central,far,rtt=150ms,mbit=4"], ["heal_beside_a_slow_link", "kill_a_node"]),
+    "hostile_tokens": (["--tls", "--direct"], ["exceed_grants", "revoke_at_once", "send_swollen_requests", "kill_the_leader"]),
 }
+# These are not options of `sennit dev`, but ask for a deployment.
+DIALS = {("--dial-names",): "names", ("--dial-addresses",): "addresses"}
 
 
-class Trial:
+class Trial(Trespasses):
     def __init__(self, folder, seed, rate, options=()):
         self.folder, self.seed, self.rate, self.random = folder, seed, rate, Random(seed)
         (folder / "record").mkdir(parents=True)
@@ -62,9 +72,11 @@ class Trial:
             (folder / "bucket").mkdir()
             options = [*options, folder / "bucket"]
         self.cluster = Cluster(folder / "cluster", *options)
+        if dials := DIALS.get(tuple(options)):
+            self.cluster = Deployment(folder / "cluster", dict.fromkeys(REGIONS, 4), dials=dials)
         self.processes, self.writers, self.over = [], {}, threading.Event()
         self.witnesses, self.forgotten, self.consumers = [], set(), {}
-        self.emptied = None
+        self.emptied, self.topics_made = None, -inf
 
     def run(self, faults):
         with self.cluster:
@@ -141,6 +153,7 @@ class Trial:
         for name, shards in TOPICS.items():
             client.create_topic(name, shards, retain="forever")
         self.await_backlogs()
+        self.topics_made = time.monotonic()
         for region in REGIONS:
             self.start(f"{region}-p", region, ["produce"], ["save"], ["load"], ["rove" if region == KEEPER else "trim"])
             self.start(f"{region}-q", region, ["bank"], ["bank"])
@@ -197,7 +210,7 @@ class Trial:
         # Promise 7 gives the appends of the clients that have just gone two seconds to finish.
         time.sleep(2)
         self.cluster.await_health()
-        if self.cluster.options == tuple(THIN_LINKS):
+        if any("mbit=" in str(option) for option in self.cluster.options):
             print(f"  the last backlogs were in after {self.await_backlogs():.1f} s")
         (self.folder / "settled").touch()
         self.await_exits(self.witnesses)
@@ -437,7 +450,9 @@ class Trial:
         self.mark_the_bucket()
 
     def rehearse_a_restore(self):
-        backups.restore(self.recorder, self.folder, self.region, is_complete=False)
+        # The backup must be old enough to have the applications' topics.
+        time.sleep(max(0, self.topics_made + 30 - time.monotonic()))
+        backups.restore(self.recorder, self.folder, self.region, is_complete=False, has_applications=bool(self.consumers))
 
     def restore_everything(self):
         deadline = time.monotonic() + 60
@@ -445,7 +460,8 @@ class Trial:
             if time.monotonic() > deadline:
                 raise Stuck("uploads are still behind, a minute after the load ended")
             time.sleep(0.5)
-        backups.restore(self.recorder, self.folder, self.emptied or self.random.choice(REGIONS), is_complete=True)
+        source = self.emptied or self.random.choice(REGIONS)
+        backups.restore(self.recorder, self.folder, source, is_complete=True, has_applications=bool(self.consumers))
 
     # Links.
 
@@ -502,6 +518,52 @@ class Trial:
             self.pause(0.1)
             self.cluster.fault("resume", frozen)
         self.cluster.fault("heal")
+
+    def restart_with_no_name_server(self):
+        """While the region is cut off, lookups across the cut time out. Three of its nodes are restarted in turn."""
+        with self.split(self.links_of_the_region(), failing_over=True):
+            self.cluster.resolve(across_cuts=False)
+            self.pause(3)
+            for node in self.nodes(self.region)[:3]:
+                self.cluster.fault("stop", node)
+                self.cluster.fault("restart", node)
+                self.pause(5)
+            self.pause(5)
+            # A node that never had an address cannot dial before a lookup ends, so the names return before the links do.
+            self.cluster.resolve()
+            self.pause(5)
+
+    def heal_with_slow_lookups(self):
+        self.cluster.resolve(delay_s=0.1)
+        with self.split(self.links_of_the_region()):
+            self.pause(15)
+        self.cluster.await_health()
+        self.cluster.resolve()
+
+    def lose_a_route(self):
+        """One node cannot call the other regions. Halfway through, another node of its region fails."""
+        cut, other = self.random.sample(self.nodes(self.region), 2)
+        self.cluster.fault("lose-route", cut)
+        began = time.monotonic()
+        self.pause(10)
+        self.cluster.fault("restart", other)
+        self.pause(10)
+        self.recorder.note("open_path", pairs=list(permutations(REGIONS, 2)), since=began, opened=began)
+        self.cluster.fault("heal")
+
+    def heal_beside_a_slow_link(self):
+        """While central is cut off, far appends 10 MB, which is 20 s of their link. East has it all, and a fast link to central."""
+        for other in "east", "far":
+            self.cluster.fault("split", "central", other)
+        began = time.monotonic()
+        flood = self.start(f"far-f{len(self.processes)}", "far", ["flood", 100, 100])
+        flood.stdin.close()
+        self.await_exits([flood])
+        self.pause(3)
+        self.cluster.fault("heal")
+        healed = time.monotonic()
+        self.pause(15)
+        self.recorder.note("open_path", pairs=[("east", "central"), ("central", "east")], since=began, opened=healed)
 
     # Catch-ups. The splits are long enough for records to be packed and bundled. Nothing here is timed.
 
