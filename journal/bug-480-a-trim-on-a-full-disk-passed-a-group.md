@@ -12,4 +12,4 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 
 **The cost.** Such a trim takes 2 s longer. It fails while a region is reached only through another, or has written what the disk has no room for ([BUG-483](bug-483-a-full-disk-cannot-hear-from-a-region.md)).
 
-**What is left.** This is no round trip. An offer that spends over a second on its way can miss a group that began just before the trim.
+**Review.** An independent review broke this fix with a link whose queue grows, and replaced it: see [BUG-530](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md). Mutant 730 has replaced 680.

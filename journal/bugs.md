@@ -777,7 +777,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-480, high.** [A trim behind a snapshot on a full disk passed a group beyond a split](bug-480-a-trim-on-a-full-disk-passed-a-group.md).
 - **BUG-481, medium.** [A trim behind a snapshot passed an expired group that could still go on](bug-481-a-trim-passed-an-expired-groups-last-plan.md).
 - **BUG-482, medium.** [A Python state machine stopped trimming in silence](bug-482-python-hid-a-blocked-trim.md).
-- **BUG-483, medium, open.** [A trim behind a snapshot cannot free a disk that has no room for another region's backlog](bug-483-a-full-disk-cannot-hear-from-a-region.md).
+- **BUG-483, medium, open.** [A trim behind a snapshot cannot free a full disk if there is another region](bug-483-a-full-disk-cannot-hear-from-a-region.md).
 - **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
 - **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).
 - **BUG-334, critical** (open). [Snapshots and groups are often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
@@ -801,3 +801,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-491, critical.** [A copy from before an upgrade was taken for the bucket](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
 - **BUG-492, high.** [A good verdict on the bucket outlived an overrule](bug-492-a-good-verdict-outlived-an-overrule.md).
 - **BUG-493, high.** [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).
+- **BUG-530, high.** [A trim on a full disk trusted a late offer, and passed a group](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md).

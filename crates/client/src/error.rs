@@ -575,7 +575,7 @@ pub enum SnapshotError {
     GroupForbidden(String),
     #[error(
         "no entry was trimmed, since {0} has not been heard from and may have a consumer group that needs it; \
-         try again, or see `sennit status`"
+         try again, or see `sennit status` for a split or a full disk"
     )]
     RegionUnheard(String),
 }

@@ -3,13 +3,13 @@
 //! Every lane of a region logs each admission. So once the copy of each of its streams ends in a record that has admitted
 //! one of our entries, the copies have all that the region wrote before that. It remains to admit them here.
 //!
-//! A full disk takes no entry to send round. Then we wait until a split would have been noticed, and take each region's
-//! own word for where its streams end.
+//! A full disk takes no entry to send round, and nothing else shows that a region's word is recent. So a full region can
+//! only learn that the others are retired.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{CopyReport, Epoch, Lane, Origin, Report, Time};
+use sennit_wire::{Epoch, Lane, Origin, Report, Time};
 
 use super::view::View;
 use super::{GatherReports, OpContext, Operation};
@@ -18,11 +18,8 @@ use super::{GatherReports, OpContext, Operation};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// A node drops a source that has been silent for less than this, so one that it still has was heard since.
-const SPLIT_NOTICED_AFTER: Duration = Duration::from_secs(2);
-
-/// Ends once readers here can get all that each other region had written when it admitted a local epoch, or without
-/// one, when this began. Retired regions are not waited for. It fails with the name of one that was not heard from in time.
+/// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
+/// regions are not waited for. It fails with the name of one that was not heard from in time, or at once without an epoch.
 pub struct HearFromRegions {
     /// It must have an entry, since an empty epoch may never be admitted.
     since: Option<Epoch>,
@@ -42,20 +39,6 @@ impl HearFromRegions {
         Self { since, began_at: None, answers, heard, reports, due_at: Time::default(), is_asking: false }
     }
 
-    fn first_pause(&self) -> Duration {
-        if self.since.is_some() { Duration::ZERO } else { SPLIT_NOTICED_AFTER }
-    }
-
-    /// The newest epoch with an entry in the region's answer, if this copy shows one.
-    fn answer_in(&self, copy: &CopyReport, view: &View) -> Option<Epoch> {
-        match self.since {
-            Some(since) => (copy.tip.deps[view.origin] >= since).then_some(copy.tip.newest_entry),
-            None => (copy.source == Some(copy.origin)
-                && copy.offered.position.index >= copy.tip.position.index)
-                .then_some(copy.offered.newest_entry),
-        }
-    }
-
     fn first_unheard(&self, view: &View) -> Option<Origin> {
         (0..view.origins).map(Origin).find(|origin| *origin != view.origin && !self.heard.contains(origin))
     }
@@ -64,12 +47,12 @@ impl HearFromRegions {
         if reports.iter().flat_map(|it| &it.regions).any(|region| region.origin == origin && region.retired) {
             return true;
         }
+        let Some(since) = self.since else { return false };
         let replicas =
             |lane: Lane| reports.iter().flat_map(|it| &it.replicas).filter(move |it| it.lane == lane);
         let answer_of = |lane| {
             let copies = replicas(lane).flat_map(|replica| &replica.copies).filter(|it| it.origin == origin);
-            let answers = copies.filter_map(|copy| self.answer_in(copy, view));
-            if self.since.is_some() { answers.min() } else { answers.max() }
+            copies.filter(|it| it.tip.deps[view.origin] >= since).map(|it| it.tip.newest_entry).min()
         };
         let newest =
             view.layout.all_lanes().try_fold(Epoch(0), |newest, lane| Some(answer_of(lane)?.max(newest)));
@@ -87,7 +70,6 @@ impl Operation for HearFromRegions {
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         let began_at = *self.began_at.get_or_insert(ctx.now);
-        self.due_at = self.due_at.max(began_at + self.first_pause());
         while self.first_unheard(ctx.view).is_some() {
             if !self.is_asking {
                 ctx.has_come(self.due_at).then_some(())?;
@@ -107,15 +89,14 @@ impl Operation for HearFromRegions {
                     self.heard.push(origin);
                 }
             }
+            if self.since.is_none() {
+                return Some(self.timeout_error(ctx));
+            }
         }
         Some(Ok(()))
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         self.first_unheard(ctx.view).map_or(Ok(()), |origin| Err(ctx.view.region_name(origin)))
-    }
-
-    fn time_allowed(&self, timeout: Duration) -> Duration {
-        timeout.saturating_add(self.first_pause())
     }
 }
