@@ -112,9 +112,15 @@ async fn a_small_topic_that_is_kept_forever_does_not_keep_its_lane_on_disk() {
     })
     .await;
     let ledger = rig.client(EAST).create_topic_with("ledger", 6, Retain::Forever).await.unwrap();
+    // Those of the entries from round 50 on. The entries of one record have one time.
+    let mut times = Vec::new();
     for round in 0..60 {
         rig.client(EAST).session().append(ledger.shard(round % 6).unwrap(), "x").await.unwrap();
         pour(&rig, EAST, 1).await.unwrap();
+        if round == 53 {
+            let entries = rig.shell.run("read --shard 1 --last 256 --json").await.json();
+            times.extend(entries.iter().map(|entry| entry["time"].clone()));
+        }
     }
     until("the disks to shrink", async || largest_disk_bytes(&rig, EAST) <= 14 * MIB).await;
     for node in rig.nodes(EAST) {
@@ -125,7 +131,15 @@ async fn a_small_topic_that_is_kept_forever_does_not_keep_its_lane_on_disk() {
     assert_eq!(data(&rig, "--topic ledger").await, "x".repeat(60));
     rig.shell.run("read --shard 1").await.fails(1, "retention");
     let left = rig.shell.run("read --shard 1 --topic ledger --from oldest --json").await.json().len();
-    assert!((60 + 8 * 62..60 + 14 * 64).contains(&left), "{left} entries are left");
+    // An entry may go once 8 MiB follow it, counting its own record. That has 32 of these at most. One more
+    // entry allows for the rest of the log.
+    let newest_gone = (60 + 10 * 64usize).saturating_sub(left + 1);
+    let own_record = times.iter().take(newest_gone + 1).filter(|it| Some(*it) == times.get(newest_gone));
+    let own_record = own_record.count().min(32);
+    assert!(
+        (60 + 8 * 64 - 1 - own_record..60 + 14 * 64).contains(&left),
+        "{left} entries are left, after a record of {own_record}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
