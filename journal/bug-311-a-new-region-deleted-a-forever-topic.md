@@ -17,4 +17,6 @@ We did not send the catalogue with the missed trim. That is up to 10,000 definit
 
 **The cost.** A new region holds all that it copies until it has caught up with every other region, or the missing one is retired.
 
-**What is left.** Until then, it may not find a topic by name. If every other region is destroyed and retired before it has their topics, it treats the entries of unknown topics as its own settings say.
+**What is left.** Until then, it may not find a topic by name.
+
+**Review.** An independent review retired the old region before the new one had its topics, and the entries went ([BUG-501](bug-501-a-new-region-outlived-those-that-knew-its-topics.md)).

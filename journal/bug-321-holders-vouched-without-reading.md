@@ -15,3 +15,5 @@ the request answers the next. A release is of about 16 MiB at most, so that it c
 **The cost.** Every holder reads each byte that is released, ahead of compaction and unpaced. Releases take longer, as in a drain. Neither was measured. No format changes.
 
 **What is left.** Damage in the minute after a reading goes unnoticed by a voucher. Under frequent restarts the scrub reaches each byte only by chance. A node of 0.3.0 still vouches without reading.
+
+**Review.** An independent review read the fix, and saw its test fail under mutant 521. It found no fault, and wrote no new script.

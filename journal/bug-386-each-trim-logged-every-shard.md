@@ -15,3 +15,5 @@
 **What is left.** With a million shards the region now kept 247 MiB of 256. But a node wrote 469 MB for 49 MB of appends, against 220 MB with 16 shards. The whole map is still in each checkpoint, and in
 the file that is written when a segment is deleted (`open_bug_deleting_a_segment_writes_no_more_for_many_shards`). Any token's flood of entries still expires others' through
 `retain_bytes`, as SECURITY.md says.
+
+**Review.** An independent review saw the test fail under mutant 586. It tried nothing else.

@@ -14,3 +14,5 @@
 **The cost.** A token that may append to a group's log can make it last longer, until somebody sets its retention. If a topic goes from `default` to an age or back, its groups' logs become `forever` at the next join.
 
 **What is left.** Such a token can still move the group's places, or delete the group, as any member can.
+
+**Review.** An independent review created the log with an age in one region, and joined in another. Both ended with `forever`. The test fails under mutant 588.

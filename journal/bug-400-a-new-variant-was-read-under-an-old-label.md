@@ -12,3 +12,5 @@ By reading, a node at version 4 would also have answered such a `CatalogueQuery`
 **The tests.** `a_new_variant_is_not_read_under_an_old_label`, and `no_hostile_input_causes_a_panic_or_a_large_allocation`.
 
 **The cost.** None.
+
+**Review.** An independent review tried nothing against this fix, but for running the tests of formats.

@@ -802,3 +802,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-492, high.** [A good verdict on the bucket outlived an overrule](bug-492-a-good-verdict-outlived-an-overrule.md).
 - **BUG-493, high.** [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).
 - **BUG-530, high.** [A trim on a full disk trusted a late offer, and passed a group](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md).
+- **BUG-500, medium.** [Entries still went after a longer retention was acknowledged](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md).
+- **BUG-501, medium.** [A new region deleted a `forever` topic once the old regions were retired](bug-501-a-new-region-outlived-those-that-knew-its-topics.md).
+- **BUG-502, medium.** [Retention could not free a full disk once another region had created a topic](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md).
+- **BUG-503, low.** [A test of `retain_bytes` assumed records of 16 entries at most](bug-503-a-test-of-retain-bytes-assumed-small-records.md).
+- **BUG-504, medium, open.** [Two changes of retention can still lose entries until an upgrade is finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).

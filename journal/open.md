@@ -6,6 +6,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 None is known that breaks a promise. These can surprise:
 
+- [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
 - A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it hears from a survivor ([why](bug-470-a-retired-region-acknowledged-appends.md), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - BUG-346: a read from a time can skip entries if a lane's head is over five minutes behind the one before (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`).
@@ -18,6 +19,7 @@ None is known that breaks a promise. These can surprise:
 - BUG-320, in part: a record that has failed a read is not tried again until its node restarts, so its last replica calls it lost (`open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`).
 - BUG-345, in part: an SDK's reader from `oldest` has the beginning as its bookmark until it gives an entry or ends, and to resume from that fails as trimmed (`open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark`).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
+- [BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md), in part: a region that is too full to copy another's change of a topic's retention trims nothing by retention until the same change is made there (`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
@@ -59,6 +61,7 @@ None is known that breaks a promise. These can surprise:
 
 ## Doubts
 
+- A new region may take the word of one that was itself still catching up on topics, if every older region is then lost ([BUG-501](bug-501-a-new-region-outlived-those-that-knew-its-topics.md)). That is from reading.
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.

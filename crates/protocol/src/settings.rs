@@ -16,7 +16,7 @@
 use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsRefusal, Stream};
 
 use crate::context::{NodeContext, RangeMap};
-use crate::log::{Log, RecordBuilder};
+use crate::log::{Log, OnCommit, RecordBuilder};
 use crate::messages::{Message, SettingsMessage};
 use crate::state::{Change, RetentionChange};
 use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
@@ -41,12 +41,19 @@ pub(crate) fn set_settings(
                 return None;
             }
             tracing::info!(?wanted, "changing the region's settings");
+            let is_raised =
+                |old: Option<u64>, new: Option<u64>| old.is_some_and(|old| new.is_none_or(|new| old < new));
+            let is_longer = is_raised(present.retain_age_ms, wanted.retain_age_ms)
+                || is_raised(present.retain_bytes, wanted.retain_bytes);
             // A copy has the marker already, and is not mounted if it seems not to.
             if wanted.bucket != present.bucket && !is_bucket_copied {
                 allow_marking(ctx);
             }
             if is_moving && ctx.version() >= 5 {
                 builder.change(ctx, Change::BucketIsNew(!is_bucket_copied));
+            }
+            if is_longer {
+                builder.on_commit(OnCommit::OutwaitLeases(None));
             }
             builder.change(ctx, Change::Settings(Box::new(wanted)));
             resume_retention(ctx, builder);

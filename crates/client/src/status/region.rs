@@ -225,7 +225,7 @@ impl<'a> RegionReports<'a> {
         if let Some(head) = self.epoch_lanes_head().filter(|head| head.is_retention_suspended) {
             let list = if head.settings.has_retention() { &mut problems } else { &mut status.warnings };
             list.push(format!(
-                "{}'s retention is suspended, since its epoch lane may have lost changes; check its settings and its \
+                "{}'s retention is suspended, since its epoch lane may have lost changes or topics; check its settings and its \
                  topics, and then confirm them with `sennit admin set`",
                 self.name
             ));

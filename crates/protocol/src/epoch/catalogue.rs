@@ -121,14 +121,14 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
     }
     let topic = definition.validate().expect("only valid definitions are logged");
     builder.on_commit(OnCommit::SendShardCount(topic, definition.shards));
-    if builder
-        .state
-        .catalogue
-        .topics
-        .get(&topic)
-        .is_some_and(|it| it.definition.retain() != definition.retain())
-    {
+    let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
+    if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit(OnCommit::SendHorizons);
+        if matches!(before, Retain::For(_))
+            || before == Retain::Default && builder.state.settings.has_retention()
+        {
+            builder.on_commit(OnCommit::OutwaitLeases(Some(topic)));
+        }
     }
     builder.write_definition(ctx.now, &definition);
     change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));

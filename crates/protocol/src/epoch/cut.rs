@@ -127,10 +127,11 @@ impl RemoteAdmissions {
         self.known_through
     }
 
-    /// Whether it has read to the end of this node's copy.
+    /// Whether it has read to the end of this node's copy, or as far as it will until more is admitted.
     pub fn has_read_all(&self, ctx: &NodeContext) -> bool {
         ctx.store.tip(Stream { lane: ctx.layout.epoch_lane(), origin: self.origin }).position.index
             < self.next
+            || self.admissions.len() >= WINDOW
     }
 
     pub fn admissions(&self) -> impl Iterator<Item = &Admission> {

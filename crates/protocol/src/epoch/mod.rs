@@ -24,7 +24,7 @@ use sennit_wire::{EpochVector, Lane, Stream};
 pub(crate) use self::advancer::EpochAdvancer;
 pub(crate) use self::catalogue::{create_topic, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
-pub(crate) use self::remote_topics::send_catalogued;
+pub(crate) use self::remote_topics::{send_catalogued, send_retentions};
 use crate::context::NodeContext;
 use crate::log::Log;
 use crate::messages::LaneProgress;

@@ -9,20 +9,22 @@
 //!
 //! A region's log shows such a moment where it admits the epoch in which the check began. That needs no direct link. An
 //! idle region admits nothing, and a full disk copies nothing, so each is also asked how far its log must be read.
+//! If that is too far, it is asked for its topics' retentions, since those may matter to nothing that is here.
 //!
 //! A region that joined after a trim of an epoch lane has missed definitions. Every other region logs its topics again
 //! before it admits any epoch of the new one. So the new one deletes nothing until it has read as far as such an admission.
+//! If all that could have told it are retired first, it suspends retention, and the operator must say what to keep.
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, EpochVector, Origin};
+use sennit_wire::{Epoch, EpochVector, Origin, Retain, TopicId};
 
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{HeadMessage, HeadTime};
-use crate::state::{Change, LoggedAt, RetentionChange};
-use crate::timeouts::{RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
+use crate::state::{Catalogue, Change, LoggedAt, RetentionChange};
+use crate::timeouts::{RETENTION_RESEND_INTERVAL, RETENTIONS_QUERY_INTERVAL, TRIM_INTERVAL};
 
 #[derive(Debug, Default)]
 pub(super) struct RemoteTopics {
@@ -54,15 +56,34 @@ impl RemoteTopics {
     ) -> Option<EpochVector> {
         let living: Vec<_> = remotes.iter().filter(|it| !ctx.map.retired.contains(&it.origin())).collect();
         let is_merged = remotes.iter().all(|it| it.definitions.is_empty());
-        let has_missed = builder.state.retention.trims.values().any(|point| point.regions <= ctx.origin.0);
-        let has_read_them = match living.is_empty() {
-            // With no survivor to log them again, all that there is to know is in the copies here.
-            true => remotes.iter().all(|it| it.has_read_all(ctx)),
-            false => living.iter().all(|it| it.read_deps[ctx.origin] > Epoch(0)),
+        // How many regions there were at the last trim that this one missed. Only those are sure to have the topics.
+        let points = builder.state.retention.trims.values().map(|point| point.regions);
+        let witnesses = points.filter(|regions| *regions <= ctx.origin.0).max();
+        let is_witness = |it: &RemoteAdmissions| witnesses.is_some_and(|count| it.origin().0 < count);
+        let is_read = |it: &RemoteAdmissions| it.read_deps[ctx.origin] > Epoch(0);
+        let is_committed = is_merged && self.logged_at.is_none_or(|at| builder.has_committed(ctx, at));
+        self.has_old_topics |= is_committed
+            && living.iter().all(|it| is_read(it))
+            && remotes.iter().any(|it| is_witness(it) && is_read(it));
+        // No check passes their entries before their topics are known, so one that has spares later heads the wait.
+        let is_checked = |checked: &EpochVector| {
+            remotes.iter().any(|it| is_witness(it) && checked[it.origin()] > Epoch(0))
         };
-        self.has_old_topics |=
-            has_read_them && is_merged && self.logged_at.is_none_or(|at| builder.has_committed(ctx, at));
-        if has_missed && !self.has_old_topics {
+        if witnesses.is_some() && !self.has_old_topics && !is_checked(&log.state.retention.checked) {
+            let is_spent = |it: &RemoteAdmissions| {
+                ctx.map.retired.contains(&it.origin()) && it.has_read_all(ctx) && !is_read(it)
+            };
+            if ctx.version() >= 5
+                && remotes.iter().filter(|it| is_witness(it)).all(is_spent)
+                && !is_checked(&builder.state.retention.checked)
+            {
+                tracing::warn!("retention is suspended, since topics of retired regions may be unknown");
+                builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));
+                // The operator's word stands in for the first check.
+                let mut first = EpochVector::default();
+                first[Origin(0)] = Epoch(1);
+                builder.change(ctx, Change::Retention(Box::new(RetentionChange::Checked(first))));
+            }
             return None;
         }
         let shipped = RemoteRegions::shipped(ctx);
@@ -98,6 +119,14 @@ impl RemoteTopics {
                 let query = HeadMessage::CatalogueQuery(ctx.origin, check.began);
                 ctx.send_to_remote_head(remote.origin(), ctx.layout.epoch_lane(), query);
             }
+            // Until it has read an admission of its own epochs, a new region may have entries of unknown topics.
+            if answer.is_some_and(|epoch| *epoch > remote.known_through())
+                && remote.read_deps[ctx.origin] > Epoch(0)
+                && ctx.is_period_start(RETENTIONS_QUERY_INTERVAL)
+            {
+                let query = HeadMessage::RetentionsQuery(ctx.origin, check.began);
+                ctx.send_to_remote_head(remote.origin(), ctx.layout.epoch_lane(), query);
+            }
         }
         // It follows the topics in the log, so whoever has it has them.
         if let Some(check) = self.check.take_if(|_| is_done) {
@@ -110,6 +139,32 @@ impl RemoteTopics {
             check.answers.entry(region).or_insert(newest_definition);
         }
     }
+
+    /// The rest of that region's log need not be read if it can lengthen nothing. An unknown topic has no entries here.
+    pub fn handle_retentions(
+        &mut self,
+        ours: &Catalogue,
+        region: Origin,
+        asked: HeadTime,
+        theirs: &[(TopicId, Retain)],
+    ) {
+        let is_kept = |(topic, retain): &(TopicId, Retain)| {
+            ours.topics
+                .get(topic)
+                .is_none_or(|it| [*retain, Retain::Forever].contains(&it.definition.retain()))
+        };
+        if let Some(check) = self.check.as_mut().filter(|check| check.began == asked)
+            && theirs.iter().all(is_kept)
+        {
+            check.answers.insert(region, Epoch(0));
+        }
+    }
+}
+
+pub(crate) fn send_retentions(ctx: &mut NodeContext, log: &Log, to: Origin, asked: HeadTime) {
+    let (region, lane) = (ctx.origin, ctx.layout.epoch_lane());
+    let topics = log.state.catalogue.topics.iter().map(|(id, it)| (*id, it.definition.retain())).collect();
+    ctx.send_to_remote_head(to, lane, HeadMessage::Retentions { region, asked, topics });
 }
 
 /// Answers another region's query. The epoch lane's only entries are definitions.

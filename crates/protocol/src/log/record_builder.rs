@@ -46,6 +46,10 @@ pub(crate) enum OnCommit {
     SendShardCount(TopicId, u32),
     /// Tell every lane what a changed retention lets go of.
     SendHorizons,
+    /// Lanes may go on deleting under the retention that this record replaces, until their leases end. None is the region's.
+    OutwaitLeases(Option<TopicId>),
+    /// Say that a retention is in force, once those leases have ended.
+    ConfirmRetention(Option<TopicId>, ConnectionId, Response),
 }
 
 impl OnCommit {

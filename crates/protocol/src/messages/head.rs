@@ -1,6 +1,6 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
-use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, TopicId, Wire};
+use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Retain, Stamp, TopicId, Wire};
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
@@ -35,6 +35,12 @@ pub enum HeadMessage {
     /// The answer: the newest epoch in which the region has logged a topic.
     #[wire(since = 5)]
     Catalogued { region: Origin, asked: HeadTime, newest_definition: Epoch },
+    /// From an epoch lane that has yet to read so far, perhaps because its disks are full.
+    #[wire(since = 5)]
+    RetentionsQuery(Origin, HeadTime),
+    /// The answer: every topic of the region.
+    #[wire(since = 5)]
+    Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, Retain)> },
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

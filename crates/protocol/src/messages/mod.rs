@@ -101,7 +101,11 @@ impl PeerMessage {
             | Message::Shipping(_)
             | Message::Head(
                 _,
-                HeadMessage::Copied(..) | HeadMessage::CatalogueQuery(..) | HeadMessage::Catalogued { .. },
+                HeadMessage::Copied(..)
+                | HeadMessage::CatalogueQuery(..)
+                | HeadMessage::Catalogued { .. }
+                | HeadMessage::RetentionsQuery(..)
+                | HeadMessage::Retentions { .. },
             ) => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)

@@ -11,6 +11,7 @@
 //! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
 
 mod cutoffs;
+mod old_leases;
 mod policy;
 mod size;
 
@@ -26,6 +27,7 @@ use sennit_wire::{
 
 use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
+pub(crate) use self::old_leases::OldLeases;
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::size::measure;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, place_at};

@@ -7,6 +7,7 @@
 //!
 //! A head can miss the news of a change, so horizons are a lease, and say how much was shipped when they were made. What
 //! such a head can still delete was therefore free to go before the change, and it can do so only for [`HORIZONS_LEASE`].
+//! The change is [not acknowledged](super::old_leases) until then.
 
 use sennit_wire::{EpochVector, Generation, Time};
 
