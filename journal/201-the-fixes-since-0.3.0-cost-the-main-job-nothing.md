@@ -1,0 +1,16 @@
+# The first fixes since 0.3.0 cost the main job nothing that we could measure
+
+2027-01-02. Status: a measurement, to be repeated on the release's code. Before is be846a7, and after is 9455c15, which lacks the last few fixes of that day.
+Repeat with `sennit bench testing/workloads/kestrel.toml --duration 20 --rate 500000 --dir /dev/shm/kestrel`.
+
+Release builds ran in turn, three times each, on 32 cores that ran nothing else. Each cell is the median, with the range.
+
+| | Before | After |
+|---|--:|--:|
+| Servers' CPU-seconds for a million appends | 13.3 (13.2 to 16.1) | 12.7 (12.6 to 14.1) |
+| Append p99, ms | 8.7 (8.6 to 13.1) | 8.6 (8.5 to 8.9) |
+| Atomic append p99, ms | 19.2 (18.9 to 27.8) | 18.7 (18.3 to 19.7) |
+| Remote delivery p99, ms | 123 (123 to 146) | 122 (122 to 124) |
+
+The ranges overlap, so this shows no gain either. The job has no bucket, no fault and few writers. It says nothing of the fixes' costs to uploads, to the release of surplus copies, or to lanes with over 4,096 writers.
+Each bug's entry lists its costs in availability and in formats.
