@@ -17,3 +17,5 @@ would be wrong for as long. An exact search would need the highest time so far i
 **Cost.** After a head with a fast clock, the lane's entries all have one time until the next head's clock has passed it. Meanwhile `status` understates that lane's lag.
 
 **What is left.** Clocks that differ by over five minutes (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`), and records that 0.3 wrote.
+
+**Review.** An independent review saw the test fail with mutant 546, and found the seeds' new excuse narrower than the old. It found no other case by reading.

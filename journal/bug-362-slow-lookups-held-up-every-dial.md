@@ -16,3 +16,6 @@ found, and waits only if there have never been any. Each client has its own reso
 **Cost.** After a name has moved, the dials until its next lookup ends go to the old address. A name that no longer resolves keeps its last address, where the callee's identity is still checked.
 
 **What is left.** A lookup that never returns leaves its name at the last address until the process restarts. The system's resolver has timeouts of its own.
+
+**Review.** An independent review reran both cases on real processes. With names that time out, the fix held. With slow names one heal took 17 s, on a machine with far more work than cores, and the
+next took 1.1 s. The slow one was not traced.

@@ -24,3 +24,5 @@ We did not have the controller move the lane, since a region of three nodes has 
 
 **What is left.** Only a lane's members pull for it. If none of them can reach a replica of that lane in any region that has the records, entries wait, though another node has a link.
 With `replicas = 1` one cut node is enough for that (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
+
+**Review.** An independent review reran the case on real processes, where it no longer shows, and compared the simulator's new excuse with the old: it excuses a subset of the same cuts.

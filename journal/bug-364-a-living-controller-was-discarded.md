@@ -26,3 +26,7 @@ The times here grow with `failure_timeout`.
 
 **What is left.** A hung disk together with the loss of the controller's majority still needs `exclude` or `exclude_after`, as a dead node does. An abandoned founding's disk that
 has an uncommitted entry is still another history, for an operator to judge, since that entry may have been acknowledged.
+
+**Review.** An independent review put an abandoned founding's disk in one or two nodes, of a serving region and of a stopped one, and cut the power at each step of dropping it, in 400 seeds.
+Nothing was lost (`a_power_cut_while_a_founding_is_dropped_loses_nothing` keeps some). By reading, the promise that is lowered is safe: a controller needs two rounds from one process, and the second
+raises it. On real processes with a hung fsync, `admin exclude` had regions of three and five nodes serving in 0.2 s, and the node rejoined when its disk did. The order's check was too lax ([BUG-512](bug-512-a-stopped-node-passed-for-a-hung-one.md)).

@@ -25,3 +25,5 @@ outlast an fsync or a complaint:
 readers of an atomic append's other lanes for one.
 
 **What is left.** By reading, a node whose peers' syncs always take over 0.5 s may not get their word in time to release a surplus copy, and so keeps it.
+
+**Review.** An independent review ran contending atomic appends with a `failure_timeout` of 10 s, on disks that took up to 1.3 s to sync, and the fix held. It did not test the doubt about surplus copies.

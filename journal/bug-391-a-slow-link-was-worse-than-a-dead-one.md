@@ -13,7 +13,10 @@ records (`shipping/detour.rs`). It goes back after 10 s, or at once if that is n
 **Tests.** `a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/slow_heals.rs`, and mutant 591.
 
 **Cost.** A region's entries depend on all that it has admitted, so a region that is slow by every path now gets its neighbours' entries no sooner than the backlog that they depend on.
-If a region's own link is the limit, each gateway tries a detour about every 12 s, and what was on its way then crosses twice. That has not been measured. `Copied` between epoch lanes is no longer sent, and is ignored.
+If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. `Copied` between epoch lanes is no longer sent, and is ignored.
 
 **What is left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
 With two regions there is no way round, even if only one node's link loses its records.
+
+**Review.** An independent review drained backlogs over six kinds of link. Where a region's own link was the limit, detours made a catch-up up to three times as long ([BUG-510](bug-510-detours-filled-a-thin-link-with-repeats.md)).
+One node's link that loses its records, with two regions, now has a test (`open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`).

@@ -19,3 +19,5 @@ Sixteen feeds kept 4 to 8 s queued. A restart wasted all that was queued for tha
 **Cost.** After a stall of over a second in a catch-up, a feed has a smaller window for one round trip. No format changed.
 
 **What is left.** A catch-up on full links still delays local delivery by about a second: `open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`.
+
+**Review.** An independent review found that the window also shrank for a delay that was no queue of its own ([BUG-511](bug-511-a-long-round-trip-was-taken-for-a-queue.md)), and that each change of source added to it ([BUG-510](bug-510-detours-filled-a-thin-link-with-repeats.md)).

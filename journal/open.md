@@ -16,6 +16,8 @@ None is known that breaks a promise. These can surprise:
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
+- BUG-391, in part: with two regions, remote entries stop if a gateway's link carries small messages and loses large ones (`open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
+- BUG-511, in part: if other traffic delays records by over a second, and not small messages, a catch-up is six times as long (`open_bug_a_delay_that_only_records_have_does_not_slow_a_catch_up`).
 - BUG-320, in part: a record that has failed a read is not tried again until its node restarts, so its last replica calls it lost (`open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`).
 - BUG-345, in part: an SDK's reader from `oldest` has the beginning as its bookmark until it gives an entry or ends, and to resume from that fails as trimmed (`open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark`).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).

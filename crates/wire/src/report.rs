@@ -36,6 +36,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether the node answers clients, but cannot write its promise to a new controller, and so awaits itself.
+    pub fn is_disk_hung(&self) -> bool {
+        self.controller.awaited.contains(&self.node) && self.disk.busy_ms >= 1000
+    }
+
     /// The age of the oldest entry on this node's lanes that another region is not known to have admitted.
     pub fn lag_ms(&self, to: Origin) -> u64 {
         let Some(region) = self.regions.iter().find(|region| region.origin == to) else { return 0 };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sennit::AppendError;
+use sennit::machine::RunAdminCommand;
 use sennit_sim::{Death, Party, SessionId, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stamp};
 
@@ -157,4 +158,59 @@ fn two_nodes_do_not_duel_to_form_a_controller() {
         world.delay_syncs(node, SECOND / 10);
     }
     assert!(world.run_at_most(30 * SECOND, |world| is_serving(world, Lane(0))), "{}", world.status());
+}
+
+/// Whether `sennit admin exclude` would give the order.
+fn may_exclude(world: &World, node: NodeId) -> bool {
+    let report = world.server(node).unwrap().report();
+    let reports = [(report.routes.nodes[usize::from(node.0)].clone(), Some(report))];
+    RunAdminCommand::check(AdminCommand::Exclude(node), &reports).is_ok()
+}
+
+/// BUG-512. A node that has stopped for another history awaits itself too, but the others hear it and ignore the order.
+#[test]
+fn a_running_node_may_be_excluded_only_if_its_disk_hangs() {
+    let node = NodeId(1);
+    let (mut world, _) = without_a_majority(node, None);
+    world.run_for(10 * SECOND);
+    assert!(may_exclude(&world, node));
+
+    let [mut other, mut world] = [5, 6].map(|seed| World::new(Shape::of(&[3], 1, 1), seed));
+    other.await_health();
+    world.await_health();
+    world.restore(node, other.disk(node));
+    world.start(node);
+    world.run_for(5 * SECOND);
+    assert!(world.server(node).unwrap().report().controller.is_stopped);
+    assert!(!may_exclude(&world, node));
+}
+
+/// BUG-364. The power fails at each step of dropping such a founding, and again afterwards.
+#[test]
+fn a_power_cut_while_a_founding_is_dropped_loses_nothing() {
+    for (seed, changes) in (1..=4).flat_map(|seed| (0..20).map(move |changes| (seed, changes))) {
+        let mut world = World::new(Shape::of(&[3], 2, 2), seed);
+        let nodes = world.nodes_of(EAST);
+        world.drop_messages(|it| it.replication().is_some());
+        world.run_for(SECOND);
+        let abandoned = world.disk(nodes[0]).clone();
+        world.clear_filter();
+        nodes.iter().for_each(|node| world.wipe(*node));
+        nodes.iter().for_each(|node| world.start(*node));
+        world.await_health();
+        let session = world.new_session(EAST);
+        let written = world.append_in_turn(session, 0, 5);
+        nodes.iter().for_each(|node| world.crash(*node));
+        world.restore(nodes[0], &abandoned);
+        nodes.iter().for_each(|node| world.start(*node));
+        world.arm_crash(nodes[0], changes, Death::PowerLoss);
+        world.run_until("the crash", |world| world.server(nodes[0]).is_none());
+        world.start(nodes[0]);
+        world.await_health();
+        nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+        nodes.iter().for_each(|node| world.start(*node));
+        world.await_health();
+        assert_eq!(world.replay(EAST, &[0]), written, "seed {seed}, after {changes} changes");
+        world.finish();
+    }
 }

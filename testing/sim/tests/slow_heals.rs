@@ -8,7 +8,7 @@ use std::time::Duration;
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_sim::{AppendId, Death, Fate, Message, Party, ReaderId, Shape, World};
-use sennit_wire::{Origin, Time, Wire};
+use sennit_wire::{Lane, Origin, Time, Wire};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -211,4 +211,80 @@ fn open_bug_entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent() {
     });
     println!("{times:?}");
     assert!(times.iter().all(|took| *took < Duration::from_secs(1)), "entries flowed after {times:?}");
+}
+
+/// How many seconds the last region takes to get a backlog of 30 MB from east, once `fate` decides for the messages that
+/// it is sent by other regions. That is given each one's size, if it is bulk, and the time.
+fn drain_s(shape: Shape, mut fate: impl FnMut(Option<usize>, Time) -> Fate + 'static) -> f64 {
+    const ENTRIES: usize = 3000;
+    let mut world = World::healthy(shape);
+    let (session, last) = (world.new_session(EAST), *world.regions().last().unwrap());
+    let shards = Vec::from_iter(0..16);
+    world.isolate(last);
+    for shard in shards.iter().cycle().take(ENTRIES) {
+        world.append_sized(session, &[*shard], 10_000);
+        world.run_for(ms(2));
+    }
+    world.run_for(ms(1000));
+    let inside = Vec::from_iter(world.nodes_of(last).into_iter().map(Party::Node));
+    let now = Rc::new(Cell::new(world.now()));
+    let clock = now.clone();
+    world.filter(move |envelope| match &envelope.message {
+        Message::Peer(it) if inside.contains(&envelope.to) && !inside.contains(&envelope.from) => {
+            fate((it.channel() == Channel::Bulk).then(|| it.to_bytes().len()), clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    let (tail, healed) = (Tail::new(&mut world, last, &shards), world.now());
+    world.mend_all();
+    while world.reading(tail.reader).delivered.len() < ENTRIES && world.step(healed + ms(120_000)) {
+        now.set(world.now());
+    }
+    (world.now() - healed).as_secs_f64()
+}
+
+/// BUG-510. Far's own link carries 1 MB/s, so no detour can help. Each one added a window to what was queued.
+#[test]
+fn detours_do_not_fill_a_regions_own_thin_link_with_repeats() {
+    for lanes in [1, 16] {
+        let mut free_at = Time(0);
+        let took_s = drain_s(Shape::of(&[3, 3, 3], lanes, 16), move |bulk_bytes, now| {
+            let Some(bytes) = bulk_bytes else { return Fate::Deliver };
+            free_at = free_at.max(now) + Duration::from_secs_f64(bytes as f64 / 1e6);
+            Fate::Delay(free_at - now)
+        });
+        println!("{lanes} lanes took {took_s:.1} s");
+        assert!(took_s < 55.0, "{lanes} lanes took {took_s:.1} s, where the link needs 30");
+    }
+}
+
+/// BUG-511. Every grant took over a second, however small, so the window kept shrinking.
+#[test]
+fn a_long_round_trip_is_not_taken_for_a_queue() {
+    let took_s = drain_s(Shape::of(&[3, 3], 1, 16), |_, _| Fate::Delay(ms(1000)));
+    println!("it took {took_s:.1} s");
+    assert!(took_s < 12.0, "it took {took_s:.1} s, on a link with no limit");
+}
+
+/// Records wait for a second behind other traffic, and small messages do not.
+#[test]
+#[ignore = "open bug: BUG-511"]
+fn open_bug_a_delay_that_only_records_have_does_not_slow_a_catch_up() {
+    let fate = |bulk_bytes: Option<usize>, _| bulk_bytes.map_or(Fate::Deliver, |_| Fate::Delay(ms(1000)));
+    let took_s = drain_s(Shape::of(&[3, 3], 1, 16), fate);
+    assert!(took_s < 12.0, "it took {took_s:.1} s, on a link with no limit");
+}
+
+/// One node's link loses large messages, as a tunnel with the wrong MTU does. Its lanes' other members have whole links.
+#[test]
+#[ignore = "open bug: BUG-391"]
+fn open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    let gateway = Party::Node(world.replicas(CENTRAL, Lane(0))[1]);
+    world.drop_messages(move |it| it.shipment().is_some() && east.contains(&it.from) && it.to == gateway);
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+    tail.sent.insert(world.append(session, &[0]), world.now());
+    world.run_for(ms(30_000));
+    assert_eq!(tail.lag(&world), Duration::ZERO, "the entry has not arrived");
 }

@@ -72,12 +72,7 @@ impl RunAdminCommand {
             {
                 Err(OrderError::NodeIsForgotten)
             }
-            // A node whose disk hangs answers clients, but can give no promise, and so awaits itself.
-            AdminCommand::Exclude(node)
-                if reports().any(|it| it.node == node && it.controller.awaited.contains(&node)) =>
-            {
-                Ok(())
-            }
+            AdminCommand::Exclude(node) if reports().any(|it| it.node == node && it.is_disk_hung()) => Ok(()),
             AdminCommand::Forget(node) | AdminCommand::Exclude(node)
                 if !is_forgotten(node) && reports().any(|report| report.node == node) =>
             {

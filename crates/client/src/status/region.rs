@@ -164,9 +164,7 @@ impl<'a> RegionReports<'a> {
             } else if node.disk_full {
                 status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
             }
-            if let Some(report) = report.as_ref().filter(|it| it.controller.awaited.contains(&it.node))
-                && report.disk.busy_ms >= 1000
-            {
+            if let Some(report) = report.as_ref().filter(|it| it.is_disk_hung()) {
                 let seconds = report.disk.busy_ms / 1000;
                 problems.push(format!("{}'s disk has not finished a write for {seconds} s", node.name));
             }

@@ -27,7 +27,6 @@ const FULL_DRAFT_BYTES: usize = 512 << 10;
 /// About what a change or a reply weighs, so that drafts without payloads are bounded too.
 const BOOKKEEPING_BYTES: usize = 64;
 
-/// Something to do once the record that it waits with is committed.
 /// The time of a stream's next record. A read from a time bisects the records, so their times must not go back when a
 /// head with a slower clock takes over.
 pub(crate) fn record_time_ms(last_ms: u64, wall_ms: u64) -> u64 {
@@ -35,6 +34,7 @@ pub(crate) fn record_time_ms(last_ms: u64, wall_ms: u64) -> u64 {
     if is_credible { wall_ms.max(last_ms) } else { wall_ms }
 }
 
+/// Something to do once the record that it waits with is committed.
 #[derive(Debug)]
 pub(crate) enum OnCommit {
     Respond(ConnectionId, Response),

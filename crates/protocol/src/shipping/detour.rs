@@ -3,9 +3,11 @@
 //! Signal: in [`DETOUR_WINDOW`], under half of the records that the source had offered arrived, at under [`FAST_BYTES`].
 //! Begin:  the gateway pulls from the first other region that says that it has the records.
 //! End:    after [`SOURCE_RECONSIDER_INTERVAL`], or as soon as that proves no faster. The fault may be in this region's own
-//!         link, and each change sends some records twice, so it then waits as long before it tries again.
+//!         link, and each change sends some records twice, so it then waits before it tries again, twice as long each time.
 //!
 //! See journal/bug-391.
+
+use std::time::Duration;
 
 use sennit_wire::{Index, Origin, Stream, Time};
 
@@ -16,14 +18,42 @@ use crate::timeouts::{DETOUR_WINDOW, SOURCE_RECONSIDER_INTERVAL};
 /// A feed that takes this much in a window is left alone. A large backlog drains best from its origin, which has bundled it.
 const FAST_BYTES: u64 = 4 << 20;
 
+/// The wait after a detour that failed is doubled at most this often.
+const MAX_DOUBLINGS: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Detour {
     window: Option<Window>,
-    /// What the usual source delivered in its last window, if that was too little.
-    slow_bytes: Option<u64>,
-    /// The source in use instead, and since when.
-    taken: Option<(Source, Time)>,
+    /// What the usual source has delivered since it became too slow.
+    usual: Delivered,
+    taken: Option<Taken>,
+    /// How many have failed since the usual source last kept up.
+    failures: u32,
     retry_at: Time,
+}
+
+/// The source in use instead of the usual one.
+struct Taken {
+    source: Source,
+    since: Time,
+    delivered: Delivered,
+}
+
+/// Feeds that share a link get their records in bursts, so one window says little.
+#[derive(Default)]
+struct Delivered {
+    bytes: u64,
+    windows: u64,
+}
+
+impl Delivered {
+    fn add(&mut self, bytes: u64) {
+        (self.bytes, self.windows) = (self.bytes + bytes, self.windows + 1);
+    }
+
+    fn mean_bytes(&self) -> u64 {
+        self.bytes / self.windows.max(1)
+    }
 }
 
 /// The copy as it was when a measurement began.
@@ -37,41 +67,61 @@ struct Window {
 
 impl Detour {
     pub fn source(&self) -> Option<Source> {
-        self.taken.map(|(source, _)| source)
+        self.taken.as_ref().map(|it| it.source)
     }
 
     pub fn is_wanted(&self, now: Time) -> bool {
-        self.slow_bytes.is_some() && self.taken.is_none() && now >= self.retry_at
+        self.usual.windows > 0 && self.taken.is_none() && now >= self.retry_at
     }
 
     pub fn begin(&mut self, now: Time, source: Source) {
-        self.taken = Some((source, now));
+        self.taken = Some(Taken { source, since: now, delivered: Delivered::default() });
     }
 
     pub fn tick(&mut self, ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) {
         let (now, region) = (ctx.now, receiver.source.0);
         let (tip, grown_bytes) = (ctx.store.tip(stream).position.index, ctx.store.grown_bytes(stream));
-        self.taken
-            .take_if(|(source, since)| source.0 != region || now - *since >= SOURCE_RECONSIDER_INTERVAL);
+        self.taken.take_if(|it| now - it.since >= SOURCE_RECONSIDER_INTERVAL);
+        // The gateway has left it for silence. On a full link, that is only its answer queueing.
+        if self.source().is_some_and(|source| source.0 != region) {
+            self.fail(now, 2 * DETOUR_WINDOW);
+        }
         // Records that wait for the disk are no fault of the link.
-        let is_over = |it: &mut Window| it.region != region || tip >= it.offered || receiver.is_ready();
-        if self.window.take_if(is_over).is_some() && self.taken.is_none() {
-            self.slow_bytes = None;
+        let has_kept_up = self.window.take_if(|it| tip >= it.offered || receiver.is_ready()).is_some();
+        self.window.take_if(|it| it.region != region);
+        if has_kept_up {
+            self.handle_kept_up();
         }
         if let Some(window) = self.window.take_if(|it| now - it.began >= DETOUR_WINDOW) {
             let bytes = grown_bytes.saturating_sub(window.grown_bytes);
             let is_slow = tip < window.tip.midpoint(window.offered + 1) && bytes < FAST_BYTES;
-            if self.taken.is_none() {
-                self.slow_bytes = is_slow.then_some(bytes);
-            } else if is_slow && self.slow_bytes.is_some_and(|usual| bytes <= usual + usual / 4) {
-                (self.taken, self.retry_at) = (None, now + SOURCE_RECONSIDER_INTERVAL);
+            if let Some(Taken { delivered, .. }) = &mut self.taken {
+                delivered.add(bytes);
+                if is_slow && delivered.mean_bytes() <= self.usual.mean_bytes() * 5 / 4 {
+                    self.fail(now, SOURCE_RECONSIDER_INTERVAL);
+                }
+            } else if is_slow {
+                self.usual.add(bytes);
+            } else {
+                self.handle_kept_up();
             }
         }
         let offered = receiver.offered.map_or(0, |it| it.position.index);
         if self.window.is_none() && offered > tip && region != ctx.origin {
             self.window = Some(Window { began: now, region, tip, offered, grown_bytes });
-        } else if self.window.is_none() && self.taken.is_none() {
-            self.slow_bytes = None;
+        } else if self.window.is_none() && receiver.is_answered() {
+            self.handle_kept_up();
         }
+    }
+
+    fn handle_kept_up(&mut self) {
+        if self.taken.is_none() {
+            (self.usual, self.failures) = Default::default();
+        }
+    }
+
+    fn fail(&mut self, now: Time, wait: Duration) {
+        (self.taken, self.retry_at) = (None, now + wait * (1 << self.failures.min(MAX_DOUBLINGS)));
+        self.failures += 1;
     }
 }

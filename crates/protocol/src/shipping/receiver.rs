@@ -77,7 +77,7 @@ pub(super) struct MirrorReceiver {
     after: Stamp,
     committed: Option<(GenerationHistory, Index)>,
     /// Messages that have arrived and not been taken, by the index that they follow on from.
-    arrived: BTreeMap<Index, Vec<Record>>,
+    arrived: BTreeMap<Index, Arrived>,
     pub arrived_bytes: u64,
     /// Its first feed id and its newest. It takes the next each time that it starts the feed afresh.
     first_feed_id: u64,
@@ -242,18 +242,20 @@ impl MirrorReceiver {
             self.heard = Some(ctx.now);
         }
         let end = |records: &[Record]| records.last().map_or(0, Record::index);
-        let known = self.arrived.get(&from).map_or(0, |known| end(known)).max(self.next - 1);
+        let known = self.arrived.get(&from).map_or(0, |known| end(&known.records)).max(self.next - 1);
+        let credit_bytes = if feed_id == self.feed_id { weight(&records) } else { 0 };
         if end(&records) <= known {
-            self.taken += weight(&records);
+            self.taken += credit_bytes;
             return;
         }
         if from <= self.next {
             self.loss.handle_next(feed_id != self.feed_id);
         }
         self.arrived_bytes += weight(&records);
-        let repeated = self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
-        self.arrived_bytes -= repeated;
-        self.taken += repeated;
+        if let Some(repeat) = self.arrived.insert(from, Arrived { records, credit_bytes }) {
+            self.arrived_bytes -= weight(&repeat.records);
+            self.taken += repeat.credit_bytes;
+        }
     }
 
     pub fn handle_status(&mut self, now: Time, feed_id: u64, status: FeedStatus) {
@@ -261,6 +263,7 @@ impl MirrorReceiver {
             return;
         }
         self.loss.record_silence(self.silence(now));
+        self.window.record_answer(now);
         self.heard = Some(now);
         match status {
             FeedStatus::Feeding { tip } => self.offered = Some(tip),
@@ -297,7 +300,8 @@ impl MirrorReceiver {
 
     /// The next records in order.
     pub fn take(&mut self, now: Time) -> Option<Vec<Record>> {
-        let (from, records) = self.is_ready().then(|| self.arrived.pop_first())??;
+        let (from, Arrived { records, credit_bytes }) =
+            self.is_ready().then(|| self.arrived.pop_first())??;
         assert!(from <= self.next, "M2: {:?} skipped from {} to {from}", self.feed, self.next);
         let bytes = weight(&records);
         self.arrived_bytes -= bytes;
@@ -305,7 +309,7 @@ impl MirrorReceiver {
             !self.arrived.is_empty() || self.arrived_bytes == 0,
             "B1: a receiver has bytes, and no record"
         );
-        self.taken += bytes;
+        self.taken += credit_bytes;
         self.window.record_taken(now, bytes);
         self.window.time_grant(now, self.taken, self.backlog_bytes > 0);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
@@ -341,6 +345,13 @@ impl MirrorReceiver {
     }
 }
 
+struct Arrived {
+    records: Vec<Record>,
+    /// What they used of the present feed's credit. If an earlier feed's counted, each change of source would add all that
+    /// was on its way to the window, for good.
+    credit_bytes: u64,
+}
+
 /// How much a feed may have on its way.
 ///
 /// It is twice what was lately taken in a quarter of a second. So it grows to fill a long link, and when
@@ -354,7 +365,10 @@ pub(super) struct CreditWindow {
     min_bytes: u64,
     max_bytes: u64,
     timed: Option<Grant>,
-    /// What would have been used up in [`MAX_CREDIT_AGE`], if the last grant took longer.
+    opened: Time,
+    /// How long the first pull's answer took. No window is small enough to save that time.
+    round_trip: Option<Duration>,
+    /// What would have been used up in [`MAX_CREDIT_AGE`], or two round trips, if the last grant took longer.
     limit_bytes: Option<u64>,
 }
 
@@ -376,12 +390,17 @@ impl CreditWindow {
             (share_bytes, MAX_CREDIT_BYTES)
         };
         let max_bytes = if feed.is_backfill { MAX_HISTORY_CREDIT_BYTES } else { max_bytes };
-        Self { taken: RateWindow::new(CREDIT_PERIOD), min_bytes, max_bytes, timed: None, limit_bytes: None }
+        let (taken, opened) = (RateWindow::new(CREDIT_PERIOD), ctx.now);
+        Self { taken, min_bytes, max_bytes, timed: None, opened, round_trip: None, limit_bytes: None }
     }
 
     pub fn bytes(&self) -> u64 {
         let bytes = (2 * self.taken.bytes()).clamp(self.min_bytes, self.max_bytes);
         self.limit_bytes.map_or(bytes, |limit| limit.clamp(MIN_SHARE_CREDIT_BYTES, bytes))
+    }
+
+    fn record_answer(&mut self, now: Time) {
+        self.round_trip.get_or_insert(SOURCE_SILENCE_TIMEOUT.min(now - self.opened));
     }
 
     fn record_grant(&mut self, made: Time, allowed: u64, outstanding_bytes: u64) {
@@ -395,8 +414,9 @@ impl CreditWindow {
             return;
         };
         let (age, is_used_up) = (now - grant.made, taken >= grant.allowed);
-        let share = MAX_CREDIT_AGE.as_secs_f64() / age.max(TICK).as_secs_f64();
-        if age > MAX_CREDIT_AGE || (is_used_up && self.limit_bytes.is_some()) {
+        let max_age = MAX_CREDIT_AGE.max(2 * self.round_trip.unwrap_or_default());
+        let share = max_age.as_secs_f64() / age.max(TICK).as_secs_f64();
+        if age > max_age || (is_used_up && self.limit_bytes.is_some()) {
             self.limit_bytes = Some((grant.outstanding_bytes as f64 * share) as u64);
         }
         if is_used_up {
@@ -419,7 +439,9 @@ impl CreditWindow {
         self.taken.set(CARRIED_CREDIT_BYTES / 4);
     }
 
+    /// The limit is kept too, since the new source's records may have to share the old one's queue.
     pub fn carry_from(&mut self, earlier: &Self) {
+        self.limit_bytes = earlier.limit_bytes;
         self.taken.set(earlier.taken.bytes().min(CARRIED_CREDIT_BYTES / 2));
     }
 
