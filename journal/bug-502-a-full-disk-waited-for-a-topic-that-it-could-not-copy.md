@@ -15,3 +15,5 @@
 **What is left.** If the other region has changed the retention of a topic that the full one knows, all retention there waits, and `status` does not say why. Make the same change there, or trim, or grow the disk
 (`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
 A region's first retention also takes nothing while another region is cut off and not retired.
+
+**Review.** An independent review broke the fix with a retention that was shortened and put back, and mended it: see [BUG-531](bug-531-a-corrected-retention-still-deleted-in-another-region.md).

@@ -17,7 +17,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, EpochVector, Origin, Retain, TopicId};
+use sennit_wire::{Epoch, EpochVector, Origin, Retain, TopicDefinition, TopicId, TopicRetention};
 
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, RemoteRegions};
@@ -146,12 +146,14 @@ impl RemoteTopics {
         ours: &Catalogue,
         region: Origin,
         asked: HeadTime,
-        theirs: &[(TopicId, Retain)],
+        theirs: &[(TopicId, TopicRetention)],
     ) {
-        let is_kept = |(topic, retain): &(TopicId, Retain)| {
-            ours.topics
-                .get(topic)
-                .is_none_or(|it| [*retain, Retain::Forever].contains(&it.definition.retain()))
+        let is_kept = |(topic, retention): &(TopicId, TopicRetention)| {
+            let Some(ours) = ours.topics.get(topic).map(|it| &it.definition) else { return true };
+            let theirs = TopicDefinition { retention: retention.clone(), ..ours.clone() };
+            // Of two unread changes the first may be shorter, and would be in force here until the second was read.
+            let unread = ours.merged(&theirs).retention.revision() - ours.retention.revision();
+            unread <= 1 && [theirs.retain(), Retain::Forever].contains(&ours.retain())
         };
         if let Some(check) = self.check.as_mut().filter(|check| check.began == asked)
             && theirs.iter().all(is_kept)
@@ -163,7 +165,8 @@ impl RemoteTopics {
 
 pub(crate) fn send_retentions(ctx: &mut NodeContext, log: &Log, to: Origin, asked: HeadTime) {
     let (region, lane) = (ctx.origin, ctx.layout.epoch_lane());
-    let topics = log.state.catalogue.topics.iter().map(|(id, it)| (*id, it.definition.retain())).collect();
+    let topics =
+        log.state.catalogue.topics.iter().map(|(id, it)| (*id, it.definition.retention.clone())).collect();
     ctx.send_to_remote_head(to, lane, HeadMessage::Retentions { region, asked, topics });
 }
 

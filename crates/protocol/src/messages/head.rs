@@ -1,6 +1,6 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
-use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Retain, Stamp, TopicId, Wire};
+use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, TopicId, TopicRetention, Wire};
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
@@ -40,7 +40,7 @@ pub enum HeadMessage {
     RetentionsQuery(Origin, HeadTime),
     /// The answer: every topic of the region.
     #[wire(since = 5)]
-    Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, Retain)> },
+    Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, TopicRetention)> },
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

@@ -1,0 +1,13 @@
+# BUG-531: a retention that had been corrected still deleted in another region
+
+2027-01-02. Severity: high (lost data). Status: fixed. It came with the fix of [BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md), and was in no release.
+
+**How it showed.** In the simulator, west gave a `forever` topic the default retention in a split, and then made it `forever` again. After the heal its backlog came slowly, and east deleted the entries that the split had held back. No disk was full.
+
+**The cause.** East asked for west's retentions, found them equal to its own, and so let retention go on without reading west's log. It then read the first change, and applied it before the second had arrived.
+
+**The fix.** The answer has each topic's whole setting, with its counts of changes. A region reads the log first if any topic that it knows has had two changes that it lacks.
+
+**The test.** `a_retention_that_was_shortened_and_put_back_in_a_split_takes_nothing_after_the_heal` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 731.
+
+**The cost.** `Retentions`, which is new in version 5, is a few bytes longer for each topic and region. What is left of BUG-502 is a little wider: after two such changes, making the same change in the full region no longer lets its retention go on. Trim, or grow the disk.
