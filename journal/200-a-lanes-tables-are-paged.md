@@ -20,6 +20,7 @@ We chose the last, since it cannot make deduplication less exact. The first is s
 ## The design
 
 A `PagedMap` keeps its last 4,096 changed rows *open*, in a hash table, or fewer if they are large. The others are *closed*: encoded and sorted, in immutable pages of 3 to 6 KiB.
+Large rows are closed [only gradually](bug-521-each-append-decoded-thousands-of-receipts.md).
 A clone shares the pages. An encoding is a `Rope` that points to them, and only the disk's job or the socket copies it. Decoding slices them out of the message. So each costs one reference count for a page.
 
 The queue of tags is kept in the same way, with only its two ends decoded.

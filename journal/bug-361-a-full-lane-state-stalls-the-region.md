@@ -58,4 +58,10 @@ Each new container is also tested against the plain one that it replaced, down t
    Test: `open_bug_tables_with_a_row_for_each_shard_are_little_work`. Give `ShardStamps` an encoding that lists its pages, decode each when it is first used, encode changed pages a few in each tick, and send `CommitInfo` in parts.
 3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. But with 7,600 names on one lane, or 300 on each of 16, the restarted node
    could not rejoin, and nodes were taken for silent, until `sennit admin finalize`. The region was then healthy within 3 and 35 s. Version 4 has no message that could do better, though a node could convert a state over several steps.
-4. **Some passes are bounded only by a constant or a setting,** for each lane: forgetting writers (`remembered`), shedding receipts, a new head's index of tags (`remembered_tags`), and the 65,536 keys that are not yet in a run.
+4. **Some passes are bounded only by a constant or a setting,** for each lane: forgetting writers (`remembered`), shedding receipts, a new head's index of tags (`remembered_tags`), the 65,536 keys that are not yet in a run, and encoding the receipts of busy writers that have thousands each ([BUG-521](bug-521-each-append-decoded-thousands-of-receipts.md)).
+
+## Review
+
+An independent review found two faults of the fix, both now mended: [repeated parts multiplied](bug-520-repeated-parts-multiplied.md), and [large rows were opened and closed for each append](bug-521-each-append-decoded-thousands-of-receipts.md).
+It found no wrong answer. Three real nodes with `remembered = 256` were taken from 0.3.0 to this version, with a step back, then finalized, through 12 kills and 3 wipes.
+Of 99,137 atomic appends none was lost or doubled, and all 96,351 answers of `was_committed` were right. With 80,000 writers, no lane was taken from a node, and the longest wait was 0.36 s.

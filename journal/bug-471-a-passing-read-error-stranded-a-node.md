@@ -12,3 +12,5 @@ So about ten seconds without a path to a network disk would have left it down un
 **The test.** `a_node_waits_for_a_read_error_at_its_start_to_pass`. Mutant 671 takes the fix out, and fails it.
 
 **The cost.** A node with a lasting error, or a file that it may not read, logs that at once but takes 35 s to exit. It heeds no SIGTERM meanwhile.
+
+**Review.** An independent review, by reading only, found no fault. Each try is the same as a restart, and the service is of `Type=exec`, so systemd does not time the wait out.

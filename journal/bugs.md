@@ -811,3 +811,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-511, low** (partly open). [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
 - **BUG-512, low.** [`admin exclude` took a stopped node for one whose disk hangs](bug-512-a-stopped-node-passed-for-a-hung-one.md).
 - **BUG-531, high.** [A retention that had been corrected still deleted in another region](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
+- **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
+- **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).

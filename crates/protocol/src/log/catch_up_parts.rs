@@ -13,7 +13,8 @@
 //! records and acks pass between them.
 //!
 //! Nothing here has a timer for resending. Whoever needs a catch-up keeps asking for one, and is offered the same again.
-//! It then asks once more for a part that is overdue. See journal/200.
+//! It then asks once more for a part that is overdue, unless other parts are still arriving, which it may be behind.
+//! A repeated part never asks for anything, or else each repeat would cause the next. See journal/200.
 
 use std::collections::BTreeMap;
 
@@ -112,10 +113,13 @@ impl CatchUpParts {
             return request(0);
         };
         let received = incoming.received.as_mut()?;
+        if !bytes.is_empty() {
+            ctx.transfers.record_progress(ctx.now, from);
+        }
+        let silence = ctx.now - ctx.transfers.silent_since(from, incoming.asked);
         if !bytes.is_empty() && offset == received.len() as u64 {
             bytes.pieces().iter().for_each(|piece| received.extend_from_slice(piece));
-            ctx.transfers.record_progress(ctx.now, from);
-        } else if ctx.now - incoming.asked < CATCH_UP_PART_RESEND_DELAY {
+        } else if !bytes.is_empty() || silence < CATCH_UP_PART_RESEND_DELAY {
             return None;
         }
         incoming.asked = ctx.now;

@@ -30,7 +30,7 @@ const PAGE_BYTES: usize = 3 << 10;
 /// What an open row weighs besides its items.
 const ROW_WEIGHT: usize = 16;
 
-/// The most that a table's open rows weigh: 4,096 small ones.
+/// What a table's open rows may weigh before some are closed: 4,096 small ones.
 pub const MAX_OPEN_WEIGHT: usize = 1 << 16;
 
 /// Only a checksum stands between a page and its reader, as with a record's changes.
@@ -39,6 +39,9 @@ pub const SOUND: &str = "a replica writes only valid pages";
 pub trait Row: Wire + Clone {
     /// Whether version 4 encodes it as a page does.
     const IS_UNCHANGED: bool;
+
+    /// About how much weight each call of [`PagedMap::close_beyond`] may close, on average.
+    const CLOSING_RATE: usize = usize::MAX;
 
     /// How many items it takes to encode or clone it.
     fn weight(&self) -> usize;
@@ -51,6 +54,8 @@ pub struct PagedMap<K, V> {
     /// The open rows' keys, in the order that they will be closed.
     order: VecDeque<K>,
     open_weight: usize,
+    /// The weight that has been closed ahead of [`Row::CLOSING_RATE`].
+    closing_debt: usize,
     /// By their first keys. None is empty.
     pages: BTreeMap<K, Bytes>,
 }
@@ -75,7 +80,7 @@ impl<V> Deref for Found<'_, V> {
 impl<K, V> Default for PagedMap<K, V> {
     fn default() -> Self {
         let (open, order, pages) = Default::default();
-        Self { len: 0, open, order, open_weight: 0, pages }
+        Self { len: 0, open, order, open_weight: 0, closing_debt: 0, pages }
     }
 }
 
@@ -109,12 +114,14 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         self.open_weight += row.weight();
     }
 
-    /// Closes rows until the open ones weigh no more than this, or only one is left.
+    /// Closes rows until the open ones weigh no more than this, or only one is left, or it must wait for later calls.
     pub fn close_beyond(&mut self, weight: usize) {
-        while self.open_weight > weight && self.order.len() > 1 {
+        self.closing_debt = self.closing_debt.saturating_sub(V::CLOSING_RATE);
+        while self.open_weight > weight && self.order.len() > 1 && self.closing_debt < V::CLOSING_RATE {
             let key = self.order.pop_front().expect("there are several");
             let row = self.open.remove(&key).expect("only open rows are in the order");
             self.open_weight -= ROW_WEIGHT + row.weight();
+            self.closing_debt += ROW_WEIGHT + row.weight();
             let mut closed = Encoder::default();
             put_row(&mut closed, key, &row);
             let (first, page) = match self.page_for(&key) {
@@ -280,6 +287,7 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Wire for PagedMap<K, V> {
             len,
             order: open.iter().map(|(key, _)| *key).collect(),
             open_weight: open.iter().map(|(_, row)| ROW_WEIGHT + row.weight()).sum(),
+            closing_debt: 0,
             open: open.into_iter().collect(),
             pages: Wire::decode(input)?,
         })

@@ -141,32 +141,56 @@ fn a_full_queue_of_tags_is_little_work() {
     assert_is_little_work(&filler.state);
 }
 
-/// One lane, whose first head wrote a full state to its disk as release 0.3.0 would have, and was then restarted.
+/// Lanes whose first head wrote a full state to its disk as release 0.3.0 would have, and was then restarted.
 struct FullLane {
     nodes: Vec<Process>,
+    lanes: u16,
     map: ClusterMap,
     queue: VecDeque<(u16, Event)>,
     largest_message_bytes: usize,
     parts: usize,
     /// In a hundred: how many offers, parts and requests for parts are lost, and how many are repeated or overtaken.
     faults: u32,
+    /// What node 0 has sent, if its link is thin. It keeps messages in order.
+    link: VecDeque<(u16, Event)>,
+    /// How many ticks a part takes on that link.
+    part_ticks: u32,
+    is_next_part_repeated: bool,
     random: fastrand::Rng,
 }
 
 impl FullLane {
     fn new(filler: Filler, faults: u32) -> Self {
-        let cluster = cluster(3, 1);
+        Self::with_lanes(filler, faults, 1)
+    }
+
+    fn with_lanes(filler: Filler, faults: u32, lanes: u16) -> Self {
+        let cluster = cluster(3, lanes);
         let start = |node| Process::start(&cluster, member(node, 0), Default::default()).0;
         let (nodes, map, queue) = ((0..3).map(start).collect(), ClusterMap::default(), VecDeque::new());
-        let mut lane =
-            Self { nodes, map, queue, largest_message_bytes: 0, parts: 0, faults, random: filler.random };
+        let mut lane = Self {
+            nodes,
+            lanes,
+            map,
+            queue,
+            largest_message_bytes: 0,
+            parts: 0,
+            faults,
+            link: VecDeque::new(),
+            part_ticks: 0,
+            is_next_part_repeated: false,
+            random: filler.random,
+        };
         lane.place(vec![member(0, 0)]);
 
-        let state = LaneState { dedup: filler.state.dedup, ..lane.state(0).clone() };
         let disk = lane.nodes[0].disk.clone();
         let (mut store, _) = open(&cluster, NodeId(0), &disk);
-        store.checkpoint(vec![(Lane(0), Bytes::new())]);
-        store.install(Lane(0), *lane.nodes[0].server.parts().0.tip(Lane(0)), state.to_bytes());
+        store.checkpoint((0..lanes).map(|it| (Lane(it), Bytes::new())).collect());
+        let (ctx, replicas) = lane.nodes[0].server.parts();
+        for log in replicas.iter().take(lanes.into()).map(|replica| replica.log()) {
+            let state = LaneState { dedup: filler.state.dedup.clone(), ..log.state.clone() };
+            store.install(log.lane, *ctx.tip(log.lane), state.to_bytes());
+        }
         while let Some(job) = store.poll_job() {
             store.handle_done(job.run(&disk, &mut Scratch::default())).unwrap();
         }
@@ -181,20 +205,35 @@ impl FullLane {
     /// Returns once the new generation has committed a record.
     fn place(&mut self, members: Vec<Member>) {
         let head = usize::from(members[0].node.0);
-        place(&mut self.map, Lane(0), members);
+        let lanes = 0..self.lanes;
+        lanes.clone().for_each(|lane| place(&mut self.map, Lane(lane), members.clone()));
         self.queue.extend((0..3).map(|node| (node, announcement(&self.map))));
         for _ in 0..1000 {
-            while let Some((node, event)) = self.queue.pop_front() {
+            self.settle();
+            while let Some((node, event)) = self.link.pop_front() {
+                let is_part = matches!(&event, Event::Peer(_, message) if has_part(message));
+                for _ in 0..self.part_ticks * u32::from(is_part) {
+                    self.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+                    self.settle();
+                }
                 self.happen(node, event);
+                self.settle();
             }
             let generation = self.map.lanes[0].generation();
-            if self.nodes[head].server.parts().0.tip(Lane(0)).position.generation == generation {
-                self.map.lanes[0].confirm(generation);
+            let ctx = self.nodes[head].server.parts().0;
+            if lanes.clone().all(|lane| ctx.tip(Lane(lane)).position.generation == generation) {
+                self.map.lanes.iter_mut().for_each(|placement| placement.confirm(generation));
                 return;
             }
             self.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
         }
         panic!("the generation never opened");
+    }
+
+    fn settle(&mut self) {
+        while let Some((node, event)) = self.queue.pop_front() {
+            self.happen(node, event);
+        }
     }
 
     fn happen(&mut self, node: u16, event: Event) {
@@ -206,8 +245,16 @@ impl FullLane {
                 &message,
                 Message::Replica(_, ReplicaMessage { body: CatchUpPart(_) | CatchUpPartRequest { .. }, .. })
             );
-            self.parts += usize::from(is_of_parts && bytes > 100);
+            let is_part = has_part(&message);
+            self.parts += usize::from(is_part);
             let delivery = (to.0, Event::Peer(NodeId(node), message));
+            if node == 0 && self.part_ticks > 0 {
+                if is_part && std::mem::take(&mut self.is_next_part_repeated) {
+                    self.link.push_back(delivery.clone());
+                }
+                self.link.push_back(delivery);
+                continue;
+            }
             if is_of_parts && self.random.u32(..100) < self.faults {
                 self.queue.push_front(delivery.clone());
             }
@@ -219,6 +266,32 @@ impl FullLane {
             self.queue.push_back((node, Event::Sync));
         }
     }
+}
+
+fn has_part(message: &Message) -> bool {
+    matches!(message, Message::Replica(_, ReplicaMessage { body: CatchUpPart(part), .. }) if !part.bytes.is_empty())
+}
+
+/// A follower joins the lanes over a thin link. Checks that the head sends it each part once.
+fn assert_no_part_is_sent_twice(lanes: u16, part_ticks: u32, is_first_repeated: bool) {
+    let filler = Filler::new().names(600, WRITER_WINDOW, 1 << 30);
+    let parts = filler.state.to_versioned_rope(PROTOCOL_VERSION).len().div_ceil(1 << 20);
+    let mut lane = FullLane::with_lanes(filler, 0, lanes);
+    (lane.part_ticks, lane.is_next_part_repeated) = (part_ticks, is_first_repeated);
+    lane.place(vec![member(0, 1), member(1, 0)]);
+    assert_eq!(lane.parts, parts * usize::from(lanes));
+}
+
+/// BUG-520. A repeat of a part asked for the next one again, and so on to the end.
+#[test]
+fn one_repeated_part_causes_no_more_on_a_thin_link() {
+    assert_no_part_is_sent_twice(1, 8, true);
+}
+
+/// BUG-520. A part that waits behind those of other lanes is not lost.
+#[test]
+fn lanes_that_catch_up_together_get_each_part_once() {
+    assert_no_part_is_sent_twice(8, 2, false);
 }
 
 #[test]

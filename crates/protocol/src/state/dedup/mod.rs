@@ -132,6 +132,10 @@ struct NamedWriterState {
 impl Row for WriterReceipts {
     const IS_UNCHANGED: bool = true;
 
+    /// Writers that take turns, with thousands of receipts each, stay open. Otherwise each append would decode and
+    /// encode them all. An append adds far less than this to the table, so quiet writers are still closed.
+    const CLOSING_RATE: usize = 128;
+
     /// Exactly how many receipts it has.
     fn weight(&self) -> usize {
         self.batches.kept.len() + self.atomics.kept.len()

@@ -7,6 +7,7 @@ use sennit_wire::{
 };
 
 use super::{AppendOutcome, DedupStatus, DedupTable, MAX_NAMES, MAX_RECEIPTS, OWN_NAMES};
+use crate::state::paged_map::{Found, MAX_OPEN_WEIGHT};
 
 const ME: Principal = Principal(1);
 const TOO_OLD: DedupStatus = DedupStatus::Duplicate(Receipt::TooOld);
@@ -216,4 +217,32 @@ fn lanes_that_fill_together_do_not_forget_in_one_step() {
         })
     };
     assert_eq!(std::collections::BTreeSet::from_iter((0..16).map(first_pass)).len(), 16);
+}
+
+/// BUG-521. Every one of these appends decoded one writer's receipts, and encoded another's.
+#[test]
+fn writers_with_many_receipts_that_take_turns_stay_open_until_they_are_quiet() {
+    let (mut table, mut tick) = (DedupTable::default(), 0);
+    let is_closed = |table: &DedupTable, key| {
+        let row = table.writers.get(&(ME, WriterId { key, incarnation: 0 }));
+        matches!(row, Some(Found::Closed(_)))
+    };
+    let mut append = |table: &mut DedupTable, key, serial, confirmed| {
+        let id = AppendId { writer: WriterId { key, incarnation: 0 }, sequence: Sequence::Atomics, serial };
+        let append = Append { id, confirmed, ..lone(1) };
+        tick += 1;
+        let stamp = Stamp::new(Epoch(1), tick, Lane(0), Origin(0));
+        table.prepare_for((ME, id.writer));
+        table.record(&AppendOutcome::new(ME, &append, stamp, None), 1 << 16);
+        assert_eq!(table.lookup(ME, &append), DedupStatus::Duplicate(Receipt::Stamped(stamp)));
+    };
+    (0..40).for_each(|key| (0..4000).for_each(|serial| append(&mut table, key, serial, 0)));
+    let mut opened = 0;
+    for (serial, key) in (4000..4050).flat_map(|serial| (0..40).map(move |key| (serial, key))) {
+        opened += usize::from(is_closed(&table, key));
+        append(&mut table, key, serial, 0);
+    }
+    assert!(opened <= 200, "{opened} of 2,000 appends had to open a row");
+    (0..1000).for_each(|serial| append(&mut table, 40, serial, serial));
+    assert!((0..40).filter(|key| !is_closed(&table, *key)).count() <= MAX_OPEN_WEIGHT / 4000);
 }
