@@ -813,3 +813,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-531, high.** [A retention that had been corrected still deleted in another region](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
 - **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
 - **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).
+- **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).

@@ -29,6 +29,7 @@ None is known that breaks a promise. These can surprise:
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
+- BUG-460: a trim of a topic behind a snapshot fails in a split, and first waits out its timeout if some other region is still in reach ([why](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md), `open_bug_a_trim_behind_a_snapshot_does_not_wait…`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).

@@ -785,3 +785,51 @@ fn a_trim_on_a_full_disk_does_not_trust_an_offer_that_was_long_on_its_way() {
     fill_east(&mut world, None);
     assert_eq!(entries_left(&mut world, &processes[0]), 1, "{trimmed:?}");
 }
+
+/// In a cluster of three regions, east's trim fails well before its timeout of 10 s.
+fn assert_trim_does_not_wait_for(cut_off: Origin) {
+    let (mut world, processes) = start(3, |shape| shape.client.timeout = ms(10_000));
+    world.isolate(cut_off);
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+    });
+    world.run_for(ms(5000));
+    let began = world.now();
+    let trimmed = run(&mut world, &processes[0], async |session| trim(&session).await);
+    assert!(matches!(trimmed, Err(SnapshotError::RegionUnheard(_))), "{trimmed:?}");
+    assert!(world.now() - began < ms(2000), "it waited for {:?}", world.now() - began);
+    // A trim that begins at the heal is not refused for the split.
+    world.mend_all();
+    run(&mut world, &processes[0], async |session| trim(&session).await.unwrap());
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}
+
+#[test]
+fn a_trim_behind_a_snapshot_does_not_wait_out_its_timeout_in_a_region_that_is_cut_off() {
+    assert_trim_does_not_wait_for(EAST);
+}
+
+#[test]
+#[ignore = "open bug: BUG-460"]
+fn open_bug_a_trim_behind_a_snapshot_does_not_wait_for_one_of_two_other_regions() {
+    assert_trim_does_not_wait_for(WEST);
+}
+
+#[test]
+fn a_trim_behind_a_snapshot_hears_from_a_region_by_way_of_a_third() {
+    let (mut world, processes) = start(3, |_| {});
+    for east in world.nodes_of(EAST).into_iter().map(Party::Node) {
+        for west in world.nodes_of(WEST).into_iter().map(Party::Node) {
+            world.cut(east, west);
+            world.cut(west, east);
+        }
+    }
+    world.run_for(ms(5000));
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+        trim(&session).await.unwrap();
+    });
+    assert_eq!(entries_left(&mut world, &processes[0]), 0);
+}

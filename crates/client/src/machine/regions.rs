@@ -18,6 +18,9 @@ use super::{GatherReports, OpContext, Operation};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
+/// A region that is cut off gives up after this long. It may be just healed, or just started.
+const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
 /// regions are not waited for. It fails with the name of one that was not heard from in time, or at once without an epoch.
 pub struct HearFromRegions {
@@ -65,6 +68,11 @@ impl HearFromRegions {
     }
 }
 
+/// Whether no node reaches any other region. If one is in reach, the rest may answer by way of it.
+fn is_cut_off(reports: &[Report]) -> bool {
+    !reports.is_empty() && reports.iter().flat_map(|it| &it.regions).all(|it| it.retired || !it.reachable)
+}
+
 impl Operation for HearFromRegions {
     type Output = Result<(), String>;
 
@@ -89,7 +97,7 @@ impl Operation for HearFromRegions {
                     self.heard.push(origin);
                 }
             }
-            if self.since.is_none() {
+            if self.since.is_none() || (is_cut_off(&reports) && ctx.now - began_at >= CUT_OFF_PATIENCE) {
                 return Some(self.timeout_error(ctx));
             }
         }
