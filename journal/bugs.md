@@ -814,3 +814,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
 - **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).
 - **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).
+- **BUG-522, high** (open). [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).

@@ -15,6 +15,7 @@ None is known that breaks a promise. These can surprise:
 
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
+- BUG-522: if a node needs more of the lanes' states than its link carries in 8 s, the transfer begins again for ever, and those lanes may take no appends ([details](bug-522-a-long-catch-up-never-ends.md), `open_bug_a_member_is_waited_for_while_its_parts_arrive`).
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
 - BUG-391, in part: with two regions, remote entries stop if a gateway's link carries small messages and loses large ones (`open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - BUG-511, in part: if other traffic delays records by over a second, and not small messages, a catch-up is six times as long (`open_bug_a_delay_that_only_records_have_does_not_slow_a_catch_up`).

@@ -156,6 +156,8 @@ struct FullLane {
     /// How many ticks a part takes on that link.
     part_ticks: u32,
     is_next_part_repeated: bool,
+    /// Whether the head named a laggard as a part arrived over that link. A controller would then begin again.
+    was_blamed: bool,
     random: fastrand::Rng,
 }
 
@@ -179,6 +181,7 @@ impl FullLane {
             link: VecDeque::new(),
             part_ticks: 0,
             is_next_part_repeated: false,
+            was_blamed: false,
             random: filler.random,
         };
         lane.place(vec![member(0, 0)]);
@@ -218,6 +221,8 @@ impl FullLane {
                 }
                 self.happen(node, event);
                 self.settle();
+                let (ctx, replicas) = self.nodes[head].server.parts();
+                self.was_blamed |= is_part && !replicas[0].status(ctx, true).laggards.is_empty();
             }
             let generation = self.map.lanes[0].generation();
             let ctx = self.nodes[head].server.parts().0;
@@ -273,13 +278,14 @@ fn has_part(message: &Message) -> bool {
 }
 
 /// A follower joins the lanes over a thin link. Checks that the head sends it each part once.
-fn assert_no_part_is_sent_twice(lanes: u16, part_ticks: u32, is_first_repeated: bool) {
+fn assert_no_part_is_sent_twice(lanes: u16, part_ticks: u32, is_first_repeated: bool) -> FullLane {
     let filler = Filler::new().names(600, WRITER_WINDOW, 1 << 30);
     let parts = filler.state.to_versioned_rope(PROTOCOL_VERSION).len().div_ceil(1 << 20);
     let mut lane = FullLane::with_lanes(filler, 0, lanes);
     (lane.part_ticks, lane.is_next_part_repeated) = (part_ticks, is_first_repeated);
     lane.place(vec![member(0, 1), member(1, 0)]);
     assert_eq!(lane.parts, parts * usize::from(lanes));
+    lane
 }
 
 /// BUG-520. A repeat of a part asked for the next one again, and so on to the end.
@@ -291,7 +297,14 @@ fn one_repeated_part_causes_no_more_on_a_thin_link() {
 /// BUG-520. A part that waits behind those of other lanes is not lost.
 #[test]
 fn lanes_that_catch_up_together_get_each_part_once() {
-    assert_no_part_is_sent_twice(8, 2, false);
+    assert!(!assert_no_part_is_sent_twice(8, 2, false).was_blamed);
+}
+
+/// After `MAX_TRANSFER_WAIT` the member is blamed, and the next generation's transfers begin from nothing.
+#[test]
+#[ignore = "open bug: BUG-522"]
+fn open_bug_a_member_is_waited_for_while_its_parts_arrive() {
+    assert!(!assert_no_part_is_sent_twice(8, 6, false).was_blamed, "it was blamed while parts arrived");
 }
 
 #[test]
