@@ -1,18 +1,29 @@
 # What is open
 
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) has what was fixed.
+The README's [known issues](../README.md#known-issues) give the bugs in a user's words.
 
 ## Losses and wrong answers
 
-None is known that breaks a promise. These can surprise:
-
+- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md): after a restore, snapshots and groups are often unusable. A restore also gives every region the retention of the one whose bucket it read.
+- [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md): an emptied bucket is not refilled from a region that has trimmed anything. Of each stream, only the oldest lost range is fetched from other regions.
+- [BUG-336](bug-336-one-lost-object-ends-all-backups.md): a loss in the bucket that nothing can repair ends all backups. No command accepts it, and its readers get "unavailable", never "damaged".
+- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md): a retry under a chosen key duplicates after ten minutes, or in another region.
+- [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause.
+- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
-- A guard on a shard that a writer chose itself, with `Topic::shard_for`, does not follow a raised count of shards. One by a topic and a key does.
+- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md): a raised count of shards breaks guards on `Topic::shard_for`, and a key's order in a group.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it hears from a survivor ([why](bug-470-a-retired-region-acknowledged-appends.md), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - BUG-346: a read from a time can skip entries if a lane's head is over five minutes behind the one before (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`).
 
 ## Stalls and other bugs
 
+- [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
+- [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.
+- [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
+- [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md): after a panic in a task of the SDK's client, its calls wait out their timeouts.
+- [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
+- [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
 - BUG-522: if a node needs more of the lanes' states than its link carries in 8 s, the transfer begins again for ever, and those lanes may take no appends ([details](bug-522-a-long-catch-up-never-ends.md), `open_bug_a_member_is_waited_for_while_its_parts_arrive`).
@@ -25,12 +36,12 @@ None is known that breaks a promise. These can surprise:
 - [BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md), in part: a region that is too full to copy another's change of a topic's retention trims nothing by retention until the same change is made there (`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
-- The balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
+- [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md), with the next two lines: the balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
 - On links of 2 MB/s or less, one entry of 1 MiB can cost a healthy node its lanes ([186](186-a-node-that-is-receiving-is-not-silent.md#what-is-left), `open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second`).
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
-- A catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - BUG-460: a trim of a topic behind a snapshot fails in a split, and first waits out its timeout if some other region is still in reach ([why](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md), `open_bug_a_trim_behind_a_snapshot_does_not_wait…`).
+- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
@@ -38,10 +49,8 @@ None is known that breaks a promise. These can surprise:
 - Any token's group keeps a token that may not read it from trimming behind snapshots ([BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md)).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - An append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why. The SDK refuses such an append before it is sent ([192](192-lanes-know-which-topics-exist.md)).
-- Ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
+- [BUG-387](bug-387-ten-tokens-fill-the-catalogue.md): ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
-- A bucket's loss that nothing can repair keeps its region unhealthy until retention passes it. No command accepts it, and its readers get "unavailable", never "damaged".
-- Of each stream, only the oldest lost range is fetched from other regions, so one that none has holds up the later ones. Those that a disk has are not held up.
 - BUG-331, in part: until an upgrade from 0.3.0 is finalized, only an overruled lane's own nodes leave the backup alone, and other lanes' retention can destroy it (`open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized`).
 - BUG-331, in part: a copy of an idle region's disks that is given write access takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
 - BUG-338, in part: a stream that 0.3.0 has repaired is not evicted until retention passes the repair, or the region moves to a new bucket (`open_bug_what_lies_before_a_replacement_of_0_3_0_can_be_evicted`).
@@ -56,7 +65,6 @@ None is known that breaks a promise. These can surprise:
 
 - The main job costs what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
-- The pacer takes jitter for congestion.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.
@@ -83,9 +91,6 @@ None is known that breaks a promise. These can surprise:
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are noticed within 5 s, and written again.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
-- A restore gives every region the retention of the one whose bucket it read.
-- Two controller epochs with one parent are told apart by 16 random bits, so one rollback in 65,536 could go unnoticed.
-- An anchor is one lane's record. Disk snapshots of different moments can keep that record and lose an older one of another lane.
 - A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - A former member's suspect end (`doubtful_end`) may be needless now that successions are saved. No script fails without it alone.
 - Replays of one lane pick a replica at random, so twelve of them can take twice as long as an even spread would.
@@ -94,17 +99,19 @@ None is known that breaks a promise. These can surprise:
 - One HTTP follower holds a record for each part of its bookmark: 150 MB for 128 parts with entries of 1 MB ([BUG-383](bug-383-a-follower-holds-hundreds-of-megabytes.md), `testing/open_bugs/bug_383.py`).
 - Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
-- A panic in a background task of the node's SDK client leaves that token's requests waiting for 90 s before the client is replaced. A panic has gone through a real socket only under mutant 361.
 
 ## Not checked
 
+- Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
+- The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
+- The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.
 - No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
-- Nothing that changed since 3175872 has been benchmarked.
+- Since 3175872, only [the main job at a sixth of its load](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md) has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.

@@ -5,52 +5,10 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Limits, Shape, World};
-use sennit_storage::Disk;
-use sennit_wire::{Lane, NodeId, Origin, Stream};
+use sennit_wire::{Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
-
-/// Flips a bit in each copy of `needle` in the node's log.
-fn spoil(world: &World, node: NodeId, needle: &[u8]) {
-    let disk = world.disk(node);
-    for (name, length) in disk.list().unwrap().into_iter().filter(|(name, _)| name.ends_with(".log")) {
-        let mut bytes = vec![0; length as usize];
-        disk.read_at(&name, 0, &mut bytes).unwrap();
-        for offset in memchr::memmem::find_iter(&bytes, needle) {
-            disk.write_at(&name, offset as u64, &[bytes[offset] ^ 1])
-                .and_then(|()| disk.sync(&name))
-                .unwrap();
-        }
-    }
-}
-
-/// "A node deletes a surplus copy once `replicas` other nodes say that they have it."
-#[test]
-#[ignore = "open bug: BUG-321"]
-fn open_bug_the_only_intact_copy_is_not_released_for_three_damaged_ones() {
-    let mut shape = Shape::of(&[4], 1, 1);
-    (shape.tuning.repair_after, shape.storage.compact_after, shape.storage.cache_bytes) = (SECOND, None, 0);
-    let mut world = World::healthy(shape);
-    let (session, intact) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[2]);
-    // The payload of a world's first append is all ones.
-    let entry = world.append_sized(session, &[0], 200);
-    world.await_append(entry).unwrap();
-    world.run_for(SECOND);
-    world.crash(intact);
-    world.run_for(10 * SECOND);
-    for node in world.nodes_of(EAST).into_iter().filter(|node| *node != intact) {
-        spoil(&world, node, &[1; 150]);
-    }
-    world.start(intact);
-    world.run_for(10 * SECOND);
-    let reader = world.read(session, &[0], Start::Beginning, Until::End);
-    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
-    assert_eq!(
-        (world.reading(reader).ending.clone(), &world.reading(reader).delivered),
-        (Some(Ok(())), &vec![entry])
-    );
-}
 
 /// Snapshots of a region's disks are taken a moment apart, as real ones are, and all are restored.
 #[test]
