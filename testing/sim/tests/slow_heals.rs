@@ -268,8 +268,7 @@ fn a_long_round_trip_is_not_taken_for_a_queue() {
 
 /// Records wait for a second behind other traffic, and small messages do not.
 #[test]
-#[ignore = "open bug: BUG-511"]
-fn open_bug_a_delay_that_only_records_have_does_not_slow_a_catch_up() {
+fn a_delay_that_only_records_have_does_not_slow_a_catch_up() {
     let fate = |bulk_bytes: Option<usize>, _| bulk_bytes.map_or(Fate::Deliver, |_| Fate::Delay(ms(1000)));
     let took_s = drain_s(Shape::of(&[3, 3], 1, 16), fate);
     assert!(took_s < 12.0, "it took {took_s:.1} s, on a link with no limit");

@@ -263,7 +263,6 @@ impl MirrorReceiver {
             return;
         }
         self.loss.record_silence(self.silence(now));
-        self.window.record_answer(now);
         self.heard = Some(now);
         match status {
             FeedStatus::Feeding { tip } => self.offered = Some(tip),
@@ -366,9 +365,9 @@ pub(super) struct CreditWindow {
     max_bytes: u64,
     timed: Option<Grant>,
     opened: Time,
-    /// How long the first pull's answer took. No window is small enough to save that time.
-    round_trip: Option<Duration>,
-    /// What would have been used up in [`MAX_CREDIT_AGE`], or two round trips, if the last grant took longer.
+    /// How long its first records took. They waited behind nothing of this feed's, so no window is small enough to save that time.
+    first_delay: Option<Duration>,
+    /// What would have been used up in [`MAX_CREDIT_AGE`], or in a little more than that delay, if the last grant took longer.
     limit_bytes: Option<u64>,
 }
 
@@ -391,7 +390,7 @@ impl CreditWindow {
         };
         let max_bytes = if feed.is_backfill { MAX_HISTORY_CREDIT_BYTES } else { max_bytes };
         let (taken, opened) = (RateWindow::new(CREDIT_PERIOD), ctx.now);
-        Self { taken, min_bytes, max_bytes, timed: None, opened, round_trip: None, limit_bytes: None }
+        Self { taken, min_bytes, max_bytes, timed: None, opened, first_delay: None, limit_bytes: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -399,22 +398,19 @@ impl CreditWindow {
         self.limit_bytes.map_or(bytes, |limit| limit.clamp(MIN_SHARE_CREDIT_BYTES, bytes))
     }
 
-    fn record_answer(&mut self, now: Time) {
-        self.round_trip.get_or_insert(SOURCE_SILENCE_TIMEOUT.min(now - self.opened));
-    }
-
     fn record_grant(&mut self, made: Time, allowed: u64, outstanding_bytes: u64) {
         self.timed.get_or_insert(Grant { made, allowed, outstanding_bytes });
     }
 
     fn time_grant(&mut self, now: Time, taken: u64, has_backlog: bool) {
+        let first_delay = *self.first_delay.get_or_insert(SOURCE_SILENCE_TIMEOUT.min(now - self.opened));
         // A source with nothing more to send leaves its credit unused, however fast the link is.
         let Some(grant) = self.timed.filter(|_| has_backlog) else {
             (self.timed, self.limit_bytes) = (None, None);
             return;
         };
         let (age, is_used_up) = (now - grant.made, taken >= grant.allowed);
-        let max_age = MAX_CREDIT_AGE.max(2 * self.round_trip.unwrap_or_default());
+        let max_age = MAX_CREDIT_AGE.max(first_delay * 5 / 4);
         let share = max_age.as_secs_f64() / age.max(TICK).as_secs_f64();
         if age > max_age || (is_used_up && self.limit_bytes.is_some()) {
             self.limit_bytes = Some((grant.outstanding_bytes as f64 * share) as u64);
