@@ -808,7 +808,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-503, low.** [A test of `retain_bytes` assumed records of 16 entries at most](bug-503-a-test-of-retain-bytes-assumed-small-records.md).
 - **BUG-504, medium, open.** [Two changes of retention can still lose entries until an upgrade is finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
 - **BUG-510, medium.** [Detours filled a region's own thin link with repeats](bug-510-detours-filled-a-thin-link-with-repeats.md).
-- **BUG-511, low** (partly open). [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
+- **BUG-511, low**. [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
 - **BUG-512, low.** [`admin exclude` took a stopped node for one whose disk hangs](bug-512-a-stopped-node-passed-for-a-hung-one.md).
 - **BUG-531, high.** [A retention that had been corrected still deleted in another region](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
 - **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
