@@ -16,3 +16,5 @@ The other lanes went on changing the backup, which had the only copy of that lan
 **The test.** `an_overruled_lane_whose_head_has_no_bucket_stops_the_other_lanes_too`, and mutant 692.
 
 **The cost.** If a lane moves and none of its members can reach the bucket, the whole region stops uploading until one can.
+
+**Review.** An independent review set a short retention within seconds of the overrule, before the verdict lapses. A restore still had every entry (`retention_spares_the_backup_just_after_an_overrule_whose_head_has_no_bucket`).

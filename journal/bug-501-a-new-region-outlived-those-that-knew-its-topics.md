@@ -14,4 +14,4 @@ The operator creates the topics again, and confirms with `sennit admin set`. Tha
 **The cost.** Disks fill until the operator acts. A region that joins after every older witness was retired can be suspended needlessly. Version 4 cannot record a suspension, so there the region
 keeps everything until the upgrade is finalized, and `status` does not say why.
 
-**What is left.** From reading: a region counts as a witness if it had joined by that trim, even if it was itself still catching up. That takes two additions in a row, and then the loss of every older region.
+**Review.** An independent review showed that a region which was itself still catching up could count as a witness, and mended that: see [BUG-532](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).

@@ -815,3 +815,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).
 - **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).
 - **BUG-522, high** (open). [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
+- **BUG-532, medium.** [A new region trusted one that still lacked the topics](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).

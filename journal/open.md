@@ -72,7 +72,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Doubts
 
-- A new region may take the word of one that was itself still catching up on topics, if every older region is then lost ([BUG-501](bug-501-a-new-region-outlived-those-that-knew-its-topics.md)). That is from reading.
+- A new region may take the word of one that was still catching up on topics, if an older region's first trim of its epoch lane came in between, and every older region is then lost ([BUG-532](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md)). That is from reading.
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.

@@ -526,3 +526,25 @@ fn open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing() {
     replace_contents(&mut world, &original);
     assert!(holders(&world, first) > 0, "only the copy has those entries");
 }
+
+/// BUG-492, in the seconds before the good verdict lapses.
+#[test]
+fn retention_spares_the_backup_just_after_an_overrule_whose_head_has_no_bucket() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
+    let appends = append(&mut world, 0, 50);
+    await_uploads(&mut world);
+    let members = world.replicas(EAST, STREAM.lane);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.run_for(10 * SECOND);
+    world.hide_bucket_from(members);
+    for _ in 0..4 {
+        (0..5).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
+        world.run_for(SECOND / 5);
+    }
+    (0..4).for_each(|shard| drop(append(&mut world, shard, 5)));
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+    world.run_for(15 * SECOND);
+    world.hide_bucket_from(Vec::new());
+    let backup = world.bucket().clone();
+    assert_eq!(restored(&mut world, &backup), appends);
+}

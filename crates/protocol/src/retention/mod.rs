@@ -229,7 +229,11 @@ impl Trimmer {
         if clock.min(Stamp::end_of(newest_entry)) > limit.0 || limit.1.is_some_and(|it| !it.covers(&deps)) {
             return;
         }
-        self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions: ctx.cluster.regions.len() as u8 });
+        let regions = ctx.cluster.regions.len() as u8;
+        if self.lane == ctx.layout.epoch_lane() && may_name_false_witness(ctx, builder, regions) {
+            return;
+        }
+        self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions });
     }
 
     fn commit_trim(&self, ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, point: TrimPoint) {
@@ -389,4 +393,14 @@ impl Trimmer {
             }
         }
     }
+}
+
+/// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new
+/// one waits until that has admitted the topics that were logged again for it.
+fn may_name_false_witness(ctx: &NodeContext, builder: &RecordBuilder, regions: u8) -> bool {
+    let (retention, catalogue) = (&builder.state.retention, &builder.state.catalogue);
+    let has_topics = catalogue.logged_for >= regions
+        && RemoteRegions::shipped(ctx)[ctx.origin] >= ctx.tip(builder.stream.lane).newest_entry;
+    let counted = retention.trims.values().map(|point| point.regions).max();
+    counted.is_some_and(|counted| counted < regions) && !catalogue.topics.is_empty() && !has_topics
 }
