@@ -19,7 +19,7 @@ def open_bug_small_reads_stall_the_region():
             time.sleep(SECONDS)
             outcome = appender.stop()
             print(when + ": %d appends, %d failed, the slowest took %.2f s;" % outcome, changes() - before, "changes of replica sets", flush=True)
-            return outcome[2]
+            return outcome[0] - outcome[1]
 
         # Read { selection: Only([ADMISSIONS]), from the beginning, one page }
         reads = b"".join(frame(v(3, cursor, 1, cursor % 16, 0, 1, 1, 0xFFFFFFFF) + bytes(8) + v(4 << 20, 0, 1)) for cursor in range(5000))
@@ -38,4 +38,4 @@ def open_bug_small_reads_stall_the_region():
             threading.Thread(target=flood, args=[node], daemon=True).start()
         during = watch("during the reads")
         remote.stop()
-        return during > max(2, 5 * before)
+        return during < before / 2
