@@ -27,7 +27,8 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 945ee54 | from 102,000,000, 103,000,000 and 110,000,000 | 107,500 | 6 | BUG-293, 294 and 295; three false alarms of H2's check ([190](190-a-second-review-of-changed-fault-tests.md)) |
 | a0f0766 | from 104,000,000 | 20,000 | 2 | BUG-293 again, and BUG-297 |
 | 17a5203 | from 105,000,000 | 20,000 | 0 | |
-| 5947e3b, which is 0.3.0 | from 105,100,000 | 20,000 | 0 | |
+| 0.3.0 with BUG-300 to 302 fixed, as in cfda634 | from 105,100,000 | 20,000 | 0 | |
+| 6c300b6, with the first fixes for 0.4.0 | from 210,000,000 | 2,500 | 0 | |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.

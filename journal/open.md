@@ -101,6 +101,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
+- Nobody but their authors has attacked the fixes of BUG-460, 511 (its second half) and 530 to 532. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
+- With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
 - The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.
