@@ -10,7 +10,7 @@ import tomllib
 from contextlib import suppress
 
 import sennit
-from adapters import TIMEOUT_S
+from adapters import TIMEOUT_S, Python
 from security import https, new_token
 
 # The newest and the oldest protocol version that the hand-made request is good for.
@@ -68,8 +68,14 @@ class Trespasses:
                 self.tried(what, True)
             except sennit.SennitError:
                 self.tried(what, False)
-        path = "/v1/topics/_group.squatted?shards=1&retain=1h"
-        self.tried("give a group's log an age without --trim", https(self.cluster, token, path, b"", "PUT")[0] == 200)
+        # Any member may create a group's log. What matters is whether the age that it chose can later take the group's places.
+        https(self.cluster, token, "/v1/topics/_group.squatted?shards=1&retain=1h", b"", "PUT")
+        grants = "--read", "kept,_group.squatted", "--append", "_group.squatted"
+        owner = Python(self.cluster, self.region).client
+        owner.create_topic("kept", 1, retain="forever")
+        consumer = sennit.connect(self.cluster.file, region=self.region, token=new_token(self.cluster, f"member-{time.monotonic_ns()}", *grants))
+        with consumer.session().join_group("squatted", consumer.topic("kept")):
+            self.tried("make a group's log expire without --trim", owner.describe_topic("_group.squatted").retain != "forever")
 
     def revoke_at_once(self):
         """Ten commands run at once, while a node is down."""
