@@ -23,6 +23,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
 - [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md): after a panic in a task of the SDK's client, its calls wait out their timeouts.
 - [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
+- [BUG-461](bug-461-heals-over-thin-links-are-late.md): heals over thin links miss their second.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
@@ -101,6 +102,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
+- The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4. Its scenario `restores` fails, by BUG-334, and so will `.ci/nightly`.
 - Nobody but their authors has attacked the fixes of BUG-460, 511 (its second half) and 530 to 532. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.

@@ -287,3 +287,37 @@ fn open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_region
     world.run_for(ms(30_000));
     assert_eq!(tail.lag(&world), Duration::ZERO, "the entry has not arrived");
 }
+
+/// The link carries 4 Mbit/s, so it has ample room for the first entry. That waits behind other lanes' backlogs.
+#[test]
+#[ignore = "open bug: BUG-461"]
+fn open_bug_entries_flow_within_a_second_of_a_heal_on_a_thin_link() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 16, 16));
+    let (session, shards) = (world.new_session(EAST), Vec::from_iter(0..16));
+    let tail = Tail::new(&mut world, CENTRAL, &shards);
+    world.isolate(CENTRAL);
+    for shard in shards.iter().cycle().take(400) {
+        world.append_sized(session, &[*shard], 20_000);
+        world.run_for(ms(25));
+    }
+    let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
+    let now = Rc::new(Cell::new(world.now()));
+    let (clock, mut free_at, healed) = (now.clone(), world.now(), world.now());
+    world.filter(move |envelope| match &envelope.message {
+        Message::Peer(it)
+            if it.channel() == Channel::Bulk
+                && central.contains(&envelope.to)
+                && !central.contains(&envelope.from) =>
+        {
+            free_at = free_at.max(clock.get()) + Duration::from_secs_f64(it.to_bytes().len() as f64 / 500e3);
+            Fate::Delay(free_at - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    world.mend_all();
+    while world.reading(tail.reader).delivered.is_empty() && world.step(healed + ms(60_000)) {
+        now.set(world.now());
+    }
+    let took = world.now() - healed;
+    assert!(took < Duration::from_secs(1), "the first entry took {took:?}");
+}
