@@ -1,11 +1,24 @@
-# BUG-348: a retry under a key of the caller's choosing can duplicate
+# BUG-348: a retry under a key of the caller's choosing duplicated
 
-2027-01-02. Severity: critical. Status: **open**. No fix has been tried.
+2027-01-02. Severity: critical. Status: fixed.
 
-**How it showed.** An append under `order-17` is made again if it is retried after ten minutes, or in another region.
+**How it showed.** An append under `order-17` was made again if it was retried after ten minutes, or in another region. So was one under any key, even from `new_key()`, if it was retried with another token.
 
-**Cause.** A chosen key has no date and no region, so a lane that lacks it cannot tell a retry from a first attempt. Keys from `new_key()` are safe.
+**Cause.** A lane remembers each token's keys, in one region, for a while. A name says nothing of when, where or with which token it was first used, so a lane that lacks it cannot tell a retry from a first attempt.
+No server can mend that: it would have to keep every name for ever, and ask the other regions before each append. A key from `new_key()` had the date and the region, and not the token.
 
-**Test.** `testing/open_bugs/bug_348.py`.
+**Fix.** Python, HTTP and the command line refuse a bare name, and say where to get a key. `sennit new-key` is new, since the command line had no way to get one.
+A key now also has a 64-bit hash of its token, and a client with another token fails it with `OtherTokensKey`. It prints as `k2-…`, so that a key which is cut short cannot pass for a weaker `k1-…`.
 
-**What to try.** Have the caller give the time and region of its first attempt, and make the undated form the exception.
+The old form stays for those who ask for it, as `undated:NAME` or `AppendKey::undated`. It has the hash that the name had, so a retry across the upgrade is still recognized.
+A name with the time of its first attempt was rejected: the caller must store that time, and could as well store a key, which trusts no clock.
+
+**Why a key is safe.** Every attempt is stamped above the key's date, which is a stamp. A lane takes a key for new only if all that it has forgotten is older than that. So clocks decide only how soon a retry is "too old".
+A restored lane counts all up to the restore's cut as forgotten. A key with a later date can have no entry in the restored log.
+
+**Tests.** `no_text_is_taken_for_an_undated_key_by_accident`, `a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated`, and a line in each of the `bad_input` tests. Mutant 548.
+`a_retry_never_duplicates_however_late_it_comes_and_wherever_it_goes` checks what already held, with a clock that is a day fast, and `s3_restores_a_cluster_with_its_topics_groups_and_bookmarks` does so for a restore.
+
+**Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a `k2-…` key a name, so upgrade every node before you use such keys over HTTP.
+
+**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. A key that 0.3 made does so with another token. An append with no key is a new append each time that the caller makes it.

@@ -8,7 +8,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md): after a restore, snapshots and groups are often unusable. A restore also gives every region the retention of the one whose bucket it read.
 - [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md): an emptied bucket is not refilled from a region that has trimmed anything. Of each stream, only the oldest lost range is fetched from other regions.
 - [BUG-336](bug-336-one-lost-object-ends-all-backups.md): a loss in the bucket that nothing can repair ends all backups. No command accepts it, and its readers get "unavailable", never "damaged".
-- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md): a retry under a chosen key duplicates after ten minutes, or in another region.
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause.
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).

@@ -84,8 +84,8 @@ class Client:
     def new_key(self) -> str:
         """An idempotency key for one append. Store it before appending, and a restarted program can safely try again.
 
-        A key is remembered for ten minutes. A repeat that comes later raises OutcomeUnknown if its
-        key was made here, whereas one whose key is any other string is appended again.
+        It is remembered for ten minutes. A repeat that comes later, in another region or with another token raises
+        OutcomeUnknown, and appends nothing. So may a first attempt, if it is over ten minutes after this call.
         """
         return self._native.new_key()
 

@@ -96,8 +96,8 @@ class Session(_base.Session):
     ) -> Stamp:
         """Appends to one shard, or atomically to up to 16, and returns once that is durable.
 
-        Without an `idempotency_key` it raises Refused or OutcomeUnknown. With one, the entry is appended once
-        however often this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
+        Without an `idempotency_key` it raises Refused or OutcomeUnknown. With one from `Client.new_key`, the entry is
+        appended once however often this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
 
         In a Topic, `key` picks the shard. Only an entry of a topic can have a key or `headers`.
 

@@ -31,7 +31,7 @@ def test_concurrent_appends_reach_another_region(cluster, client, shard, other):
     async def scenario():
         session, writer = client.session(), await client.writer("asynchronous")
         appends = [session.append([shard, other][: 1 + number % 2], str(number)) for number in range(500)]
-        stamps = await asyncio.gather(*appends, session.append(shard, "", idempotency_key="k"), writer.append(1, other, ""))
+        stamps = await asyncio.gather(*appends, session.append(shard, "", idempotency_key="undated:k"), writer.append(1, other, ""))
         far = (await sennit.aio.connect(cluster.file, region="far")).session()
         await far.follow(session.context)
         await far.follow(writer.context)

@@ -19,6 +19,7 @@ MISTAKES = [
     ("session.append([shard, shard], 'data')", sennit.Refused, "each once"),
     ("session.append(itertools.repeat(shard), 'data')", sennit.Refused, "1 to 16 shards"),
     ("session.append(shard, bytes(2**20 + 1))", sennit.Refused, "over the limit"),
+    ("session.append(shard, 'data', idempotency_key='order-17')", ValueError, "new_key"),
     ("session.append(shard, 'data', idempotency_key='')", ValueError, "empty"),
     ("session.append(shard, 'data', idempotency_key=cluster.connect().new_key()[:20])", ValueError, "damaged"),
     ("session.append(shard, 'data', idempotency_key=cluster.connect(region='far').new_key())", sennit.OutcomeUnknown, "region"),

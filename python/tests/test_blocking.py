@@ -46,13 +46,13 @@ def test_threads_share_a_session(session, shard):
 
 
 def test_a_key_appends_once_across_clients(cluster, shard):
-    for key in (cluster.connect().new_key(), "order 17"):
+    for key in (cluster.connect().new_key(), "undated:order 17"):
         assert len({cluster.connect().session().append(shard, key, idempotency_key=key) for _ in range(2)}) == 1
     assert len(list(cluster.connect().session().read(shard))) == 2
 
 
 def test_keyed_appends_pipeline_and_a_key_stands_for_one_entry(session, shard, other):
-    keys = [f"invoice {number}" for number in range(100)]
+    keys = [f"undated:invoice {number}" for number in range(100)]
     first, again = ([session.submit(shard, key, idempotency_key=key) for key in keys] for _ in range(2))
     assert [each.result() for each in first] == [each.result() for each in again]
     for shards, data in (shard, "other data"), (other, keys[0]):

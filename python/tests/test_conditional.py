@@ -50,7 +50,7 @@ def test_a_keyed_append_that_meets_a_conflict_is_not_called_refused(cluster, ses
 
     async def pay(since):
         session = (await sennit.aio.connect(cluster.file)).session()
-        return await session.append(shard, "pay", idempotency_key=f"pay-{shard}", guard=["bob"], unless_changed=since)
+        return await session.append(shard, "pay", idempotency_key=f"undated:pay-{shard}", guard=["bob"], unless_changed=since)
 
     with pytest.raises(sennit.OutcomeUnknown) as caught:
         asyncio.run(pay(old))

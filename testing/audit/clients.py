@@ -135,7 +135,7 @@ class Role(Programs, Bookkeeping):
 
         while self.running(0.03):
             (name, data), shards = self.entry(), self.shards(0.4)
-            key = self.random.choice([name, adapters[0].client.new_key()])
+            key = self.random.choice([f"undated:{name}", adapters[0].client.new_key()])
             if self.random.random() < 0.3:
                 attempt(adapters[1], name, shards, key, data, hang_up=True)
             while self.running():

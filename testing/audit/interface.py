@@ -135,7 +135,7 @@ def a_key_outlasts_a_flood_and_stands_for_one_entry(cluster):
     async def crowd_out(numbers):
         client = await sennit.aio.connect(cluster.file)
         for start in range(0, len(numbers), 2000):
-            await asyncio.gather(*(client.session().append(25, "", idempotency_key=f"k{n}") for n in numbers[start:start + 2000]))
+            await asyncio.gather(*(client.session().append(25, "", idempotency_key=f"undated:k{n}") for n in numbers[start:start + 2000]))
 
     key = http(cluster, "/v1/keys", b"")[1]["key"]
     first = http(cluster, "/v1/append?shards=9", b"once", key)[1]["stamp"]

@@ -70,7 +70,7 @@ def a_token_gets_only_its_grants(cluster):
 def tokens_share_no_key_or_writer(cluster):
     tokens = [cluster.token, new_token(cluster, "other", "--append", "all")]
     clients = [sennit.connect(cluster.file, token=token) for token in tokens]
-    assert len({str(client.session().append(5, "paid", idempotency_key="order-17")) for client in clients * 2}) == 2
+    assert len({str(client.session().append(5, "paid", idempotency_key="undated:order-17")) for client in clients * 2}) == 2
     for writer in [client.writer("ledger") for client in clients]:
         writer.submit(1, [6], "mine").result()
     assert len(lines(cluster, "read", "--shard", "5,6")) == 4

@@ -61,8 +61,8 @@ pub struct Append {
     /// Append as this named writer, and fence whoever had the name before
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
-    /// Make it safe to repeat: for ten minutes by default, a repeat gets the first stamp. The exit status
-    /// is then 1 only if the key was used for another entry, 4 for a conflict, and 3 for any other failure
+    /// Make it safe to repeat, with a key from `sennit new-key`: a repeat gets the first stamp, or fails. The exit
+    /// status is then 1 only if the key was used for another entry, 4 for a conflict, and 3 for any other failure
     #[arg(long, value_name = "KEY", requires = "data", conflicts_with = "writer")]
     #[arg(value_parser = AppendKey::from_text)]
     idempotency_key: Option<AppendKey>,
@@ -85,6 +85,11 @@ fn parse_header(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=')
         .map(|(name, value)| (name.into(), value.into()))
         .ok_or("a header looks like NAME=VALUE")
+}
+
+pub async fn new_key(target: &Target) -> anyhow::Result<()> {
+    let key = target.connect().await?.new_key();
+    Ok(writeln!(io::stdout(), "{key}")?)
 }
 
 type Lines = mpsc::Receiver<io::Result<Vec<Vec<u8>>>>;

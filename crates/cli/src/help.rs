@@ -44,6 +44,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "sennit append --shard 3 withdraw-20 --tag account-17 --unless-changed teller.bookmark",
         ],
     ),
+    ("new-key", &["sennit new-key --region far"]),
     (
         "read",
         &[

@@ -77,6 +77,8 @@ enum Command {
     },
     /// Append an entry, or each line of stdin
     Append(append::Append),
+    /// Print an idempotency key for one append, in this region and with this token
+    NewKey,
     /// Replay shards, merged in the region's order
     Read(Box<read::Read>),
     /// Follow shards from their present end
@@ -138,6 +140,7 @@ fn main() -> ExitCode {
             sennit_node::run_with_disk(&config, insecure, sennit_lab::faulty_disk::wrap).map_err(Into::into)
         }
         Command::Append(append) => block_on(append.run(&target)),
+        Command::NewKey => block_on(append::new_key(&target)),
         Command::Read(read) => block_on(read.run(&target)),
         Command::Tail(tail) => block_on(tail.run(&target)),
         Command::Trim(trim) => block_on(trim.run(&target)),

@@ -126,6 +126,8 @@ pub enum Refused {
     NotLookedUp(Shard),
     #[error("the key was made in another region; a retry must go to the same region")]
     ForeignKey,
+    #[error("the key was made with another token; a retry must use the same token")]
+    OtherTokensKey,
     #[error(transparent)]
     BadConditions(BadConditions),
     #[error(transparent)]

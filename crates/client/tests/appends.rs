@@ -329,7 +329,7 @@ fn serials_stay_inside_the_window() {
 fn a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other() {
     let mut script = Script::new(eager());
     let submit = |script: &mut Script| {
-        let key = AppendKey::from_name("order-17");
+        let key = AppendKey::undated("order-17");
         script.client.submit_keyed(script.now, &script.session, &key, &[Shard(0)], b"").unwrap()
     };
     let unknown = |refused| Some(Err(KeyedError::Unknown(KeyedUnknown::AttemptRefused(refused))));
@@ -366,7 +366,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
     assert_eq!(since(made), Some((stamp(5), stamp(8))));
     let ahead = "999.5.0.0".parse().unwrap();
     assert_eq!(since(altered("-0-999.5.")), Some((ahead, ahead)), "the lane judges whether it is forged");
-    assert_eq!(since(AppendKey::from_name("order-17")), Some((stamp(8), stamp(8))));
+    assert_eq!(since(AppendKey::undated("order-17")), Some((stamp(8), stamp(8))));
     assert_eq!(since(altered("-1-1.5.")), None, "it is from another region");
 }
 
@@ -437,4 +437,16 @@ fn an_acknowledged_append_joins_its_sessions_context_though_nobody_waits_for_it(
     let sent = script.sent(0);
     script.answer(&sent[0], Receipt::Stamped(stamp(20)));
     assert_eq!([&script.session, &other].map(|it| it.context().seen[Origin(0)]), [stamp(21), stamp(22)]);
+}
+
+/// BUG-348.
+#[test]
+fn no_text_is_taken_for_an_undated_key_by_accident() {
+    let made = Script::new(eager()).client.new_key();
+    let printed = made.to_string();
+    assert_eq!(AppendKey::from_text(&printed), Ok(made));
+    for text in (0..printed.len()).map(|length| &printed[..length]).chain(["order-17", "undated:"]) {
+        assert!(AppendKey::from_text(text).is_err(), "{text}");
+    }
+    assert_eq!(AppendKey::from_text("undated:order-17"), Ok(AppendKey::undated("order-17")));
 }

@@ -106,7 +106,10 @@ fn attack_http(_: &Samples, random: &mut Rng, tally: &mut Tally) {
     let kinds = [
         ("POST /v1/append?shards=1".into(), String::new()),
         (format!("POST /v1/append?shards=0,2-3&context={context}"), format!("Idempotency-Key: {key}\r\n")),
-        ("POST /v1/append?shards=2".into(), "Idempotency-Key: \"order-17\"\r\nExpect: nothing\r\n".into()),
+        (
+            "POST /v1/append?shards=2".into(),
+            "Idempotency-Key: \"undated:order-17\"\r\nExpect: nothing\r\n".into(),
+        ),
         (format!("GET /v1/read?shards=0-3&limit=5&bookmark={bookmark}&context={context}"), String::new()),
         ("GET /v1/follow?shards=all&start=end".into(), format!("Last-Event-ID: {bookmark}\r\n")),
         ("GET /metrics".into(), "Transfer-Encoding: chunked\r\n".into()),

@@ -32,7 +32,7 @@ async fn submit(session: &Session, number: u64, due: Instant, first: Option<Stam
     let mut data = [b'.'; 200];
     data[..8].copy_from_slice(&number.to_le_bytes());
     let shard = (number % u64::from(session.client().cluster().shards)) as u32;
-    let pending = session.submit_keyed(&AppendKey::from_name(format!("soak-{number}")), [shard], data).await;
+    let pending = session.submit_keyed(&AppendKey::undated(format!("soak-{number}")), [shard], data).await;
     Attempt { number, due, first, pending }
 }
 

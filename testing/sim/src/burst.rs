@@ -155,7 +155,7 @@ impl Burst {
         let key = match (self.random.u8(..8), earlier) {
             (0..3, Some((_, append))) => return world.repeat_keyed(session, append),
             (3, Some((key, _))) => key,
-            (4 | 5, _) if may_name => AppendKey::from_name(format!("order-{}", self.keyed.len())),
+            (4 | 5, _) if may_name => AppendKey::undated(format!("order-{}", self.keyed.len())),
             _ => world.new_key(session),
         };
         self.keyed.push((key, world.append_under(session, key, &shards)));

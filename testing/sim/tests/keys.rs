@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{AppendKey, KeyedError, KeyedUnknown, Unknown};
+use sennit::{AppendKey, KeyedError, KeyedUnknown, Refused, Unknown};
 use sennit_sim::{Death, Shape, World};
 use sennit_wire::{Lane, Origin};
 
@@ -17,7 +17,7 @@ fn seconds(count: u64) -> Duration {
 #[test]
 fn a_key_is_refused_to_another_entry_in_any_lane() {
     let mut world = World::healthy(Shape::plain(1));
-    let (session, key) = (world.new_session(EAST), AppendKey::from_name("order-17"));
+    let (session, key) = (world.new_session(EAST), AppendKey::undated("order-17"));
     let first = world.append_under(session, key, &[0]);
     let stamp = world.await_keyed(first).unwrap();
     for shards in [&[0][..], &[1], &[2], &[3], &[0, 1], &[1, 2]] {
@@ -81,4 +81,28 @@ fn keys_expire_on_a_busy_lane_however_often_its_head_is_replaced() {
     world.repeat_keyed(session, append);
     assert_eq!(world.await_keyed(append), Err(TOO_OLD));
     world.finish();
+}
+
+/// BUG-348. A key's date is a stamp, so no wall clock has a say.
+#[test]
+fn a_retry_never_duplicates_however_late_it_comes_and_wherever_it_goes() {
+    let mut shape = Shape::of(&[3, 3], 1, 1);
+    shape.tuning.key_window = seconds(2);
+    let mut world = World::healthy(shape);
+    let head = world.replicas(EAST, Lane(0))[0];
+    world.jump_wall_clock(head, 24 * HOUR.as_millis() as i64);
+    let (east, far) = (world.new_process(EAST), world.new_process(Origin(1)));
+    let text = east.client().new_key().to_string();
+    let attempt = |world: &mut World, process: &sennit_sim::Process| {
+        let (session, key) = (process.client().session(), AppendKey::from_text(&text).unwrap());
+        world.block_on(process, async move { session.append_keyed(&key, [0], "pay 17").await })
+    };
+    let stamp = attempt(&mut world, &east).unwrap();
+    assert_eq!(attempt(&mut world, &east), Ok(stamp));
+    world.crash(head);
+    world.run_for(seconds(10));
+    let restarted = world.new_process(EAST);
+    assert_eq!(attempt(&mut world, &restarted), Err(TOO_OLD));
+    let foreign = KeyedError::Unknown(KeyedUnknown::AttemptRefused(Refused::ForeignKey));
+    assert_eq!(attempt(&mut world, &far), Err(foreign));
 }

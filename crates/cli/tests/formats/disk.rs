@@ -200,7 +200,7 @@ async fn connect(cluster: &LocalCluster) -> [Client; 2] {
 }
 
 async fn append_keyed(client: &Client) -> Result<String, KeyedError> {
-    let key = AppendKey::from_name("order 17");
+    let key = AppendKey::undated("order 17");
     client.session().append_keyed(&key, [2, 3], "keyed").await.map(|stamp| stamp.to_string())
 }
 

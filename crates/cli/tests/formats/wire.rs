@@ -275,7 +275,7 @@ fn keepsakes(samples: &mut Samples) {
     });
     samples.text("joined-bookmark", Bookmark::join(&parts).unwrap());
     samples.text("token", Token { grants, secret: "not a secret".into() });
-    samples.text("key", AppendKey::from_name("order 17"));
+    samples.text("key", AppendKey::undated("order 17"));
 }
 
 pub fn record() -> Record {

@@ -86,8 +86,9 @@ async fn bad_appends_are_refused_for_certain_and_disturb_no_other() {
     shell.run("append --shard 0-16 x").await.fails(2, "16 shards");
     shell.run("append --shard 1,1 x").await.fails(2, "twice");
     shell.run("append --shard  x").await.fails(2, "list of shards");
-    shell.run("append --shard 1 --idempotency-key k").await.fails(2, "DATA");
+    shell.run("append --shard 1 --idempotency-key undated:k").await.fails(2, "DATA");
     shell.run("append --shard 1 paid --idempotency-key k1-0123").await.fails(2, "damaged");
+    shell.run("append --shard 1 paid --idempotency-key order-17").await.fails(2, "sennit new-key");
     shell.run("append --shard 1 paid --idempotency-key=").await.fails(2, "empty");
     shell.run("append --shard 1 x --region west").await.fails(2, "no region west");
     shell.run("append --shard 1 x --context nowhere/seen").await.fails(1, "cannot write");

@@ -89,15 +89,16 @@ async fn tail_gives_only_what_comes_after_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_appends_once_and_a_reopened_writer_fences_the_old_one() {
     let rig = Rig::one_region(|_| {}).await;
-    let first = rig.shell.run("append --shard 3,4 order --idempotency-key order-17").await.succeeds();
-    assert_eq!(rig.shell.run("append --shard 3,4 order --idempotency-key order-17").await.succeeds(), first);
+    let key = format!("--idempotency-key {}", rig.shell.run("new-key").await.succeeds().trim());
+    let first = rig.shell.run(&format!("append --shard 3,4 order {key}")).await.succeeds();
+    assert_eq!(rig.shell.run(&format!("append --shard 3,4 order {key}")).await.succeeds(), first);
     for other in ["3,4 another", "5 order"] {
-        let reused = rig.shell.run(&format!("append --shard {other} --idempotency-key order-17")).await;
+        let reused = rig.shell.run(&format!("append --shard {other} {key}")).await;
         reused.fails(1, &format!("was used for entry {}", first.trim()));
     }
     // Neither run can know that the first one appended.
     for mistake in ["--cluster missing.toml --shard 3,4", "--shard 99999"] {
-        let failed = rig.shell.run(&format!("append {mistake} order --idempotency-key order-17")).await;
+        let failed = rig.shell.run(&format!("append {mistake} order {key}")).await;
         failed.fails(3, "outcome is unknown");
     }
 
@@ -202,7 +203,7 @@ async fn of_rivals_that_read_the_same_one_appends_and_the_others_exit_with_4() {
     rivals.sort_by_key(|ran| ran.status);
     let winner = rivals.remove(0).succeeds();
     rivals.iter().for_each(|loser| loser.fails(4, winner.trim()));
-    rig.shell.run(&format!("{withdraw} --idempotency-key pay-1")).await.fails(4, winner.trim());
+    rig.shell.run(&format!("{withdraw} --idempotency-key undated:pay-1")).await.fails(4, winner.trim());
     rig.shell.run("append --shard 4 no --guard ann --unless-changed mark").await.fails(4, winner.trim());
     rig.shell.run("append --shard 3 other --tag bob --unless-changed mark").await.succeeds();
 

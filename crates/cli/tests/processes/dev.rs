@@ -193,7 +193,7 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     shell.run("append --shard 3 spend --context seen --region far").await.succeeds();
     shell.run("read --shard 3 --context read --bookmark place").await.succeeds();
     shell.run("append --shard 4 plain --context plain").await.succeeds();
-    shell.run("append --shard 4 keyed --context keyed --idempotency-key once").await.succeeds();
+    shell.run("append --shard 4 keyed --context keyed --idempotency-key undated:once").await.succeeds();
     shell.run("append --shard 4 named --context named --writer clerk").await.succeeds();
     shell.run("fault split east far").await.succeeds();
     with_east_down("rm -r data && cp -r unmounted data").await;

@@ -111,7 +111,7 @@ async fn a_key_appends_once_through_any_node() {
     let fixture = Fixture::secure(&[("east", 3)]).started();
     let (one, other) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "east-2").await);
     let minted = success(one.request(Method::POST, "/v1/keys")).await;
-    for key in [text(&minted["key"]), "order-17"] {
+    for key in [text(&minted["key"]), "undated:order-17"] {
         let first = success(one.append("shards=0,1", key).header("Idempotency-Key", key)).await;
         let again = success(other.append("shards=0,1", key).header("Idempotency-Key", key)).await;
         assert_eq!(first["stamp"], again["stamp"]);
@@ -119,12 +119,32 @@ async fn a_key_appends_once_through_any_node() {
     assert_eq!(success(one.get("/v1/read?shards=all")).await["entries"].as_array().unwrap().len(), 2);
 }
 
+/// BUG-348.
+#[tokio::test]
+async fn a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let replacement = fixture.add_token("replacement", "all", "none");
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let other = Port::of(&fixture, "east-1", &replacement);
+    let minted = success(port.request(Method::POST, "/v1/keys")).await;
+    let key = text(&minted["key"]);
+    success(port.append("shards=0", "paid").header("Idempotency-Key", key)).await;
+    for (port, key, advice) in [(&other, key, "same token"), (&port, "order-17", "/v1/keys")] {
+        let (status, problem) = answer(port.append("shards=0", "paid").header("Idempotency-Key", key)).await;
+        assert_eq!((status, problem["outcome"].as_str()), (400, Some("unknown")), "{problem}");
+        assert!(text(&problem["message"]).contains(advice), "{problem}");
+    }
+    assert_eq!(success(port.get("/v1/read?shards=0")).await["entries"].as_array().unwrap().len(), 1);
+}
+
 #[tokio::test]
 async fn a_key_is_refused_to_other_shards_and_to_other_data() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
-    let keyed =
-        |shards: &str, data| port.append(&format!("shards={shards}"), data).header("Idempotency-Key", "k");
+    let keyed = |shards: &str, data| {
+        port.append(&format!("shards={shards}"), data).header("Idempotency-Key", "undated:k")
+    };
     let first = success(keyed("3", "pay 20")).await;
     for (shards, data) in
         [("3", "pay 21"), ("0", "pay 20"), ("1", "pay 20"), ("2", "pay 20"), ("3,4", "pay 20")]
@@ -168,8 +188,9 @@ async fn a_token_with_too_many_keys_is_pushed_back_and_leaves_room_for_another()
     let token = fixture.add_token("flooder", "0", "none");
     let fixture = fixture.started();
     let (port, flooder) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &token));
-    let keyed =
-        |port: &Port, number| port.append("shards=0", "x").header("Idempotency-Key", format!("k{number}"));
+    let keyed = |port: &Port, number| {
+        port.append("shards=0", "x").header("Idempotency-Key", format!("undated:k{number}"))
+    };
     let first = success(keyed(&flooder, 0)).await;
     for number in 1..300 {
         let (status, problem) = answer(keyed(&flooder, number)).await;
@@ -197,7 +218,7 @@ async fn no_failure_of_a_keyed_request_is_called_refused() {
         (403, Port::of(&fixture, "east-1", &reader).append("shards=0", "x")),
     ];
     for (expected, request) in requests {
-        let (status, problem) = answer(request.header("Idempotency-Key", "k")).await;
+        let (status, problem) = answer(request.header("Idempotency-Key", "undated:k")).await;
         assert_eq!((status, text(&problem["outcome"])), (expected, "unknown"));
     }
 }
@@ -209,7 +230,8 @@ async fn an_append_that_cannot_commit_is_never_called_refused_if_it_has_a_key() 
     let port = Port::ready(&fixture, "east-1").await;
     success(port.append("shards=0", "before")).await;
     drop((fixture.take("east-2"), fixture.take("east-3")));
-    let (status, problem) = answer(port.append("shards=0", "alone").header("Idempotency-Key", "alone")).await;
+    let (status, problem) =
+        answer(port.append("shards=0", "alone").header("Idempotency-Key", "undated:alone")).await;
     assert_eq!((status, text(&problem["outcome"])), (504, "unknown"));
 }
 
@@ -326,7 +348,9 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
     let admin = Port::ready(&fixture, "east-1").await;
     let ports = tokens.map(|token| Port::of(&fixture, "east-1", &token));
     let minted = success(ports[0].request(Method::POST, "/v1/keys")).await;
-    for key in [text(&minted["key"]), "order-17"] {
+    // As version 0.3 printed it, with no mark of its token.
+    let dated = text(&minted["key"]).rsplit_once('-').unwrap().0.replace("k2-", "k1-");
+    for key in [&dated, "undated:order-17"] {
         let stamp = async |port: &Port| {
             success(port.append("shards=1", "paid").header("idempotency-key", key)).await["stamp"].clone()
         };
@@ -610,7 +634,7 @@ async fn a_guarded_append_conflicts_until_its_bookmark_has_passed_the_rival() {
     }
     let keyed = |bookmark: &str| {
         port.append(&format!("shards=3,4&tag=ann&unless_changed={bookmark}"), "yes")
-            .header("Idempotency-Key", "pay-1")
+            .header("Idempotency-Key", "undated:pay-1")
     };
     let (status, body) = answer(keyed(&old)).await;
     assert_eq!((status, text(&body["outcome"]), &body["conflict"]), (409, "unknown", &rival["stamp"]));
@@ -844,8 +868,8 @@ async fn no_parameter_or_key_is_changed_in_silence() {
     assert_eq!((entries.as_array().unwrap().len(), text(&entries[0]["key"])), (1, "€\u{fffd}%FF"));
 
     let keyed = async |key| success(port.append("shards=3", "same").header("idempotency-key", key)).await;
-    assert_eq!(keyed("5").await["stamp"], keyed("\"5\"").await["stamp"]);
-    assert_ne!(keyed("5").await["stamp"], keyed("5\"").await["stamp"]);
+    assert_eq!(keyed("undated:5").await["stamp"], keyed("\"undated:5\"").await["stamp"]);
+    assert_ne!(keyed("undated:5").await["stamp"], keyed("undated:5\"").await["stamp"]);
 }
 
 #[tokio::test]

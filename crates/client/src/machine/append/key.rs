@@ -6,20 +6,41 @@ use std::str::FromStr;
 use ring::digest::{SHA256, digest};
 use sennit_wire::{Key, Lane, Layout, Malformed, Origin, Stamp};
 
-/// A key made from a name takes its date from each append as it is sent.
+use crate::Refused;
+
+/// An undated key takes its date from each append as it is sent.
 pub const UNDATED: Stamp = Stamp::MAX;
 
 /// An idempotency key. It stands for one entry: its shards and its data. That entry is appended once, and
 /// every repeat gets its stamp. Another entry under the same key fails with
 /// [`KeyedError::Reused`](crate::KeyedError::Reused).
 ///
-/// A region remembers a key for ten minutes, unless its `key_window` says otherwise. A key from
-/// [`Client::new_key`](crate::Client::new_key) records when it was made, so a later repeat is answered
-/// "too old". One made from a name does not, and a later repeat is appended again.
+/// A region remembers each token's keys for ten minutes, unless its `key_window` says otherwise. A key from
+/// [`Client::new_key`](crate::Client::new_key) records when, where and with which token it was made. So a repeat that
+/// comes too late, in another region or with another token fails, and is never appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct AppendKey {
     hash: (u64, u64),
-    made: Option<(Origin, Stamp)>,
+    made: Option<Made>,
+}
+
+/// Which table may have a key, and since when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Made {
+    origin: Origin,
+    since: Stamp,
+    /// None in a key that version 0.3 made.
+    token: Option<TokenTag>,
+}
+
+/// Tells one token from another, and gives neither away. The default is for a client with no token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct TokenTag(u64);
+
+impl TokenTag {
+    pub fn of(token: &str) -> Self {
+        Self(hash(format!("idempotency keys of {}", token.trim()).as_bytes()).0)
+    }
 }
 
 /// 128 bits of SHA-256.
@@ -30,17 +51,24 @@ pub fn hash(bytes: &[u8]) -> (u64, u64) {
 }
 
 impl AppendKey {
-    pub fn from_name(name: impl AsRef<[u8]>) -> Self {
+    /// A key that is only a name, for a caller that has nowhere to store one. **A repeat is appended again** if it
+    /// comes after the region has forgotten the key, in another region, with another token, or after a restore.
+    pub fn undated(name: impl AsRef<[u8]>) -> Self {
         Self { hash: hash(name.as_ref()), made: None }
     }
 
-    /// A key as a person or a script gives it: a printed key, or else a name. A damaged key is an error,
-    /// since as a name it would append a second time. So is an empty name, which is never meant.
+    /// A key as a person or a script gives it: a printed key, or `undated:NAME` for [`Self::undated`]. A bare name is an
+    /// error, since nobody should get a key that can duplicate without asking for one.
     pub fn from_text(text: &str) -> Result<Self, Malformed> {
-        match text {
-            "" => Err(Malformed("a key cannot be empty")),
-            printed if printed.trim_start().starts_with("k1-") => printed.parse(),
-            name => Ok(Self::from_name(name)),
+        match text.strip_prefix("undated:") {
+            _ if text.is_empty() => Err(Malformed("a key cannot be empty")),
+            Some("") => Err(Malformed("a key's name cannot be empty")),
+            Some(name) => Ok(Self::undated(name)),
+            None if ["k1-", "k2-"].iter().any(|it| text.trim_start().starts_with(it)) => text.parse(),
+            None => Err(Malformed(
+                "an idempotency key must come from new_key(), `sennit new-key` or POST /v1/keys; to use a name of your \
+                 own, whose retry is appended again if it comes late or goes elsewhere, write undated:NAME",
+            )),
         }
     }
 
@@ -49,21 +77,31 @@ impl AppendKey {
         layout.home(self.hash.0)
     }
 
-    pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp) -> Self {
-        Self { hash, made: Some((origin, since)) }
+    pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp, token: TokenTag) -> Self {
+        Self { hash, made: Some(Made { origin, since, token: Some(token) }) }
     }
 
-    /// None if the key was made in another region.
-    pub(super) fn in_region(&self, local: Origin) -> Option<Key> {
-        let (origin, since) = self.made.unwrap_or((local, UNDATED));
-        (origin == local).then_some(Key { hash: self.hash, since })
+    /// The key as a client sends it. It fails if that client's lanes could not know of an earlier attempt.
+    pub(super) fn for_client(&self, local: Origin, token: TokenTag) -> Result<Key, Refused> {
+        match self.made {
+            Some(made) if made.origin != local => Err(Refused::ForeignKey),
+            Some(made) if made.token.is_some_and(|it| it != token) => Err(Refused::OtherTokensKey),
+            made => Ok(Key { hash: self.hash, since: made.map_or(UNDATED, |it| it.since) }),
+        }
     }
 }
 
+/// `k2-HASH-ORIGIN-SINCE-TOKEN`. The older `k1` lacks the last part, or the last three, so that no part of a `k2` is a key.
 impl fmt::Display for AppendKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "k1-{:016x}{:016x}", self.hash.0, self.hash.1)?;
-        self.made.map_or(Ok(()), |(origin, since)| write!(f, "-{origin}-{since}"))
+        let hash = format!("{:016x}{:016x}", self.hash.0, self.hash.1);
+        match self.made {
+            None => write!(f, "k1-{hash}"),
+            Some(Made { origin, since, token: None }) => write!(f, "k1-{hash}-{origin}-{since}"),
+            Some(Made { origin, since, token: Some(token) }) => {
+                write!(f, "k2-{hash}-{origin}-{since}-{:016x}", token.0)
+            }
+        }
     }
 }
 
@@ -71,15 +109,20 @@ impl FromStr for AppendKey {
     type Err = Malformed;
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
+        let hex = |text: &str, digits| u128::from_str_radix(text, 16).ok().filter(|_| text.len() == digits);
+        let made = |origin: &str, since: &str, token| {
+            Some(Made { origin: Origin(origin.parse().ok()?), since: since.parse().ok()?, token })
+        };
         let parse = || {
             let (hash, made) = match text.trim().split('-').collect::<Vec<_>>()[..] {
                 ["k1", hash] => (hash, None),
-                ["k1", hash, origin, since] => {
-                    (hash, Some((Origin(origin.parse().ok()?), since.parse().ok()?)))
+                ["k1", hash, origin, since] => (hash, Some(made(origin, since, None)?)),
+                ["k2", hash, origin, since, token] => {
+                    (hash, Some(made(origin, since, Some(TokenTag(hex(token, 16)? as u64)))?))
                 }
                 _ => return None,
             };
-            let hash = u128::from_str_radix(hash, 16).ok().filter(|_| hash.len() == 32)?;
+            let hash = hex(hash, 32)?;
             Some(Self { hash: ((hash >> 64) as u64, hash as u64), made })
         };
         parse().ok_or(Malformed("this is not an append key, or it is damaged"))

@@ -60,6 +60,7 @@ pub struct Appends {
     /// The earliest time at which a lane writer that is not dirty has something to do.
     next_due: Time,
     keys_made: u64,
+    token: key::TokenTag,
 }
 
 impl WriterCore {
@@ -80,6 +81,7 @@ impl Appends {
             dirty: Vec::new(),
             next_due: Time::NEVER,
             keys_made: 0,
+            token: key::TokenTag::default(),
         }
     }
 

@@ -101,9 +101,9 @@ impl ClientCore {
         conditions: &Conditions,
     ) -> Result<KeyedPending, NoRoom> {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
-        Ok(KeyedPending(match key.in_region(self.view.origin) {
-            Some(key) => self.queue_atomic(now, sender, shards, Some(key), Some(conditions), data)?,
-            None => Pending::failed(AppendError::Refused(Refused::ForeignKey)),
+        Ok(KeyedPending(match key.for_client(self.view.origin, self.appends.token) {
+            Ok(key) => self.queue_atomic(now, sender, shards, Some(key), Some(conditions), data)?,
+            Err(refused) => Pending::failed(AppendError::Refused(refused)),
         }))
     }
 
@@ -152,11 +152,21 @@ impl ClientCore {
         self.appends.grants = grants;
     }
 
-    /// A key that no other append has, and that knows when it was made.
+    /// Each token has its own keys, so a key that was made with another is refused.
+    pub fn bind_keys_to(&mut self, token: &str) {
+        self.appends.token = key::TokenTag::of(token);
+    }
+
+    /// A key that no other append has, and that knows when, where and with which token it was made.
     pub fn new_key(&mut self) -> AppendKey {
         self.appends.keys_made += 1;
         let unique = [self.appends.own.key, self.appends.keys_made].map(u64::to_le_bytes);
-        AppendKey::new(key::hash(unique.as_flattened()), self.view.origin, self.view.after)
+        AppendKey::new(
+            key::hash(unique.as_flattened()),
+            self.view.origin,
+            self.view.after,
+            self.appends.token,
+        )
     }
 
     /// Has [`Self::take_wakers`] give `waker` when the lane has room.
