@@ -115,7 +115,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
 - Since 3175872, only [the main job at a sixth of its load](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md) has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
-- The ledger's process test, the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
+- The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.

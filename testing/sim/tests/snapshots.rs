@@ -833,3 +833,67 @@ fn a_trim_behind_a_snapshot_hears_from_a_region_by_way_of_a_third() {
     });
     assert_eq!(entries_left(&mut world, &processes[0]), 0);
 }
+
+/// A replica in east appends an entry, and is killed before any word can have come back from another region.
+fn run_a_brief_replica(world: &mut World) {
+    let worker = world.new_process(EAST);
+    let _replica = run(world, &worker, async |session| {
+        let (options, apply) =
+            (StateOptions { snapshot_every: Some(1), trim: true }, |count: &mut u64, _: &Entry| *count += 1);
+        let mut replica =
+            session.state_machine("count", &topic(&session).await, 0, apply, options).await.unwrap();
+        replica.update(["key"], |_| Ok::<_, ()>("one")).await.unwrap().unwrap();
+        replica.catch_up().await.unwrap();
+        replica
+    });
+    world.run_for(ms(400));
+    world.kill_client(worker.id);
+}
+
+/// Every trim so far has died with its replica.
+fn start_with_unfinished_trims() -> (World, Vec<Process>) {
+    let (mut world, processes) = start(2, |shape| shape.client.timeout = ms(20_000));
+    run(&mut world, &processes[0], async |session| topic(&session).await);
+    world.run_for(ms(1000));
+    world.isolate(WEST);
+    (0..12).for_each(|_| run_a_brief_replica(&mut world));
+    assert_eq!(entries_left(&mut world, &processes[0]), 12);
+    (world, processes)
+}
+
+#[test]
+fn replicas_that_live_for_less_than_a_round_trip_still_trim() {
+    let (mut world, processes) = start(2, |shape| shape.client.timeout = ms(5000));
+    world.delay_messages(ms(300), |it| it.shipment().is_some());
+    (0..40).for_each(|_| run_a_brief_replica(&mut world));
+    let left = entries_left(&mut world, &processes[0]);
+    assert!(left < 20, "{left} of 40 entries are left");
+    assert_eq!(run(&mut world, &processes[0], async |session| *counter(&session).await.unwrap().state()), 40);
+}
+
+#[test]
+fn a_replica_that_finishes_anothers_trim_passes_no_group_that_began_in_the_split() {
+    for has_group in [false, true] {
+        let (mut world, processes) = start_with_unfinished_trims();
+        if has_group {
+            run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+        }
+        world.mend_all();
+        world.run_for(ms(3000));
+        // The replica's own trim cannot end.
+        world.isolate(WEST);
+        run_a_brief_replica(&mut world);
+        assert_eq!(entries_left(&mut world, &processes[0]) == 13, has_group);
+    }
+}
+
+#[test]
+fn a_replica_finishes_no_trim_that_began_over_a_timeout_ago() {
+    let (mut world, processes) = start_with_unfinished_trims();
+    world.mend_all();
+    world.run_for(ms(20_000));
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    run_a_brief_replica(&mut world);
+    assert_eq!(entries_left(&mut world, &processes[0]), 13);
+}

@@ -29,6 +29,7 @@ mod view;
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, RegionUuid, Request, Response, Routes,
@@ -248,6 +249,10 @@ impl ClientCore {
     /// How many regions the client has heard of. That includes the origin of all that it has read.
     pub(crate) fn origins(&self) -> u8 {
         self.view.origins
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.view.tuning.timeout
     }
 
     /// From the client's seed, so that a simulation repeats.

@@ -15,6 +15,9 @@ use sennit_wire::{Bookmark, Decoder, Encoder, MAX_ORIGINS, Malformed, Origin, Sh
 use crate::machine::Framed;
 use crate::{AppendError, Conditions, ReadError, Session, Start, Until};
 
+/// How far back a replica looks for a trim to finish.
+const RECENT_RECORDS: u64 = 64;
+
 /// What is known of a snapshot once all of its chunks are durable.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Manifest {
@@ -75,6 +78,28 @@ impl SnapshotIndex {
             IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
         }
         Ok(Self { as_of: reader.bookmark(), ..index })
+    }
+
+    /// Of the last few records, the first that raised this region's floor and is no older than the client's timeout.
+    /// Returns it, and the floor before it.
+    pub async fn recent_raise(&self, session: &Session) -> Result<Option<(Stamp, Bookmark)>, ReadError> {
+        let (here, shared) = (session.client().origin(), session.client().shared());
+        let (now, timeout) = (shared.wall_clock(), shared.state.lock().machine.timeout());
+        let mut reader = session.read([self.shard], Start::Last(RECENT_RECORDS), Until::End).await?;
+        let mut index = Self::new(self.shard, reader.bookmark());
+        while let Some(entry) = reader.next().await.transpose()? {
+            let (earlier, origins) =
+                (index.floors.get(&here).cloned(), shared.state.lock().machine.origins());
+            let age = now.duration_since(entry.time()).unwrap_or_else(|ahead| ahead.duration());
+            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
+            if let Some(earlier) = earlier.filter(|earlier| *earlier != index.floors[&here])
+                && entry.stamp.origin() == here
+                && age <= timeout
+            {
+                return Ok(Some((entry.stamp, earlier)));
+            }
+        }
+        Ok(None)
     }
 
     fn new(shard: Shard, as_of: Bookmark) -> Self {

@@ -294,6 +294,12 @@ impl Series {
         Some(Floor { place, record: None })
     }
 
+    /// The floor that a recent trim in this region was to go to, with that trim's record.
+    pub async fn floor_of_recent_trim(&self) -> Result<Option<Floor>, SnapshotError> {
+        let raise = self.index.recent_raise(&self.session).await?;
+        Ok(raise.map(|(record, place)| Floor { place, record: Some(record) }))
+    }
+
     /// Raises the region's floor to the newest (S2). None if another client has moved it since the lookup.
     ///
     /// It appends a record even if the floor is there already, so that a trim waits for the groups of the present.
