@@ -13,7 +13,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md): a raised count of shards breaks guards on `Topic::shard_for`, and a key's order in a group.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it hears from a survivor ([why](bug-470-a-retired-region-acknowledged-appends.md), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
-- BUG-346: a read from a time can skip entries if a lane's head is over five minutes behind the one before (`open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower`).
 
 ## Stalls and other bugs
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stamp, StreamState};
+use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stamp, StreamState, TimePeak};
 use smallvec::SmallVec;
 
 use crate::ranges::RangeSet;
@@ -61,21 +61,23 @@ pub struct Bound {
     entries: u64,
     newest_entry: Epoch,
     wall_ms: u64,
+    peak: TimePeak,
 }
 
 impl Bound {
     pub fn new(stream_state: &StreamState) -> Self {
-        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms } = *stream_state;
+        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms, peak } =
+            *stream_state;
         let origins = deps.iter().last().map_or(0, |(origin, _)| origin.0 + 1);
         let deps = (0..origins).map(|origin| deps[Origin(origin)]).collect();
-        Self { position, clock, closed, deps, entries, newest_entry, wall_ms }
+        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak }
     }
 
     pub fn stream_state(&self) -> StreamState {
-        let Self { position, clock, closed, entries, newest_entry, wall_ms, .. } = *self;
+        let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, .. } = *self;
         let mut deps = EpochVector::default();
         self.deps.iter().zip(0..).for_each(|(epoch, origin)| deps[Origin(origin)] = *epoch);
-        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms }
+        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms, peak }
     }
 }
 

@@ -15,12 +15,13 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use crate::{
-    ChunkParts, ChunksBuilder, Epoch, EpochVector, Generation, Index, MAX_BUNDLED_RECORDS, Malformed,
-    Position, Shard, ShardChunk, Stamp, Stream, Trailing, Wire, checksum, chunks, take_slice, take_u32,
+    ChunkParts, ChunksBuilder, Decoder, Encoder, Epoch, EpochVector, Generation, Index, MAX_BUNDLED_RECORDS,
+    Malformed, Position, Schema, Shard, ShardChunk, Stamp, Stream, Trailing, Wire, checksum, chunks,
+    take_slice, take_u32,
 };
 
 /// A stream as of one of its records. Every field but the wall clock only ever rises.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StreamState {
     pub position: Position,
     /// The highest stamp so far. A later record has a lower one only where it ends a reservation.
@@ -35,6 +36,69 @@ pub struct StreamState {
     pub newest_entry: Epoch,
     /// The time of the record's entries: the head's wall clock, or the last record's time if that is a little later.
     pub wall_ms: u64,
+    /// If the stream's times have ever gone back, the latest time that they went back from.
+    pub peak: TimePeak,
+}
+
+impl StreamState {
+    /// The latest time that a record can have. It is in the year 2109.
+    pub const MAX_WALL_MS: u64 = (1 << WALL_BITS) - TimePeak::UNIT_MS;
+
+    /// No entry so far has a later time than this.
+    pub fn latest_ms(&self) -> u64 {
+        self.wall_ms.max(u64::from(self.peak.0) * TimePeak::UNIT_MS)
+    }
+}
+
+/// A record's header cannot gain a field, so the peak is encoded in the bits of the time above these.
+const WALL_BITS: u32 = 42;
+
+/// A time, rounded up by at most 18 minutes so that it fits in 22 bits. It is zero before protocol version 5.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TimePeak(u32);
+
+impl TimePeak {
+    const UNIT_MS: u64 = 1 << (2 * WALL_BITS - u64::BITS);
+
+    pub fn covering(time_ms: u64) -> Self {
+        Self(time_ms.min(StreamState::MAX_WALL_MS).div_ceil(Self::UNIT_MS) as u32)
+    }
+}
+
+mod encoded {
+    use crate::{Epoch, EpochVector, Position, Stamp, Wire};
+
+    #[derive(Wire)]
+    pub struct StreamState {
+        pub position: Position,
+        pub clock: Stamp,
+        pub closed: Epoch,
+        pub deps: EpochVector,
+        pub entries: u64,
+        pub newest_entry: Epoch,
+        pub wall_ms: u64,
+    }
+}
+
+impl Wire for StreamState {
+    fn describe(schema: &mut Schema) {
+        encoded::StreamState::describe(schema);
+    }
+
+    #[inline]
+    fn encode(&self, out: &mut Encoder) {
+        let Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak } = *self;
+        let wall_ms = u64::from(peak.0) << WALL_BITS | wall_ms;
+        encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms }.encode(out);
+    }
+
+    #[inline]
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms } =
+            Wire::decode(input)?;
+        let (wall_ms, peak) = (wall_ms % (1 << WALL_BITS), TimePeak((wall_ms >> WALL_BITS) as u32));
+        Ok(Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak })
+    }
 }
 
 /// A reservation as a reader sees it: `shard` may yet gain entries above `stamp`.

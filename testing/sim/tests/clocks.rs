@@ -1,6 +1,6 @@
 //! Promise 13: a read from a time skips nothing, though the heads' clocks differ.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sennit::{Client, Entry, Start, Until};
 use sennit_sim::{Process, Shape, World};
@@ -26,7 +26,12 @@ async fn read(client: &Client, start: Start) -> Vec<Entry> {
 /// No clock steps while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
 /// among the slow records, so the failover is not at the very middle.
 fn assert_nothing_is_skipped(skew_ms: i64) {
-    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    assert_nothing_is_skipped_in(Shape::of(&[3], 1, 1), skew_ms);
+}
+
+/// Returns the times of the entries.
+fn assert_nothing_is_skipped_in(shape: Shape, skew_ms: i64) -> Vec<SystemTime> {
+    let mut world = World::healthy(shape);
     let replicas = world.replicas(EAST, Lane(0));
     replicas.iter().for_each(|node| world.jump_wall_clock(*node, i64::MIN));
     world.jump_wall_clock(replicas[0], skew_ms);
@@ -50,6 +55,9 @@ fn assert_nothing_is_skipped(skew_ms: i64) {
         skipped
     });
     assert!(skipped.iter().all(|count| *count == 0), "entries skipped, for each entry's time: {skipped:?}");
+    run(&mut world, &process, async |client| {
+        read(&client, Start::Beginning).await.iter().map(Entry::time).collect()
+    })
 }
 
 /// BUG-346.
@@ -59,7 +67,17 @@ fn a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-346"]
-fn open_bug_a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower() {
+fn a_read_from_a_time_skips_nothing_after_a_failover_to_a_clock_that_is_an_hour_slower() {
     assert_nothing_is_skipped(3_600_000);
+}
+
+#[test]
+fn entries_have_the_right_time_again_after_a_head_whose_clock_is_a_year_fast() {
+    let times = assert_nothing_is_skipped_in(Shape::of(&[3], 1, 1), 365 * 86_400_000);
+    assert!(times[99] + 364 * 86_400 * SECOND < times[0]);
+}
+
+#[test]
+fn a_read_from_a_time_skips_nothing_before_an_upgrade_is_finalized() {
+    assert_nothing_is_skipped_in(Shape { is_unfinalized: true, ..Shape::of(&[3], 1, 1) }, 3_600_000);
 }

@@ -311,6 +311,7 @@ fn summary() -> StreamState {
         entries: 24,
         newest_entry: Epoch(25),
         wall_ms: 1_800_000_000_000,
+        peak: Default::default(),
     }
 }
 

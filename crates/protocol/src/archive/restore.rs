@@ -31,7 +31,7 @@ use sennit_wire::{
 };
 
 use super::LaneManifest;
-use crate::log::record_time_ms;
+use crate::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
     RegionUuids, Sources, TagLog,
@@ -402,8 +402,8 @@ impl Restore {
         let (stream, layout) =
             (record.header().stream, self.backup.layout().of(record.header().stream.origin));
         let (cut, mut chunks) = (self.cut[stream.origin], ChunksBuilder::default());
-        let StreamState { clock, closed, wall_ms, .. } = *record.stream_state();
-        let mut stream_state = StreamState { clock, closed, wall_ms, ..*before };
+        let StreamState { clock, closed, wall_ms, peak, .. } = *record.stream_state();
+        let mut stream_state = StreamState { clock, closed, wall_ms, peak, ..*before };
         for chunk in record.chunks() {
             for entry in chunk.entries().map_while(Result::ok) {
                 let epoch = entry.stamp.epoch();
@@ -454,8 +454,8 @@ impl Restore {
             chunks.add(Shard::ADMISSIONS, clock, None, (deps, Trailing(Sources::default())).to_bytes());
         }
         let (closed, deps) = (Epoch(self.epoch.0 - 1), deps.unwrap_or_default());
-        let wall_ms = record_time_ms(before.wall_ms, self.wall_ms);
-        let stream_state = StreamState { clock, closed, deps, wall_ms, ..*before };
+        let (wall_ms, peak) = record_time(before, self.wall_ms, PROTOCOL_VERSION);
+        let stream_state = StreamState { clock, closed, deps, wall_ms, peak, ..*before };
         Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
     }
 

@@ -19,7 +19,7 @@ use sennit_wire::{
 pub(crate) use self::catch_up_parts::CatchUpParts;
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
-pub(crate) use self::record_builder::record_time_ms;
+pub(crate) use self::record_builder::record_time;
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
 pub(crate) use self::trims::{has_uncommitted_trim, undo_uncommitted_trim};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit_wire::{
     AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout, Position,
-    Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
+    Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time, TimePeak,
     TopicDefinition, TopicId, Trailing, Wire, watermark,
 };
 
@@ -27,11 +27,18 @@ const FULL_DRAFT_BYTES: usize = 512 << 10;
 /// About what a change or a reply weighs, so that drafts without payloads are bounded too.
 const BOOKKEEPING_BYTES: usize = 64;
 
-/// The time of a stream's next record. A read from a time bisects the records, so their times must not go back when a
-/// head with a slower clock takes over.
-pub(crate) fn record_time_ms(last_ms: u64, wall_ms: u64) -> u64 {
-    let is_credible = Duration::from_millis(last_ms.saturating_sub(wall_ms)) <= MAX_CLOCK_SKEW;
-    if is_credible { wall_ms.max(last_ms) } else { wall_ms }
+/// The time and the peak of the record after `last`. A read from a time bisects the records, so each must bound the
+/// times of all before it, though a head with a slower clock has taken over.
+///
+/// Over a small difference, time stands still. Over a large one it goes back, or else one wrong clock could spoil the
+/// times and the lag of its lane for years. Before protocol version 5 there is no peak to say so, and it cannot.
+pub(crate) fn record_time(last: &StreamState, wall_ms: u64, version: u32) -> (u64, TimePeak) {
+    let wall_ms = wall_ms.min(StreamState::MAX_WALL_MS);
+    if version >= 5 && Duration::from_millis(last.wall_ms.saturating_sub(wall_ms)) > MAX_CLOCK_SKEW {
+        (wall_ms, TimePeak::covering(last.latest_ms()))
+    } else {
+        (wall_ms.max(last.wall_ms), last.peak)
+    }
 }
 
 /// Something to do once the record that it waits with is committed.
@@ -320,11 +327,13 @@ impl RecordBuilder {
             open_reservations.last().is_none_or(|it| it.stamp <= clock),
             "A3: a reservation is beyond {clock}"
         );
+        let (wall_ms, peak) = record_time(&self.stream_state, ctx.wall_ms, ctx.version());
         self.stream_state = StreamState {
             position: Position { generation: self.generation, index: index + 1 },
             clock: self.clock.newest(),
             closed: Epoch(open.0 - 1),
-            wall_ms: record_time_ms(self.stream_state.wall_ms, ctx.wall_ms),
+            wall_ms,
+            peak,
             ..self.stream_state
         };
         let committed = ctx.tip(self.stream.lane).position.index;

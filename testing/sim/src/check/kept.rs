@@ -307,14 +307,6 @@ impl Kept {
         (if stamp.origin() == region { stamp.epoch() } else { remote }, stamp)
     }
 
-    /// Whether the heads of the entry's stream have had clocks that never went back by over five minutes.
-    pub fn has_steady_clock(&self, entry: &Entry) -> bool {
-        let origin = entry.stamp.origin();
-        let stream = Stream { lane: self.layout.of(origin).lane_of(entry.shard), origin };
-        let times_ms = self.streams[&stream].iter().map(|it| it.record.stream_state().wall_ms);
-        times_ms.is_sorted_by(|earlier, later| *earlier <= later + 300_000)
-    }
-
     pub fn entries_in(&self, stream: Stream, records: RangeInclusive<Index>) -> impl Iterator<Item = Entry> {
         let log = self.streams.get(&stream).into_iter().flatten().skip(*records.start() as usize - 1);
         log.take_while(move |it| records.contains(&it.record.index())).flat_map(Committed::entries)

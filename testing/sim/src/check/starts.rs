@@ -34,7 +34,7 @@ pub fn judge(world: &World, id: ReaderId) {
         Wanted::After(places) => {
             places.get(&entry.shard).is_none_or(|it| entry.stamp > it[entry.stamp.origin()])
         }
-        Wanted::Since { time_ms } => entry.time_ms >= *time_ms && kept.has_steady_clock(entry),
+        Wanted::Since { time_ms } => entry.time_ms >= *time_ms,
         Wanted::Last(count) => got.len() < *count || delivered().any(|first| order(first) <= order(entry)),
     };
     let is_skipped =

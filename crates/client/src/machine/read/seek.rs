@@ -151,7 +151,7 @@ impl ResumeSearch {
 }
 
 /// Finds each origin's lowest stamp with a time no earlier than `time_ms`. In every stream it bisects the
-/// records by their times, and then reads on until nothing lower can come.
+/// records by the latest time so far, and then reads on until nothing lower can come.
 pub struct TimeSearch {
     time_ms: u64,
     start: PerOrigin<Stamp>,
@@ -223,16 +223,16 @@ impl Bisection {
         start: &mut Stamp,
     ) -> Result<bool, ReadError> {
         match (answer, self.middle()) {
-            (Probed::Trimmed(last), _) if last.wall_ms < time_ms => {
+            (Probed::Trimmed(last), _) if last.latest_ms() < time_ms => {
                 self.low = self.low.max(last.position.index)
             }
             (Probed::Trimmed(_), _) => return Err(trimmed(ctx, self.probe.stream.origin)),
             (Probed::Page(page), Some(middle)) => {
-                let StreamState { position: Position { index, .. }, wall_ms, .. } = page.through;
-                if wall_ms < time_ms {
+                let (index, latest_ms) = (page.through.position.index, page.through.latest_ms());
+                if latest_ms < time_ms {
                     self.low = self.low.max(index);
                 }
-                if wall_ms >= time_ms || index < middle {
+                if latest_ms >= time_ms || index < middle {
                     self.high = middle.min(index + 1);
                 }
             }
