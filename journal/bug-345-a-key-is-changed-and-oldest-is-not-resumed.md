@@ -15,7 +15,9 @@ The `start` event has an empty id, so a follower that reconnects looks for the o
 
 **The cost.** Binary keys and tags need an SDK. A key with a stray quote at one end is another key after the upgrade, so its retry across that moment is not recognized.
 
-**What is left.** In the SDKs, the bookmark of a reader from `oldest` that has neither given an entry nor ended is still the beginning. To resume from it skips nothing, but can fail as trimmed.
+**Review.** An independent review reran both cases, which held. It showed that in the SDKs, such a reader's first bookmark was still the beginning.
 
-**Review.** An independent review reran both cases, which held. What is left now has a test, `open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark`. It was not fixed.
-A reader that found its place while it opened would be overtaken by retention if it was polled late, so the bookmark itself would have to say "oldest", which changes its format.
+**The SDKs.** A reader that found its place while it opened would be overtaken by retention if it was polled late. So until it has heard how far its shards are trimmed, its bookmark says "oldest", as `b1.oldest.…`,
+and a read from that looks for the oldest entries again. A split keeps the mark, and so does a join of bookmarks that all have it. A program of 0.3 calls such a bookmark damaged.
+A snapshot does not keep the mark, so one that is saved at such a bookmark can still fail as trimmed, and skips nothing.
+The tests are `an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark` and `a_bookmark_says_oldest_until_its_reader_has_found_its_place`. Mutant 771.

@@ -29,7 +29,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
 - BUG-391, in part: with two regions, remote entries stop if a gateway's link carries small messages and loses large ones (`open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - BUG-320, in part: a record that has failed a read is not tried again until its node restarts, so its last replica calls it lost (`open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`).
-- BUG-345, in part: an SDK's reader from `oldest` has the beginning as its bookmark until it gives an entry or ends, and to resume from that fails as trimmed (`open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark`).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
 - [BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md), in part: a region that is too full to copy another's change of a topic's retention trims nothing by retention until the same change is made there (`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).

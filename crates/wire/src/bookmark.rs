@@ -27,6 +27,9 @@ pub struct Bookmark {
     pub anchors: Trailing<PerOrigin<Anchor>>,
     /// After a [join](Self::join), the shards that may be further on than the fields above say.
     pub ahead: Trailing<Vec<BookmarkPart>>,
+    /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
+    /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
+    pub is_from_oldest: bool,
 }
 
 /// Some of a bookmark's shards, with a place of their own. The fields are as in [`Bookmark`].
@@ -99,14 +102,30 @@ impl BookmarkPart {
 impl Bookmark {
     /// A bookmark whose shards are all at one place.
     pub fn new(cluster: ClusterId, BookmarkPart { shards, delivered, began, anchors }: BookmarkPart) -> Self {
-        Self { cluster, shards, delivered, began, anchors: Trailing(anchors), ahead: Trailing::default() }
+        Self {
+            cluster,
+            shards,
+            delivered,
+            began,
+            anchors: Trailing(anchors),
+            ahead: Trailing::default(),
+            is_from_oldest: false,
+        }
     }
 
     /// Decodes one that has at most `max_parts`. A part takes over a hundred times its encoded size in memory.
     pub fn decode_up_to(input: &mut Decoder, max_parts: usize) -> Result<Self, Malformed> {
         let (((cluster, shards), (delivered, began)), anchors) = Wire::decode(input)?;
         let ahead = if input.remaining() == 0 { Vec::new() } else { input.list_of_at_most(max_parts)? };
-        let bookmark = Self { cluster, shards, delivered, began, anchors, ahead: Trailing(ahead) };
+        let bookmark = Self {
+            cluster,
+            shards,
+            delivered,
+            began,
+            anchors,
+            ahead: Trailing(ahead),
+            is_from_oldest: false,
+        };
         if bookmark.is_sound() {
             Ok(bookmark)
         } else {
@@ -141,7 +160,8 @@ impl Bookmark {
         }
         let narrow =
             |part: &BookmarkPart| part.on(difference(&part.shards, &difference(&part.shards, &wanted)));
-        Self::from_parts(self.cluster, self.parts().iter().map(narrow))
+        let split = Self::from_parts(self.cluster, self.parts().iter().map(narrow))?;
+        Ok(Self { is_from_oldest: self.is_from_oldest, ..split })
     }
 
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
@@ -157,7 +177,11 @@ impl Bookmark {
         } else if !is_ascending(&ranges) {
             Err(BookmarkError::Overlap)
         } else {
-            Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))
+            let is_from_oldest = bookmarks.iter().all(|it| it.is_from_oldest);
+            Ok(Self {
+                is_from_oldest,
+                ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
+            })
         }
     }
 

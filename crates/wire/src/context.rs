@@ -52,7 +52,6 @@ macro_rules! as_text {
     };
 }
 as_text!(Context, "c1.", "this is not a context, or it is damaged");
-as_text!(Bookmark, "b1.", "this is not a bookmark, or it is damaged");
 as_text!(Token, "t1.", "this is not a token, or it is damaged");
 
 fn to_checked_text(value: &impl Wire) -> String {
@@ -60,10 +59,31 @@ fn to_checked_text(value: &impl Wire) -> String {
     BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes).to_le_bytes()].concat())
 }
 
+/// Follows the prefix of a bookmark that [is from the oldest](Bookmark::is_from_oldest).
+const OLDEST: &str = "oldest.";
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "b1.{}{}", if self.is_from_oldest { OLDEST } else { "" }, to_checked_text(self))
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        Self::parse_up_to(text.trim(), usize::MAX)
+            .ok_or(Malformed("this is not a bookmark, or it is damaged"))
+    }
+}
+
 impl Bookmark {
     /// Parses one that has [at most so many parts](Self::decode_up_to).
     pub fn parse_up_to(text: &str, max_parts: usize) -> Option<Self> {
-        Self::decode_up_to(&mut Decoder::new(checked_bytes(text.strip_prefix("b1.")?)?), max_parts).ok()
+        let text = text.strip_prefix("b1.")?;
+        let mut input = Decoder::new(checked_bytes(text.strip_prefix(OLDEST).unwrap_or(text))?);
+        let bookmark = Self::decode_up_to(&mut input, max_parts).ok().filter(|_| input.remaining() == 0)?;
+        Some(Self { is_from_oldest: text.starts_with(OLDEST), ..bookmark })
     }
 }
 

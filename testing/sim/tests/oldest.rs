@@ -1,42 +1,46 @@
-//! A read from the oldest entry begins at the very edge of retention, which moves on ten times a second.
+//! BUG-345: every bookmark of a reader from the oldest entries can be resumed.
 
 use std::time::Duration;
 
-use sennit::{Start, Until};
+use sennit::{Bookmark, ReadError, Session, Start, Until};
 use sennit_sim::{Shape, World};
-use sennit_wire::{Origin, ReadAnswer, Response};
+use sennit_wire::Origin;
 
-const STEP: Duration = Duration::from_millis(5);
+async fn first_entry(session: &Session, shard: u32, bookmark: &Bookmark) -> Result<Vec<u8>, ReadError> {
+    let start = bookmark.to_string().parse().unwrap();
+    let mut reader = session.read([shard], start, Until::End).await?;
+    Ok(reader.next().await.unwrap()?.data.to_vec())
+}
+
+async fn trim_all(session: &Session) {
+    let end = session.read([0, 1], Start::End, Until::End).await.unwrap().bookmark();
+    session.trim([0, 1], &end).await.unwrap();
+}
 
 #[test]
-fn a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins() {
-    let mut shape = Shape::plain(2);
-    shape.storage.retain_age = Some(Duration::from_secs(1));
-    shape.client.page_bytes = 16 << 10;
-    let mut world = World::healthy(shape);
-    let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
-    let append = |world: &mut World, step: u32| {
-        sessions.iter().for_each(|session| _ = world.append_sized(*session, &[step % 3], 4000));
-        world.run_for(STEP);
-    };
-    (0..400).for_each(|step| append(&mut world, step));
-    world.delay_messages(4 * STEP, |it| matches!(it.response(), Some(Response::Read { .. })));
-    let overtaken = world.count_messages(|it| {
-        matches!(it.response(), Some(Response::Read { answer: ReadAnswer::Trimmed(_), .. }))
+fn a_bookmark_says_oldest_until_its_reader_has_found_its_place() {
+    let mut world = World::healthy(Shape::plain(2));
+    let process = world.new_process(Origin(0));
+    let session = process.client().session();
+    let (before, after) = (session.clone(), session.clone());
+    world.block_on(&process, async move {
+        before.append_atomic([0, 1], "old").await.unwrap();
+        trim_all(&before).await;
     });
-
-    // One begins at each phase of retention's period.
-    let mut readers = Vec::new();
-    for step in 0..400 {
-        if step < 20 {
-            readers.push(world.read(sessions[0], &[0, 1, 2], Start::Oldest, Until::End));
-        }
-        append(&mut world, step);
-    }
-    for reading in readers.into_iter().map(|reader| world.reading(reader)) {
-        assert_eq!(reading.ending, Some(Ok(())));
-        assert!(reading.delivered.len() > 200, "it got only {} entries", reading.delivered.len());
-    }
-    assert!(overtaken.count() > 0);
-    world.finish();
+    world.run_for(Duration::from_secs(3));
+    let found = world.block_on(&process, async move {
+        let mut reader = session.read([0, 1], Start::Oldest, Until::End).await.unwrap();
+        let first = reader.bookmark();
+        assert!(reader.next().await.is_none());
+        session.append(0, "new").await.unwrap();
+        let pieces = [0, 1].map(|shard| first.split([shard]).unwrap());
+        assert_eq!(first_entry(&session, 0, &pieces[0]).await.unwrap(), b"new");
+        assert_eq!(first_entry(&session, 0, &pieces[1]).await, Err(ReadError::OtherShards));
+        assert!(Bookmark::join(&pieces).unwrap().is_from_oldest);
+        trim_all(&session).await;
+        reader.bookmark().split([0]).unwrap()
+    });
+    world.run_for(Duration::from_secs(3));
+    let missed = world.block_on(&process, async move { first_entry(&after, 0, &found).await });
+    assert!(matches!(missed, Err(ReadError::Trimmed { .. })), "a place that was found is exact: {missed:?}");
 }

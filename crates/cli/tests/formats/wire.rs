@@ -254,6 +254,7 @@ fn keepsakes(samples: &mut Samples) {
     samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
     let bookmark = Bookmark {
         ahead: Default::default(),
+        is_from_oldest: false,
         cluster: CLUSTER,
         shards,
         delivered: stamps(1),

@@ -95,8 +95,7 @@ async fn a_read_from_the_oldest_that_printed_nothing_is_resumed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "open bug: BUG-345"]
-async fn open_bug_an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark() {
+async fn an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark() {
     let rig = Rig::one_region(|_| {}).await;
     let run = async |words| rig.shell.run(words).await.succeeds();
     run("append --shard 3 old").await;

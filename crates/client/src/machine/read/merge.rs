@@ -89,7 +89,13 @@ impl Merge {
             self.admissions.is_needed = true;
             return false;
         }
-        self.cursors().all(|cursor| cursor.has_answered)
+        self.has_all_answers()
+    }
+
+    /// The same, but it asks for nothing.
+    pub fn has_all_answers(&self) -> bool {
+        (self.remote.is_empty() || self.admissions.has_answered)
+            && self.local.iter().chain(&self.remote).all(|cursor| cursor.has_answered)
     }
 
     /// The shards on which it has met tombstones, and their cutoffs.

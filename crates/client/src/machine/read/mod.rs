@@ -146,6 +146,11 @@ impl ReaderCore {
         self.bookmark.clone().simplified()
     }
 
+    /// Whether it wants the oldest entries, and has yet to hear how far its shards are trimmed.
+    pub fn is_start_unknown(&self) -> bool {
+        self.is_seeking && (!self.merge.has_all_answers() || self.find_cutoffs.is_some())
+    }
+
     /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
     pub fn resume(&mut self, until: Until) {
         self.ready.clear();

@@ -139,11 +139,23 @@ impl OpenReader {
         matches!(self.start, Start::End | Start::Time(_) | Start::Last(_))
     }
 
+    fn starts_from_oldest(&self) -> bool {
+        match &self.start {
+            Start::Bookmark(bookmark) => {
+                bookmark.is_from_oldest && bookmark.delivered == PerOrigin::default()
+            }
+            start => matches!(start, Start::Oldest),
+        }
+    }
+
     fn prepare(&mut self, view: &View) -> Result<(), ReadError> {
         (self.lanes, self.origins) = (self.scope.lanes(view)?, view.origins);
         self.follow = match &self.start {
             Start::Bookmark(bookmark) => {
-                self.place = self.scope.adopt(view, bookmark)?;
+                let adopted = self.scope.adopt(view, bookmark)?;
+                if !self.starts_from_oldest() {
+                    self.place = Bookmark { is_from_oldest: false, ..adopted };
+                }
                 Some(Follow::bookmark(&self.session, bookmark))
             }
             Start::Stamp(stamp) if stamp.tick() == 0 => return Err(ReadError::UnknownStamp(*stamp)),
@@ -238,10 +250,10 @@ impl OpenReader {
     fn build(&mut self, ctx: &mut OpContext) -> Result<ReaderCore, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
         let mut reader = ReaderCore::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
-        if !matches!(self.start, Start::Bookmark(_)) {
+        let is_seeking = self.starts_from_oldest();
+        if is_seeking || !matches!(self.start, Start::Bookmark(_)) {
             reader.anchor_start(ctx.view);
         }
-        let is_seeking = matches!(self.start, Start::Oldest);
         Ok(ReaderCore { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
     }
 
