@@ -21,3 +21,15 @@ The check is the command's: the SDK's `order` does not make it.
 
 **Review.** An independent review reran the commands, which held. It then started a retired region again, which acknowledged appends. That is [BUG-470](bug-470-a-retired-region-acknowledged-appends.md), and is fixed.
 One that stays cut off has a test, `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`.
+
+## A region that is cut off
+
+**No fix is possible.** Take two runs in which `far` is cut off from all others, and a client then appends there. In the first, the split heals later. In the second, an operator retires `far` meanwhile.
+No message reaches `far` in either, so it acts alike in both. Promise 8 makes it acknowledge in the first, so it does in the second. A lease would end that, but only by ending appends in every split that outlasts the lease.
+
+Nor can the survivors always take those entries later. `far` may never return. If it does, they have trimmed what it lacks and settled topics without it, which is what `retire` is for.
+And they cannot refuse `retire` for a silent region, since a destroyed one is as silent.
+
+**The entries are not lost in silence.** `status` used to say only "far: retired" and "healthy". It now warns whenever a retired region answers and has entries that a survivor lacks, and says how to save them
+(`what_a_retired_region_acknowledged_in_a_split_is_reported_and_can_be_read`, mutant 773). That is a warning and not a problem, since a region with a second history is retired while it runs, and the cluster must then count as healthy.
+While nobody can reach the region, nobody outside it can know. Its own `status` then says that the other regions do not answer. [BUG-570](bug-570-a-retired-region-forgot-it-at-a-restart.md) was the part that could be fixed.

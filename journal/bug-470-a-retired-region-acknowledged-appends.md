@@ -16,7 +16,7 @@ The simulator took `Stopped` for an error in any region with one history. It now
 
 **The cost.** An order to retire a living region now stops that region's appends, even if only one other region was given it.
 
-**What is left.** Each node learns this for itself, and forgets it when it restarts. Until it hears from a survivor it acknowledges appends (`open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
+**What is left.** A node forgot this when it restarted, which was [BUG-570](bug-570-a-retired-region-forgot-it-at-a-restart.md). Until it hears from a survivor it acknowledges appends (`open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 For a region that has never heard, no fix is possible: it sees exactly what it would in a split, in which it must take appends.
 
 **Review.** An independent review, by reading only, found no way to stop a region that nobody has ordered retired. An answer from a re-created region is not believed.

@@ -821,3 +821,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-308, medium**. [The documents of 0.3.0 made untrue statements](bug-308-untrue-statements.md).
 - **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
+- **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).

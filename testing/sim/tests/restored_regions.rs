@@ -246,6 +246,36 @@ fn a_region_that_was_retired_in_a_split_stops_when_it_hears_from_any_survivor() 
     assert!(!is_refused(&mut world, CENTRAL));
 }
 
+/// BUG-570.
+#[test]
+fn a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split() {
+    let mut world = with_far_retired_in_a_split();
+    mend(&mut world, CENTRAL, FAR);
+    world.run_for(AMPLE);
+    cut(&mut world, CENTRAL, FAR);
+    world.nodes_of(FAR).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(FAR).into_iter().for_each(|node| world.start(node));
+    world.run_for(AMPLE);
+    assert!(is_refused(&mut world, FAR));
+}
+
+/// BUG-347.
+#[test]
+fn what_a_retired_region_acknowledged_in_a_split_is_reported_and_can_be_read() {
+    let mut world = with_far_retired_in_a_split();
+    let is_reported =
+        |world: &World| world.status().warnings.iter().any(|it| it.contains("is retired, and has"));
+    assert!(!is_reported(&world));
+    let session = world.new_session(FAR);
+    let stranded = append(&mut world, session, 0);
+    world.run_for(AMPLE);
+    assert!(is_reported(&world), "{}", world.status());
+    world.mend_all();
+    world.run_for(AMPLE);
+    assert!(is_reported(&world) && is_refused(&mut world, FAR), "{}", world.status());
+    assert_eq!(visible(&mut world, FAR), [stranded]);
+}
+
 /// It cannot tell this from a split, in which it must take appends.
 #[test]
 #[ignore = "open bug: BUG-347"]

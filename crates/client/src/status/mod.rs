@@ -275,6 +275,14 @@ impl Status {
                     let Lag { from, to, .. } = &lag;
                     status.problems.push(format!("{to} has not retired {from}, so its retention waits"));
                 }
+                let is_running = |it: &RegionReports| it.origin == from && it.reports().next().is_some();
+                if to.has_retired(from) && !lag.caught_up && regions.iter().any(is_running) {
+                    let Lag { from, to, .. } = &lag;
+                    status.warnings.push(format!(
+                        "{from} is retired, and has entries that {to} lacks; save them with `sennit read --region \
+                         {from}` before its disks are erased"
+                    ));
+                }
                 status.lag.push(lag);
             }
         }

@@ -268,18 +268,27 @@ impl RemoteRegions {
 
     /// Whether another region has retired this one, and so would never get what it acknowledged.
     pub fn is_home_retired(ctx: &NodeContext) -> bool {
-        Self::said_to_be_retired(ctx).any(|origin| origin == ctx.origin)
+        Self::home_retired_by(ctx).next().is_some()
+    }
+
+    /// Those that have told this node so, and those in the map, which outlasts a restart.
+    pub fn home_retired_by(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+        let heard = ctx.regions.regions.iter().filter(|(_, it)| it.retired.contains(&ctx.origin));
+        let witnesses = heard.map(|(origin, _)| origin).chain(&ctx.map.retired_by).copied();
+        witnesses.filter(|origin| Self::is_believed(ctx, *origin))
+    }
+
+    fn said_to_be_retired(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+        let regions = ctx.regions.regions.iter();
+        let witnesses =
+            regions.filter(|(origin, it)| !it.retired.is_empty() && Self::is_believed(ctx, **origin));
+        witnesses.flat_map(|(_, it)| &it.retired).copied()
     }
 
     /// A region is not believed if anyone has retired it in turn.
-    fn said_to_be_retired(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-        let regions = &ctx.regions.regions;
-        let is_trusted = move |origin: &Origin| {
-            !ctx.map.retired.contains(origin) && regions.values().all(|it| !it.retired.contains(origin))
-        };
-        let witnesses =
-            regions.iter().filter(move |(origin, it)| !it.retired.is_empty() && is_trusted(origin));
-        witnesses.flat_map(|(_, it)| &it.retired).copied()
+    fn is_believed(ctx: &NodeContext, origin: Origin) -> bool {
+        !ctx.map.retired.contains(&origin)
+            && ctx.regions.regions.values().all(|it| !it.retired.contains(&origin))
     }
 
     /// For each origin, the newest epoch that every living region has admitted. Retention goes no

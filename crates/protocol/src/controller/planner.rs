@@ -90,6 +90,9 @@ impl Planner {
         map.diverged.retain(|node| detector.alive(ctx, *node).is_none());
         self.add_nodes_to_forget(ctx, &mut map);
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
+        if ctx.version() >= 5 {
+            map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
+        }
         let overruled = self.apply_commands(ctx, &mut map);
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);

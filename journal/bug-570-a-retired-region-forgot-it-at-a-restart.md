@@ -1,0 +1,15 @@
+# BUG-570: a retired region forgot it at a restart
+
+2027-01-02. Severity: medium. Status: fixed at protocol version 5.
+
+**How it showed.** In the simulator, a region that had heard of its retirement was cut off and restarted. It acknowledged appends again, which no other region would get.
+
+**Cause.** Each node kept the survivors' word only in memory ([BUG-470](bug-470-a-retired-region-acknowledged-appends.md)).
+
+**Fix.** The controller puts the regions that said so in the map, as `retired_by`. So every node learns it, and keeps it on disk. As before, a region that has itself been retired is not believed.
+
+**Test.** `a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split`. Mutant 772.
+
+**Cost.** One more field in the map.
+
+**What is left.** It is recorded only once the controller's leader has heard it, and not before an upgrade from 0.3.0 is finalized. A region that has never heard [cannot know](bug-347-commands-claim-success.md#a-region-that-is-cut-off).
