@@ -101,9 +101,9 @@ def test_a_writer_reads_and_an_append_counts_without_being_awaited(client, topic
 def test_asyncio_has_the_same_calls(cluster, shard):
     async def main():
         client = await sennit.aio.connect(cluster.file)
-        topic, session = await client.create_topic(f"undated:async-{shard}", 2), client.session()
+        topic, session = await client.create_topic(f"async-{shard}", 2), client.session()
         for _ in range(2):
-            await session.append(topic, "once", key="k", idempotency_key=f"async-{shard}")
+            await session.append(topic, "once", key="k", idempotency_key=f"undated:async-{shard}")
         return [entry.key async for entry in await session.read(await client.topic(topic.name), last=5)]
 
     assert asyncio.run(main()) == [b"k"]
