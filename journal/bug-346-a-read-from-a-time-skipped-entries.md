@@ -13,7 +13,7 @@ That holds for a difference of up to five minutes. Without a limit, one head who
 would be wrong for as long. So over a larger difference the time does go back, and from then on each record also has the *peak* that it went back from. The client bisects by the later of the two, which bounds every entry so far.
 A header cannot gain a field, so the peak is in the 22 high bits of the time, which were zero, and is rounded up by at most 18 minutes. Until an upgrade is finalized there is no peak, and time stands still however large the difference.
 
-**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the three after it in `testing/sim/tests/clocks.rs`, and mutants 546 and 770. Seeds no longer excuse any clock.
+**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the three after it in `testing/sim/tests/clocks.rs`, and mutants 546 and 774. Seeds no longer excuse any clock.
 
 **Cost.** After a head with a slightly fast clock, the lane's entries all have one time until the next head's clock has passed it. Meanwhile `status` understates that lane's lag. At protocol version 4 that holds for any fast clock.
 After a very fast one, a read from a time before the peak searches from that head's records, and fails as trimmed once they are gone. For a clock that was a year fast, that lasts a year: use another kind of start.

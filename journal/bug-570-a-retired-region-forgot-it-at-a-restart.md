@@ -8,7 +8,7 @@
 
 **Fix.** The controller puts the regions that said so in the map, as `retired_by`. So every node learns it, and keeps it on disk. As before, a region that has itself been retired is not believed.
 
-**Test.** `a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split`. Mutant 772.
+**Test.** `a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split`. Mutant 770.
 
 **Cost.** One more field in the map.
 
