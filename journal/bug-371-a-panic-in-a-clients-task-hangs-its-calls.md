@@ -1,11 +1,16 @@
-# BUG-371: after a panic in one of a client's tasks, its calls wait out their timeouts
+# BUG-371: after a panic in one of a client's tasks, its calls waited out their timeouts
 
-2027-01-02. Severity: medium. Status: **open**. No fix has been tried.
+2027-01-02. Severity: medium. Status: fixed.
 
 **How it showed.** With a planted panic in the SDK client that a node keeps for a token, that token's HTTP requests waited 90 s, and its followers got only keep-alives.
 
-**Cause.** Nothing starts a connection's task again (`client/src/driver.rs`).
+**Cause.** Nothing noticed that a connection's task, or the driver itself, had ended (`client/src/driver.rs`).
 
-**Test.** `open_bug_a_client_answers_after_a_panic_in_one_of_its_tasks`.
+**Fix.** The driver catches a panic of either kind, closes the connections, and fails the client's appends, reads and other calls with `Outage::Panicked`. It does not carry on, since the client's state may be anything.
+A node makes a new client for the token's next request. A waker that panics no longer keeps the others from being woken.
 
-**What to try.** Fail the client's calls at once, so that the node replaces it.
+**Tests.** `a_client_answers_after_a_panic_in_one_of_its_tasks` and `a_follower_ends_after_a_panic_in_one_of_its_clients_tasks`. Mutant 571. No test covers the node's replacing of its client, since no request is known to cause such a panic.
+
+**Cost.** One more variant of `Outage`, which is never sent.
+
+**What is left.** A call whose own state is dropped by the panic gets no answer, and a request for nodes' reports still waits out its timeout. A group member's background task is not watched.

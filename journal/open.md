@@ -19,7 +19,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
-- [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md): after a panic in a task of the SDK's client, its calls wait out their timeouts.
 - [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
 - [BUG-461](bug-461-heals-over-thin-links-are-late.md): heals over thin links miss their second.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.

@@ -1,10 +1,12 @@
 //! The task that keeps the machine's time, and starts a connection to each node that it names.
 
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use sennit_wire::Time;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 
 use crate::connection::{self, Dialer};
 use crate::shared::Shared;
@@ -12,8 +14,25 @@ use crate::shared::Shared;
 /// The machine may never need waking, and a timer cannot be set for that.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
+/// Keeps a panic that recurs from taking a whole core.
+const PAUSE_AFTER_PANIC: Duration = Duration::from_millis(100);
+
 /// Runs until every handle has been dropped and every append has its outcome.
+///
+/// A panic may leave the machine in any state. So after one it gets no more connections, and is run only to fail its calls.
 pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
+    let mut outcome = AssertUnwindSafe(run(&shared, Some(&dialer))).catch_unwind().await;
+    while outcome.is_err() {
+        let fail = async {
+            shared.with(|state, now| state.machine.handle_panic(now));
+            run(&shared, None).await;
+        };
+        outcome = AssertUnwindSafe(fail).catch_unwind().await;
+        tokio::time::sleep(PAUSE_AFTER_PANIC).await;
+    }
+}
+
+async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
     let mut connections = JoinSet::new();
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let mut timer_at = Time::default();
@@ -29,8 +48,10 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
             (!state.is_closing || !state.machine.is_complete()).then_some(state.asleep_until)
         });
         let Some(wake_at) = wake_at else { return };
-        for node in new_nodes {
-            connections.spawn(connection::maintain(shared.clone(), dialer.clone(), node));
+        if let Some(dialer) = dialer {
+            for node in new_nodes {
+                connections.spawn(connection::maintain(shared.clone(), dialer.clone(), node));
+            }
         }
         if std::mem::replace(&mut timer_at, wake_at) != wake_at {
             timer.as_mut().reset(shared.began + (wake_at - Time::default()));
@@ -39,6 +60,11 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
             biased;
             () = shared.wake_driver.notified() => {}
             () = &mut timer => {}
+            Some(ended) = connections.join_next() => {
+                if let Err(Ok(panic)) = ended.map_err(JoinError::try_into_panic) {
+                    resume_unwind(panic);
+                }
+            }
         }
     }
 }

@@ -247,6 +247,10 @@ pub enum Outage {
          see `sennit status`"
     )]
     TokenUnknown,
+    /// Nor this. The client's state can no longer be trusted, so it lasts for as long as the client does.
+    #[wire(since = 5)]
+    #[error("a task of this client has panicked; connect again, and please report this")]
+    Panicked,
 }
 
 /// An operator's instruction to a region's controller.

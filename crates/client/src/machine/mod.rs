@@ -201,6 +201,16 @@ impl ClientCore {
         self.calls.wake_all(&mut self.view);
     }
 
+    /// Fails all that is under way, and all that is begun from now on.
+    pub(crate) fn handle_panic(&mut self, now: Time) {
+        self.view.has_panicked = true;
+        self.update_outage(now);
+    }
+
+    pub(crate) fn has_panicked(&self) -> bool {
+        self.view.has_panicked
+    }
+
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
         self.view.ping(now);

@@ -67,6 +67,7 @@ pub struct View {
     pub history: HistoryCheck,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
+    pub has_panicked: bool,
     /// How many calls, reads and appends have failed for a reason that passes, such as a timeout.
     pub passing_failures: u64,
     /// Every topic that a node has shown us.
@@ -105,6 +106,7 @@ impl View {
             region_uuid: RegionUuid(0),
             history: HistoryCheck::default(),
             outage: None,
+            has_panicked: false,
             passing_failures: 0,
             topics: BTreeMap::new(),
             trimmable: ShardRanges::all(),
@@ -197,7 +199,7 @@ impl View {
                 .keys()
                 .all(|node| self.empty_pongs.get(node).is_some_and(|it| *it >= FOUNDING_PINGS));
         let outage = is_stopped.then_some(Outage::Stopped).or(is_overdue.then_some(Outage::Unfounded));
-        let outage = self.history.outage().or(outage);
+        let outage = self.has_panicked.then_some(Outage::Panicked).or(self.history.outage()).or(outage);
         std::mem::replace(&mut self.outage, outage) != outage
     }
 

@@ -76,7 +76,14 @@ impl HttpCaller {
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
-        let cell = self.state.sdk.clients.lock().entry(self.authorization.fingerprint).or_default().clone();
+        let cell = {
+            let mut clients = self.state.sdk.clients.lock();
+            let cell = clients.entry(self.authorization.fingerprint).or_default();
+            if cell.get().is_some_and(Client::has_panicked) {
+                *cell = Arc::default();
+            }
+            cell.clone()
+        };
         let connect = || Client::connect(self.with_dial_overrides(self.options(self.state.shared.origin)));
         cell.get_or_try_init(connect).await.cloned().map_err(Problem::unavailable)
     }

@@ -1,5 +1,6 @@
 //! Real nodes, on real sockets and files, inside the test's process.
 
+mod client_panics;
 mod config;
 mod discovery;
 mod door;
@@ -8,7 +9,6 @@ mod fixture;
 mod groups;
 mod http;
 mod links;
-mod open_bugs;
 mod raw;
 mod relay;
 mod security;

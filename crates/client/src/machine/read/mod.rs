@@ -344,6 +344,7 @@ impl ReaderCore {
         }
         match ctx.view.outage {
             Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
+            Some(Outage::Panicked) => return Err(Outage::Panicked.into()),
             // A follower that has seen the region's history waits for its disks to return.
             Some(Outage::Unfounded) if self.has_end() || ctx.view.after == Stamp::ZERO => {
                 return Err(Outage::Unfounded.into());

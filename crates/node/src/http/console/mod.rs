@@ -94,7 +94,9 @@ impl RegionClients {
 fn clients(caller: &HttpCaller) -> Result<Vec<Client>, Problem> {
     let shared = &caller.state.shared;
     let mut open = caller.state.console.0.lock();
-    if let Some(console) = open.get_mut(&caller.authorization.fingerprint) {
+    if let Some(console) = open.get_mut(&caller.authorization.fingerprint)
+        && !console.clients.iter().any(Client::has_panicked)
+    {
         console.last_used = Instant::now();
         return Ok(console.clients.clone());
     }
