@@ -1,11 +1,15 @@
-# BUG-387: ten tokens fill the catalogue
+# BUG-387: Ten tokens filled the catalogue
 
-2027-01-02. Severity: high. Status: **open**. No fix has been tried.
+Date: 2027-01-02. Severity: high. Status: fixed.
 
-**How it showed.** Not even an administrator could then make a topic, a group or a snapshot.
+**How it showed.** Ten tokens each created their 1,000 topics. Not even an administrator could then make a topic, a group or a snapshot.
 
-**Cause.** Each token may create 1,000 of the 10,000 topics, and none can be deleted.
+**The cause.** One limit of 10,000 bound everybody, and no topic can be deleted.
 
-**Test.** `testing/open_bugs/bug_387.py`.
+**The fix.** Once the catalogue is full, an administrator has a quota of 1,000 of their own in each region. It counts only what administrators create from then on, so no other token can use it up, here or from another region.
 
-**What to try.** Keep room for administrators.
+**The test.** `an_administrator_has_room_in_a_catalogue_that_other_tokens_have_filled`, and mutant 587. It replaces the script that showed the bug.
+
+**The cost.** A region can itself create 11,000 topics, and not 10,000. No format changes.
+
+**What is left.** Other tokens still cannot create a topic in a full catalogue. An administrator must create it for them.

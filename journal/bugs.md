@@ -791,7 +791,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
 - **BUG-371, medium**. [After a panic in one of a client's tasks, its calls waited out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
 - **BUG-384, high** (open). [Small requests take unbounded time](bug-384-small-requests-take-unbounded-time.md).
-- **BUG-387, high** (open). [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
+- **BUG-387, high**. [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
 - **BUG-392, medium** (open). [One lane catches up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
 - **BUG-393, medium** (open). [The pacer takes jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
 - **BUG-394, medium** (open). [A heal misses its second if a node goes silent as the link returns](bug-394-a-heal-is-late-if-a-node-goes-silent.md).

@@ -45,7 +45,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Any token's group keeps a token that may not read it from trimming behind snapshots ([BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md)).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - An append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why. The SDK refuses such an append before it is sent ([192](192-lanes-know-which-topics-exist.md)).
-- [BUG-387](bug-387-ten-tokens-fill-the-catalogue.md): ten tokens' quotas, or one token's in ten regions, still fill the catalogue, and no topic can be deleted.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: until an upgrade from 0.3.0 is finalized, only an overruled lane's own nodes leave the backup alone, and other lanes' retention can destroy it (`open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized`).
 - BUG-331, in part: a copy of an idle region's disks that is given write access takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).

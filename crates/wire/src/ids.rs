@@ -85,7 +85,7 @@ id! {
 }
 
 impl Principal {
-    /// Whom no quota binds: every client of a cluster without tokens, and an administrator who creates a topic.
+    /// Whom no quota binds until the catalogue is full: every client of a cluster without tokens, and an administrator who creates a topic.
     pub const UNLIMITED: Self = Self(0);
 }
 

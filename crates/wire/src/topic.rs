@@ -11,7 +11,7 @@ use crate::{
     checksum,
 };
 
-/// A region refuses to create a topic once it knows of this many.
+/// Once a region knows of this many topics, only administrators may create more, and only [`MAX_TOPICS_PER_TOKEN`].
 pub const MAX_TOPICS: usize = 10_000;
 
 /// How many topics a token without `admin` may create in one region, so that it cannot take every name.

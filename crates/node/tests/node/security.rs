@@ -224,6 +224,27 @@ async fn one_token_cannot_take_every_topics_name() {
     assert_eq!(refusals(&fixture.admin, "admin").await, []);
 }
 
+#[tokio::test]
+async fn an_administrator_has_room_in_a_catalogue_that_other_tokens_have_filled() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens: Vec<_> =
+        (0..11).map(|number| fixture.add_token(&format!("t{number}"), "all", "none")).collect();
+    let fixture = fixture.started();
+    let created = async |token: &str, prefix: usize| {
+        let client = fixture.client("east", token).await;
+        let names: Vec<_> =
+            (0..=sennit_wire::MAX_TOPICS_PER_TOKEN).map(|it| format!("t{prefix}-{it}")).collect();
+        let outcomes = futures::future::join_all(names.iter().map(|name| client.create_topic(name, 1))).await;
+        let refused = sennit::TopicError::Refused(Refusal::TooManyTopics);
+        assert!(outcomes.iter().all(|it| it.as_ref().err().is_none_or(|error| *error == refused)));
+        outcomes.iter().flatten().count()
+    };
+    for (number, token) in tokens.iter().enumerate() {
+        assert_eq!(created(token, number).await, if number < 10 { 1000 } else { 0 });
+    }
+    assert_eq!(created(&fixture.admin, 11).await, 1000);
+}
+
 /// Whoever writes a snapshot chooses what the next trim deletes.
 #[tokio::test]
 async fn only_a_token_that_may_trim_a_snapshots_topic_may_append_to_it() {

@@ -32,14 +32,17 @@ pub(crate) fn create_topic(
     let known = &builder.state.catalogue.topics;
     if !known.contains_key(&topic) {
         let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
-        if known.len() >= MAX_TOPICS || created >= MAX_TOPICS_PER_TOKEN {
+        // Other tokens may have filled it, here or in any region. Only then does an administrator use up a quota.
+        let (is_full, is_admin) = (known.len() >= MAX_TOPICS, principal == Principal::UNLIMITED);
+        let is_counted = is_full || !is_admin;
+        if is_full && !is_admin || is_counted && created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
         } else if is_disk_full {
             return Err(Refusal::DiskFull);
         }
         tracing::info!(name = new.name, shards = new.shards, retain = %new.retain, "creating a topic");
         log(ctx, builder, definition);
-        if principal != Principal::UNLIMITED {
+        if is_counted {
             change(ctx, builder, CatalogueChange::CreatedBy(principal));
         }
     } else if new.name.starts_with(GROUP_PREFIX) {
