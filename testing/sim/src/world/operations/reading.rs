@@ -291,7 +291,7 @@ impl World {
                 views.any(|view| view.origin == self.home_of(session) && view.retired)
             }
             Outage::Stopped | Outage::RolledBack => !self.is_checked,
-            Outage::TokenUnknown => false,
+            Outage::TokenUnknown | Outage::Panicked => false,
         }
     }
 }
