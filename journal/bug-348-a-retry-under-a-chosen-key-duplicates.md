@@ -8,7 +8,8 @@
 No server can mend that: it would have to keep every name for ever, and ask the other regions before each append. A key from `new_key()` had the date and the region, and not the token.
 
 **Fix.** Python, HTTP and the command line refuse a bare name, and say where to get a key. `sennit new-key` is new, since the command line had no way to get one.
-A key now also has a 64-bit hash of its token, and a client with another token fails it with `OtherTokensKey`. It prints as `k2-…`, so that a key which is cut short cannot pass for a weaker `k1-…`.
+A key now also has a 64-bit hash of its token, and a client with another token fails it with `OtherTokensKey`. Its hash is printed last, so that a key which is cut short cannot pass for a weaker one.
+It keeps the prefix `k1-`. A first attempt had a new one, which a program of 0.3 would have taken for a name, and so for another key.
 
 The old form stays for those who ask for it, as `undated:NAME` or `AppendKey::undated`. It has the hash that the name had, so a retry across the upgrade is still recognized.
 A name with the time of its first attempt was rejected: the caller must store that time, and could as well store a key, which trusts no clock.
@@ -19,6 +20,7 @@ A restored lane counts all up to the restore's cut as forgotten. A key with a la
 **Tests.** `no_text_is_taken_for_an_undated_key_by_accident`, `a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated`, and a line in each of the `bad_input` tests. Mutant 548.
 `a_retry_never_duplicates_however_late_it_comes_and_wherever_it_goes` checks what already held, with a clock that is a day fast, and `s3_restores_a_cluster_with_its_topics_groups_and_bookmarks` does so for a restore.
 
-**Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a `k2-…` key a name, so upgrade every node before you use such keys over HTTP.
+**Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a new key damaged, so `POST /v1/keys` gives the old kind until an upgrade is finalized.
+They also take `undated:` for part of the name, so use keys from there while the nodes differ.
 
-**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. A key that 0.3 made does so with another token. An append with no key is a new append each time that the caller makes it.
+**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. A key of the old kind does so with another token. An append with no key is a new append each time that the caller makes it.

@@ -231,7 +231,11 @@ fn a_retired_region_that_is_started_again_acknowledges_nothing() {
 }
 
 fn with_far_retired_in_a_split() -> World {
-    let mut world = World::healthy(Shape::plain(3));
+    with_far_retired_in_a_split_of(Shape::plain(3))
+}
+
+fn with_far_retired_in_a_split_of(shape: Shape) -> World {
+    let mut world = World::healthy(shape);
     [EAST, CENTRAL].into_iter().for_each(|region| cut(&mut world, region, FAR));
     retire_far(&mut world);
     world
@@ -249,7 +253,17 @@ fn a_region_that_was_retired_in_a_split_stops_when_it_hears_from_any_survivor() 
 /// BUG-570.
 #[test]
 fn a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split() {
-    let mut world = with_far_retired_in_a_split();
+    assert_retirement_is_remembered(Shape::plain(3));
+}
+
+#[test]
+#[ignore = "open bug: BUG-570"]
+fn open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement() {
+    assert_retirement_is_remembered(Shape { is_unfinalized: true, ..Shape::plain(3) });
+}
+
+fn assert_retirement_is_remembered(shape: Shape) {
+    let mut world = with_far_retired_in_a_split_of(shape);
     mend(&mut world, CENTRAL, FAR);
     world.run_for(AMPLE);
     cut(&mut world, CENTRAL, FAR);

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fmt;
+use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
@@ -90,7 +91,11 @@ pub async fn append(
 }
 
 pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
-    Ok(Json(json!({ "key": caller.client().await?.new_key().to_string() })))
+    let key = caller.client().await?.new_key();
+    // Until an upgrade is finalized, the key may go to a node of 0.3, which could not read it.
+    let key =
+        if caller.state.shared.version.load(Ordering::Relaxed) >= 5 { key } else { key.without_token() };
+    Ok(Json(json!({ "key": key.to_string() })))
 }
 
 pub async fn read_body(caller: &HttpCaller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {

@@ -349,7 +349,7 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
     let ports = tokens.map(|token| Port::of(&fixture, "east-1", &token));
     let minted = success(ports[0].request(Method::POST, "/v1/keys")).await;
     // As version 0.3 printed it, with no mark of its token.
-    let dated = text(&minted["key"]).rsplit_once('-').unwrap().0.replace("k2-", "k1-");
+    let dated = text(&minted["key"]).parse::<sennit::AppendKey>().unwrap().without_token().to_string();
     for key in [&dated, "undated:order-17"] {
         let stamp = async |port: &Port| {
             success(port.append("shards=1", "paid").header("idempotency-key", key)).await["stamp"].clone()

@@ -64,12 +64,18 @@ impl AppendKey {
             _ if text.is_empty() => Err(Malformed("a key cannot be empty")),
             Some("") => Err(Malformed("a key's name cannot be empty")),
             Some(name) => Ok(Self::undated(name)),
-            None if ["k1-", "k2-"].iter().any(|it| text.trim_start().starts_with(it)) => text.parse(),
+            None if text.trim_start().starts_with("k1-") => text.parse(),
             None => Err(Malformed(
                 "an idempotency key must come from new_key(), `sennit new-key` or POST /v1/keys; to use a name of your \
                  own, whose retry is appended again if it comes late or goes elsewhere, write undated:NAME",
             )),
         }
+    }
+
+    /// The key as version 0.3 would have made it, with no mark of its token.
+    #[doc(hidden)]
+    pub fn without_token(self) -> Self {
+        Self { made: self.made.map(|made| Made { token: None, ..made }), ..self }
     }
 
     /// The lane that remembers the key. An append under it needs that lane, as well as its shards' lanes.
@@ -91,7 +97,8 @@ impl AppendKey {
     }
 }
 
-/// `k2-HASH-ORIGIN-SINCE-TOKEN`. The older `k1` lacks the last part, or the last three, so that no part of a `k2` is a key.
+/// `k1-TOKEN-ORIGIN-SINCE-HASH`, or the older `k1-HASH-ORIGIN-SINCE` and `k1-HASH`. The hash is last so that a key which is cut
+/// short is no key. The prefix must stay, or version 0.3 would take a key for a name, and append its retry again.
 impl fmt::Display for AppendKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let hash = format!("{:016x}{:016x}", self.hash.0, self.hash.1);
@@ -99,7 +106,7 @@ impl fmt::Display for AppendKey {
             None => write!(f, "k1-{hash}"),
             Some(Made { origin, since, token: None }) => write!(f, "k1-{hash}-{origin}-{since}"),
             Some(Made { origin, since, token: Some(token) }) => {
-                write!(f, "k2-{hash}-{origin}-{since}-{:016x}", token.0)
+                write!(f, "k1-{:016x}-{origin}-{since}-{hash}", token.0)
             }
         }
     }
@@ -117,7 +124,7 @@ impl FromStr for AppendKey {
             let (hash, made) = match text.trim().split('-').collect::<Vec<_>>()[..] {
                 ["k1", hash] => (hash, None),
                 ["k1", hash, origin, since] => (hash, Some(made(origin, since, None)?)),
-                ["k2", hash, origin, since, token] => {
+                ["k1", token, origin, since, hash] => {
                     (hash, Some(made(origin, since, Some(TokenTag(hex(token, 16)? as u64)))?))
                 }
                 _ => return None,
