@@ -1,11 +1,30 @@
-# BUG-334: snapshots and groups are often unusable after a restore
+# BUG-334: snapshots and groups were often unusable after a restore
 
-2027-01-02. Severity: critical. Status: **open**. No fix has been tried.
+2027-01-02. Severity: critical. Status: fixed.
 
-**How it showed.** With default settings and a snapshot every second, state machines could not start after 10 of 28 restores, and groups after 9. If the log was trimmed behind the snapshot, that state is gone. In the audit's scenario `restores`, all five restores under load left snapshots unusable.
+**How it showed.** With default settings and a snapshot every second, state machines could not start after 10 of 28 restores, and groups after 9. If the log was trimmed behind the snapshot, that state was gone. In the audit's scenario `restores`, all five restores under load left snapshots unusable.
 
-**Cause.** A bundle that straddles the restored point is rewritten whole, which voids the anchors inside it (`archive/restore.rs`), and `snapshot/index.rs` does not fall back to an older snapshot. A restore also gives one region another's trims without their floor, and every region one region's retention.
+**Causes, and their fixes.**
 
-**Test.** `testing/open_bugs/bug_334.py` shows the trims without their floor. The voided anchors depend on timing, so only the audit's `restores` shows them.
+1. *A restore cuts by epoch, and an anchor names a record.* The record may hold later entries, be part of a bundle that does, or just be the newest that a client had heard of. Such records are rewritten or dropped, so places well inside the cut were refused.
+   Each lane now keeps a **restore point** for each stream: the cut, and who wrote the old log from the last record that was kept. `Verify` names the place, and a replica takes one that is inside the cut and has an anchor of that history (O12).
+   Restore points are in manifests, for a restore of a restore. A region that joins later gets them with its first pulls.
+2. *Every region got the source's trims, but chose its snapshot by its own floor.* Where some floor is not covered by the newest, the client now asks for the cutoffs, and takes a snapshot that covers them. While that one does not cover the region's own floor, nothing is trimmed behind it, since no snapshot might cover both (S4).
+3. *Every region got the source's retention,* and deleted what it had been set to keep. The others now keep everything, and `restore` says so (T9).
+4. *A trim could overtake the uploads.* Compaction dropped the trimmed entries, the tombstones were uploaded, and the snapshot was beyond the cut. Compaction now waits for the bucket (O13).
+   The restore also took a bundle's tombstones for a loss when the object before had those entries, and so trimmed them itself.
 
-**What to try.** Keep the cut in the restored state, and accept old anchors inside it.
+I considered having clients drop the anchors of places that they find in the log. That needs no format, but would also hide a loss after an overrule or a rollback.
+
+**Tests.** `testing/sim/tests/restores.rs` has each cause, a place beyond the cut, two restores in a row and a region that joins later. One random seed in sixteen takes state machines and a group through two restores (`testing/sim/src/restores.rs`). Planted bugs 534 put each cause back.
+
+On real processes, three regions of three nodes ran a group, and state machines in two regions that saved and trimmed every second. Their buckets were copied 100 times in mid-work, and each copy was restored. All 100 groups billed each order once, and all 300 states were exact.
+
+**Cost.** Version 5 has new fields in a lane's state, a manifest, `Verify` and `Pull`, and two new messages. A lookup of a snapshot asks for cutoffs just after a split. A token that may not read the shards cannot trim at such a time.
+With a bucket that is down, a trim frees no disk. Retention still does. An operator must set the other regions' retention after a restore.
+
+**What is left.**
+
+- The SDK of 0.3.0 does not name its places, so it is refused as before. So are the places that a restore *by* 0.3.0 has voided.
+- A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point.
+- A bucket that is being filled again from the disks gets their tombstones. Until it has caught up, a restore from it can lack entries that only a later snapshot has, as from a bucket of 0.3.0. `restore` names those shards.

@@ -780,7 +780,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-483, medium, open.** [A trim behind a snapshot cannot free a full disk if there is another region](bug-483-a-full-disk-cannot-hear-from-a-region.md).
 - **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
 - **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).
-- **BUG-334, critical** (open). [Snapshots and groups are often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
+- **BUG-334, critical**. [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
 - **BUG-335, critical** (open). [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
 - **BUG-336, critical** (open). [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
 - **BUG-341, critical** (open). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).

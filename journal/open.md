@@ -5,7 +5,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Losses and wrong answers
 
-- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md): after a restore, snapshots and groups are often unusable. A restore also gives every region the retention of the one whose bucket it read.
 - [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md): an emptied bucket is not refilled from a region that has trimmed anything. Of each stream, only the oldest lost range is fetched from other regions.
 - [BUG-336](bug-336-one-lost-object-ends-all-backups.md): a loss in the bucket that nothing can repair ends all backups. No command accepts it, and its readers get "unavailable", never "damaged".
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause.
@@ -98,7 +97,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
-- The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4. Its scenario `restores` fails, by BUG-334, and so will `.ci/nightly`.
+- The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4.
 - Nobody but their authors has attacked the fixes of BUG-460, 511 (its second half) and 530 to 532. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.

@@ -110,10 +110,10 @@ impl Restore {
             );
         }
         let settings = SettingsStatus::new(&restored.settings, "{region}");
-        eprintln!(
-            "Every region has {}'s retention, until `sennit admin set` changes it: {settings}",
-            restored.source
-        );
+        eprintln!("{} has the retention that it had: {settings}", restored.source);
+        if restored.point.len() > 1 {
+            eprintln!("Every other region keeps everything, until `sennit admin set` gives it a retention.");
+        }
         print_next_steps(dir, &restored.cluster);
         eprintln!("  sennit status --wait 60    # its regions are founded already");
         Ok(())

@@ -51,7 +51,7 @@ pub struct Restored {
     pub cluster: Cluster,
     /// The region whose uploads were used.
     pub source: String,
-    /// What every region begins with.
+    /// What that region begins with. The others have no retention.
     pub settings: RegionSettings,
     /// One for each region.
     pub point: Vec<RegionPoint>,

@@ -26,11 +26,15 @@ use crate::replica::Replica;
 const MAX_LOOKUPS: usize = 16;
 
 impl Verification {
-    pub fn begin(self, ctx: &mut NodeContext, replicas: &[Replica], stamp: Stamp) {
+    pub fn begin(self, ctx: &mut NodeContext, replicas: &[Replica], stamp: Stamp, place: Option<Stamp>) {
         let Anchor { lane, position } = self.anchor;
         let stream = Stream { lane, origin: stamp.origin() };
         let Some(replica) = replicas.get(usize::from(lane.0)) else { return self.respond(ctx, None) };
-        if stream.origin == ctx.origin {
+        let points = replica.log().state.restore_points(stream.origin);
+        if place.is_some_and(|place| points.iter().any(|it| it.has_kept(place, position))) {
+            reached!("a place was inside a restore's cut, and its anchor beyond");
+            return self.respond(ctx, Some(false));
+        } else if stream.origin == ctx.origin {
             return match replica.refuse_reader(ctx, position) {
                 None => self.respond(ctx, Some(false)),
                 Some(ReadAnswer::RolledBack) => self.respond(ctx, Some(true)),

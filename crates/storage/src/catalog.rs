@@ -24,6 +24,8 @@ pub struct StreamLog {
     pub cutoffs: Arc<Cutoffs>,
     /// Cutoffs have moved between these stamps, and the segments there have yet to be marked.
     pub newly_cut: Option<(Stamp, Stamp)>,
+    /// The same for explicit trims, until the bucket has those entries.
+    pub cut_before_upload: Option<(Stamp, Stamp)>,
     /// After damage this can go beyond the tip. That part counts only once the tip gets there.
     pub extent_map: ExtentMap,
     /// What was carved from `extent_map` for damage. Other shards' chunks in it may still be intact.

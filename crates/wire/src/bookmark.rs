@@ -277,8 +277,9 @@ impl Bookmark {
         Context { cluster: self.cluster, seen: all.delivered, anchors: Trailing(all.anchors) }
     }
 
-    /// Enough of its anchors to say which history every place is in: the furthest of each origin and controller epoch.
-    pub fn anchors_to_verify(&self) -> Vec<(Origin, Anchor)> {
+    /// Enough of its anchors to say which history every place is in: the furthest of each origin and controller
+    /// epoch, each with its place.
+    pub fn anchors_to_verify(&self) -> Vec<(Origin, Stamp, Anchor)> {
         let mut furthest = BTreeMap::new();
         for part in self.parts() {
             for (origin, stamp) in part.place().iter() {
@@ -288,8 +289,8 @@ impl Bookmark {
                 *known = (stamp, anchor).max(*known);
             }
         }
-        let anchors = furthest.into_iter().map(|((origin, _), (_, anchor))| (origin, anchor));
-        anchors.filter(|(_, anchor)| anchor.position.index > 0).collect()
+        let anchors = furthest.into_iter().map(|((origin, _), (place, anchor))| (origin, place, anchor));
+        anchors.filter(|(.., anchor)| anchor.position.index > 0).collect()
     }
 
     /// Leaves out what the entries that have been delivered make needless.

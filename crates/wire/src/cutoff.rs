@@ -51,12 +51,17 @@ impl SharedCutoff {
 impl Cutoffs {
     /// The stamp at or below which the shard's entries are gone.
     pub fn of(&self, shard: Shard) -> Stamp {
-        let retained = match shard.topic() {
+        let retained = self.of_retention(shard);
+        self.shards.get(&shard).map_or(retained, |trimmed| retained.max(*trimmed))
+    }
+
+    /// The same, but for explicit trims.
+    pub fn of_retention(&self, shard: Shard) -> Stamp {
+        match shard.topic() {
             _ if shard.is_reserved() => Stamp::ZERO,
             Some(topic) => self.of_topic(topic),
             None => self.default,
-        };
-        self.shards.get(&shard).map_or(retained, |trimmed| retained.max(*trimmed))
+        }
     }
 
     pub fn of_topic(&self, topic: TopicId) -> Stamp {

@@ -54,6 +54,10 @@ pub enum Request {
         id: u64,
         stamp: Stamp,
         anchor: Anchor,
+        /// The furthest place that the anchor stands for, be it an entry or a bound. A restore may have kept all up to
+        /// there, though not the anchor's record.
+        #[wire(since = 5)]
+        place: Option<Stamp>,
     },
     /// To any replica of the epoch lane: asks for up to `limit` topics, by id, from its committed state.
     Topics {

@@ -34,6 +34,7 @@
 //! | `shape`, `limits`, `workload`, `surge`, `topics`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
 //! | `policy` | A second world, in which retention changes at the worst moments |
+//! | `restores` | A second world, whose state machines and group go through restores |
 //! | `campaign` | Many seeds on many cores |
 
 #[macro_use]
@@ -46,6 +47,7 @@ mod faults;
 mod limits;
 mod liveness;
 mod policy;
+mod restores;
 mod rng;
 mod run;
 mod shape;
@@ -57,6 +59,7 @@ mod world;
 pub use campaign::{Campaign, run_seeds};
 pub use faults::Recipe;
 pub use limits::{CpuCost, Limits};
+pub use restores::Restores;
 pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};

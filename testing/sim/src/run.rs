@@ -15,6 +15,7 @@ use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
 use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
 use crate::policy::PolicyChanges;
+use crate::restores::Restores;
 use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
@@ -155,6 +156,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     tally.evidence.insert((Promise::Durable, "entries restored from a bucket"), restored as u64);
     tally.evidence.extend(losses.into_iter().map(|(what, count)| ((Promise::Durable, what), count)));
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
+    if Restores::is_in(seed) {
+        let judged = Restores::run(seed, choices);
+        tally.evidence.insert((Promise::Durable, "states and groups resumed after a restore"), judged);
+    }
     if PolicyChanges::is_in(seed) {
         let kept = PolicyChanges::run(seed, choices);
         tally.evidence.insert((Promise::Durable, "entries kept by a changed retention"), kept);

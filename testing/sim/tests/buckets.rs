@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
-use sennit_sim::{AppendId, BucketFault, Shape, World};
+use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
 use sennit_storage::Bucket;
 use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Stream};
 
@@ -254,6 +254,7 @@ fn a_restore_leaves_out_a_trim_whose_snapshot_was_not_uploaded() {
 fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
     let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
     (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(200)), 0);
+    shape.storage.local_bytes = None;
     let mut world = World::healthy(shape);
     let hold_uploads = |world: &mut World, lanes: &'static [u16]| {
         world.clear_filter();
@@ -263,20 +264,21 @@ fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
     };
     // The first entry of a world compresses to nothing, so no compaction would be spent on it.
     append_to(&mut world, 0);
-    hold_uploads(&mut world, &[1]);
     append_to(&mut world, 1);
     let (_, after_the_first) = read_what_is_left(&mut world, 1);
     let kept = append_to(&mut world, 1);
-    world.run_for(Duration::from_secs(1));
+    await_uploads(&mut world);
 
-    // Lane 0 uploads nothing more, so the trim lies beyond the cut. Lane 1 uploads only once it has compacted.
-    hold_uploads(&mut world, &[0, 1]);
+    // Lane 0 uploads nothing more, so the trim lies beyond the cut. Lane 1 compacts, and then has to upload it all again.
+    hold_uploads(&mut world, &[0]);
     append_to(&mut world, 0);
     let session = world.new_session(EAST);
     world.trim(session, vec![1.into()], after_the_first);
     world.run_for(Duration::from_secs(5));
-    hold_uploads(&mut world, &[0]);
-    world.run_for(Duration::from_secs(3));
+    let objects = world.paths_of(EAST).into_iter().filter(|path| path.contains("/1/0/"));
+    objects.for_each(|path| world.harm_object(&path, ObjectHarm::Delete));
+    world.run_until("a replacement", |world| world.paths_of(EAST).iter().any(|path| path.contains("/1/0/")));
+    world.run_for(Duration::from_secs(10));
     world.clear_filter();
 
     let restored = world.restore_cluster(&world.bucket().clone(), EAST).unwrap();

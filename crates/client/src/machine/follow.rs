@@ -34,6 +34,8 @@ pub struct Follow {
 struct Claim {
     /// For a bound, which no region need ever admit, this is the origin's lowest stamp.
     stamp: Stamp,
+    /// The entry's stamp, or the bound, whichever is further.
+    place: Stamp,
     anchor: Anchor,
     call: Option<VerifyCall>,
 }
@@ -45,7 +47,8 @@ pub(super) fn admits(deps: &EpochVector, stamp: Stamp) -> bool {
 
 impl Follow {
     pub fn new(session: &SessionState, context: Context) -> Self {
-        let claim = |(origin, stamp)| Claim { stamp, anchor: context.anchors.0[origin], call: None };
+        let claim =
+            |(origin, stamp)| Claim { stamp, place: stamp, anchor: context.anchors.0[origin], call: None };
         let claims = context.seen.iter().map(claim).filter(|it| it.anchor.position.index > 0).collect();
         Self {
             session: session.clone(),
@@ -62,9 +65,11 @@ impl Follow {
     /// Takes on what a bookmark's readers were given, and checks that all of its places are in the region's history.
     pub fn bookmark(session: &SessionState, bookmark: &Bookmark) -> Self {
         let mut follow = Self::new(session, bookmark.context());
-        let known = Vec::from_iter(follow.claims.iter().map(|it| (it.stamp.origin(), it.anchor)));
-        for (origin, anchor) in bookmark.anchors_to_verify().into_iter().filter(|it| !known.contains(it)) {
-            follow.claims.push(Claim { stamp: lowest_stamp(origin), anchor, call: None });
+        for (origin, place, anchor) in bookmark.anchors_to_verify() {
+            match follow.claims.iter_mut().find(|it| (it.stamp.origin(), it.anchor) == (origin, anchor)) {
+                Some(known) => known.place = known.place.max(place),
+                None => follow.claims.push(Claim { stamp: lowest_stamp(origin), place, anchor, call: None }),
+            }
         }
         follow
     }
@@ -117,8 +122,9 @@ impl Follow {
             {
                 continue;
             } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
-                let (stamp, anchor) = (*stamp, *anchor);
-                match claim.call.get_or_insert_with(|| VerifyCall::begin(ctx, stamp, anchor)).poll(ctx) {
+                let (stamp, place, anchor) = (*stamp, claim.place, *anchor);
+                match claim.call.get_or_insert_with(|| VerifyCall::begin(ctx, stamp, place, anchor)).poll(ctx)
+                {
                     Some(Ok(true)) => {
                         return Err(ContextError::OtherHistory { region: ctx.view.region_name(origin) });
                     }

@@ -9,7 +9,9 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Anchor, Epoch, Lane, Origin, Outage, PerOrigin, Refusal, Selection, Stamp, Time};
+use sennit_wire::{
+    Anchor, Epoch, Lane, Origin, Outage, PerOrigin, Position, Refusal, Selection, Stamp, Time,
+};
 
 use super::calls::{CallId, Mailbox};
 use super::view::View;
@@ -35,16 +37,18 @@ pub(super) struct VerifyCall {
 }
 
 impl VerifyCall {
-    pub fn begin(ctx: &mut OpContext, stamp: Stamp, anchor: Anchor) -> Self {
+    pub fn begin(ctx: &mut OpContext, stamp: Stamp, place: Stamp, anchor: Anchor) -> Self {
         let is_local = stamp.origin() == ctx.view.origin;
         let head = is_local.then(|| ctx.ask_end(anchor.lane, Selection::Only(Vec::new())));
-        Self { anchor, replica: ctx.ask_to_verify(stamp, anchor), head }
+        Self { anchor, replica: ctx.ask_to_verify(stamp, place, anchor), head }
     }
 
     pub fn poll(&mut self, ctx: &mut OpContext) -> Option<Result<bool, Refusal>> {
         if let Some(end) = self.head.and_then(|call| ctx.take_end(call)) {
             self.head = None;
-            if end.is_ok_and(|end| end.position.index < self.anchor.position.index) {
+            // A replica can judge an anchor of an earlier generation, and knows whether a restore has kept its place.
+            let Position { generation, index } = self.anchor.position;
+            if end.is_ok_and(|end| end.position.index < index && end.position.generation <= generation) {
                 return Some(Ok(true));
             }
         }
@@ -59,10 +63,10 @@ pub struct HistoryCheck {
     state: CheckState,
     /// For each other origin, the newest epoch that has an anchor, and that anchor.
     remote: PerOrigin<(Epoch, Anchor)>,
-    /// The anchors of guards' bookmarks that have been asked about under this controller epoch.
-    guards: BTreeMap<Anchor, CheckState>,
+    /// The places and anchors of guards' bookmarks that have been asked about under this controller epoch.
+    guards: BTreeMap<(Stamp, Anchor), CheckState>,
     /// Those that have yet to be.
-    unasked: Vec<Anchor>,
+    unasked: Vec<(Stamp, Anchor)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -104,15 +108,15 @@ impl View {
     }
 
     /// Whether the region has the history that a local anchor is in. None has that asked, unless it has been.
-    pub(super) fn has_history_of(&mut self, anchor: Anchor) -> Option<bool> {
-        match self.history.guards.get(&anchor) {
+    pub(super) fn has_history_of(&mut self, place: Stamp, anchor: Anchor) -> Option<bool> {
+        match self.history.guards.get(&(place, anchor)) {
             _ if anchor.position.generation.controller_epoch() == self.routes.version.0 => Some(true),
             _ if anchor.lane > self.layout.epoch_lane() => Some(false),
             Some(CheckState::Verified) => Some(true),
             Some(CheckState::RolledBack) => Some(false),
             Some(CheckState::Verifying(..)) => None,
             None => {
-                self.history.unasked.push(anchor);
+                self.history.unasked.push((place, anchor));
                 None
             }
         }
@@ -122,21 +126,21 @@ impl View {
 impl ClientCore {
     /// Asks about the anchors that conditional appends are waiting for.
     pub(super) fn verify_guards(&mut self, now: Time) {
-        while let Some(anchor) = self.view.history.unasked.pop() {
+        while let Some((place, anchor)) = self.view.history.unasked.pop() {
             let guards = &mut self.view.history.guards;
             if guards.len() >= MAX_GUARD_ANCHORS {
                 guards.retain(|_, state| matches!(state, CheckState::Verifying(..)));
             }
-            if !guards.contains_key(&anchor) {
-                let state = self.begin_verification(now, lowest_stamp(self.view.origin), anchor);
-                self.view.history.guards.insert(anchor, state);
+            if !guards.contains_key(&(place, anchor)) {
+                let state = self.begin_verification(now, place, anchor);
+                self.view.history.guards.insert((place, anchor), state);
             }
         }
     }
 
-    fn begin_verification(&mut self, now: Time, stamp: Stamp, anchor: Anchor) -> CheckState {
-        let mailbox = self.calls.open();
-        CheckState::Verifying(mailbox, VerifyCall::begin(&mut self.ctx(mailbox, now), stamp, anchor))
+    fn begin_verification(&mut self, now: Time, place: Stamp, anchor: Anchor) -> CheckState {
+        let (mailbox, stamp) = (self.calls.open(), lowest_stamp(self.view.origin));
+        CheckState::Verifying(mailbox, VerifyCall::begin(&mut self.ctx(mailbox, now), stamp, place, anchor))
     }
 
     fn poll_verification(&mut self, now: Time, state: CheckState) -> CheckState {

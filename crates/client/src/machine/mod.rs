@@ -51,6 +51,7 @@ use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
 pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
+pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;

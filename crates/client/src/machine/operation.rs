@@ -146,8 +146,8 @@ impl OpContext<'_> {
         }
     }
 
-    pub(super) fn ask_to_verify(&mut self, stamp: Stamp, anchor: Anchor) -> CallId {
-        self.ask(Target::Replica(anchor.lane), |id| Request::Verify { id, stamp, anchor })
+    pub(super) fn ask_to_verify(&mut self, stamp: Stamp, place: Stamp, anchor: Anchor) -> CallId {
+        self.ask(Target::Replica(anchor.lane), |id| Request::Verify { id, stamp, anchor, place: Some(place) })
     }
 
     /// Whether the region's history has diverged from the anchor's.

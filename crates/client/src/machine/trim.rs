@@ -8,10 +8,12 @@ use sennit_wire::{
 };
 
 use super::calls::{CallId, Target};
-use super::read::{EndSearch, place_of};
+use super::read::{EndSearch, Scope, place_of};
 use super::view::View;
 use super::{Follow, OpContext, Operation, SessionState};
-use crate::TrimError;
+use crate::{ReadError, TrimError};
+
+const MAX_SHARDS_TO_FIND: usize = 1 << 20;
 
 /// Lets go of all that the bookmark's reader had of some shards, in this region. Repeating it is safe.
 ///
@@ -187,6 +189,52 @@ impl FindCutoffs {
             Some(_) => unreachable!("a call takes only answers that fit it"),
         }
         Ok(())
+    }
+}
+
+/// Finds how far the region has trimmed a bookmark's shards, as a bookmark for those shards.
+pub(crate) struct FindTrimmed {
+    trimmed: Bookmark,
+    lanes: Vec<(Lane, Selection)>,
+    find: FindCutoffs,
+}
+
+impl FindTrimmed {
+    pub fn new(of: &Bookmark) -> Self {
+        let beginning = BookmarkPart { shards: of.shards.clone(), ..BookmarkPart::default() };
+        Self {
+            trimmed: Bookmark::new(of.cluster, beginning),
+            lanes: Vec::new(),
+            find: FindCutoffs::default(),
+        }
+    }
+
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Bookmark>, ReadError> {
+        if self.lanes.is_empty() {
+            // Whoever saves a snapshot chooses its ranges, so they may have far more shards than exist.
+            let shards = self.trimmed.shards.iter().flat_map(|(first, last)| first.0..=last.0);
+            let shards = Vec::from_iter(shards.take(MAX_SHARDS_TO_FIND + 1).map(|it| Shard(it).into()));
+            if shards.len() > MAX_SHARDS_TO_FIND {
+                return Err(ReadError::TooManyShards);
+            }
+            self.lanes = Scope(shards).lanes(ctx.view)?;
+        }
+        let Some(cutoffs) = self.find.poll(ctx, &self.lanes)? else { return Ok(None) };
+        skip_cutoffs(&mut self.trimmed, cutoffs);
+        Ok(Some(self.trimmed.clone()))
+    }
+}
+
+impl Operation for FindTrimmed {
+    type Output = Result<Bookmark, ReadError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        let awaited = self.find.calls.iter().find(|(_, call)| call.is_some());
+        Err(ReadError::Unavailable(awaited.map_or(ctx.view.layout.epoch_lane(), |(stream, _)| stream.lane)))
     }
 }
 

@@ -62,6 +62,8 @@ pub struct SnapshotIndex {
     pub manifests: BTreeMap<Origin, Manifest>,
     /// The place that each region may have trimmed to.
     pub floors: BTreeMap<Origin, Bookmark>,
+    /// How far this region has trimmed behind each floor. It is looked up only if [one is uncovered](Self::has_uncovered_floor).
+    pub trimmed: Vec<Bookmark>,
 }
 
 impl SnapshotIndex {
@@ -103,7 +105,7 @@ impl SnapshotIndex {
     }
 
     fn new(shard: Shard, as_of: Bookmark) -> Self {
-        Self { shard, as_of, manifests: BTreeMap::new(), floors: BTreeMap::new() }
+        Self { shard, as_of, manifests: BTreeMap::new(), floors: BTreeMap::new(), trimmed: Vec::new() }
     }
 
     /// By S1 and S2, each region's manifests and floors only rise, so the order of records does not matter.
@@ -122,14 +124,29 @@ impl SnapshotIndex {
     }
 
     /// Of those that cover the region's floor, one that no other goes beyond: its own, or else the last begun.
+    ///
+    /// But a restored region has the trims of the one whose bucket was read, and not its own. A region that joins has
+    /// those of its source. So first of all it is one that covers what is trimmed in fact (S4).
     pub fn newest(&self, here: Origin) -> Option<&Manifest> {
         let all = || self.manifests.values();
         let is_surpassed =
             |it: &Bookmark| all().any(|other| other.bookmark.0.covers(it) && !it.covers(&other.bookmark.0));
+        let covers_trims = |it: &Manifest| self.trimmed.iter().all(|place| it.bookmark.0.covers(place));
         all()
-            .filter(|it| self.floors.get(&here).is_none_or(|floor| it.bookmark.0.covers(floor)))
+            .filter(|it| self.covers_floor(here, it) || (!self.trimmed.is_empty() && covers_trims(it)))
             .filter(|it| !is_surpassed(&it.bookmark.0))
-            .max_by_key(|it| (it.stamp.origin() == here, it.stamp))
+            .max_by_key(|it| {
+                (covers_trims(it), self.covers_floor(here, it), it.stamp.origin() == here, it.stamp)
+            })
+    }
+
+    pub fn covers_floor(&self, here: Origin, manifest: &Manifest) -> bool {
+        self.floors.get(&here).is_none_or(|floor| manifest.bookmark.0.covers(floor))
+    }
+
+    /// Whether some region may have trimmed what the newest lacks, as after a split. That is seldom so.
+    pub fn has_uncovered_floor(&self, here: Origin) -> bool {
+        self.newest(here).is_some_and(|it| self.floors.values().any(|floor| !it.bookmark.0.covers(floor)))
     }
 
     /// Appends the index, unless this region has appended one with this tag since it was loaded.

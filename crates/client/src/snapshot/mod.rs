@@ -27,7 +27,7 @@ use sennit_wire::{
 };
 
 use self::index::{Manifest, SnapshotIndex};
-use crate::machine::{Framed, HearFromRegions};
+use crate::machine::{FindTrimmed, Framed, HearFromRegions};
 use crate::{
     Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, TopicError, TrimError,
     Until,
@@ -174,6 +174,7 @@ impl Session {
             if newest.bookmark.split(&shards).is_err() {
                 return Err(TrimError::OtherShards.into());
             }
+            series.check_may_trim()?;
             match series.check_newest().await {
                 Err(SnapshotError::Superseded) => continue,
                 checked => checked?,
@@ -216,6 +217,8 @@ pub(crate) struct Series {
     name: String,
     topic: TopicId,
     index: SnapshotIndex,
+    /// Why it is not known whether another region's trims have been applied here.
+    doubt: Option<ReadError>,
 }
 
 impl Series {
@@ -227,8 +230,31 @@ impl Series {
     }
 
     async fn load(session: &Session, name: &str, topic: TopicId) -> Result<Self, SnapshotError> {
-        let index = SnapshotIndex::load(session, topic.shard(0)).await?;
-        Ok(Self { session: session.clone(), name: name.into(), topic, index })
+        let (mut index, mut doubt) = (SnapshotIndex::load(session, topic.shard(0)).await?, None);
+        let (here, floors) = (session.client().origin(), index.floors.clone());
+        if index.has_uncovered_floor(here) {
+            for mut floor in floors.into_values() {
+                match session.client().shared().run(FindTrimmed::new(&floor)).await {
+                    Ok(trimmed) => {
+                        floor.rewind_to(&trimmed);
+                        index.trimmed.push(floor);
+                    }
+                    Err(error) if error.is_retryable() => return Err(error.into()),
+                    // The token need not grant reading the snapshot's shards.
+                    Err(error) => doubt = Some(error),
+                }
+            }
+        }
+        Ok(Self { session: session.clone(), name: name.into(), topic, index, doubt })
+    }
+
+    /// S4: no one snapshot might cover both the trims that the region was given and a trim to its own floor.
+    fn check_may_trim(&self) -> Result<(), SnapshotError> {
+        match (&self.doubt, self.newest()) {
+            (Some(error), _) => Err(error.clone().into()),
+            (_, Some(newest)) if !self.index.covers_floor(self.here(), newest) => Err(SnapshotError::Behind),
+            _ => Ok(()),
+        }
     }
 
     fn here(&self) -> Origin {
@@ -283,10 +309,11 @@ impl Series {
         Ok(())
     }
 
-    /// Whether the newest goes beyond the region's floor.
+    /// Whether the newest goes beyond the region's floor, and may be trimmed behind.
     pub fn can_raise_floor(&self) -> bool {
         let floor = self.index.floors.get(&self.here());
-        self.newest().is_some_and(|newest| floor.is_none_or(|floor| !floor.covers(&newest.bookmark.0)))
+        self.check_may_trim().is_ok()
+            && self.newest().is_some_and(|newest| floor.is_none_or(|floor| !floor.covers(&newest.bookmark.0)))
     }
 
     pub fn floor(&self) -> Option<Floor> {
@@ -322,6 +349,7 @@ impl Series {
         let Some(Floor { place: floor, record }) = floor else { return Ok(Vec::new()) };
         let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
         let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(Vec::new()) };
+        self.check_may_trim()?;
         // The floor must be of this history, even where a group's place stands in for it.
         self.session.follow(&floor.context()).await?;
         let (client, mut left_for) = (self.session.client(), Vec::new());

@@ -37,7 +37,9 @@ use crate::history::admitted_clock;
 use crate::log::RecordBuilder;
 use crate::messages::{ArchiveMessage, Message};
 use crate::replica::Replica;
-use crate::state::{Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RetentionState};
+use crate::state::{
+    Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RestorePoints, RetentionState,
+};
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
 /// Of a stream's ranges of lost records, its lane's state has this many at most.
@@ -55,6 +57,8 @@ pub(crate) struct LaneManifest {
     retention: RetentionState,
     catalogue: Catalogue,
     settings: RegionSettings,
+    #[wire(since = 5)]
+    restore_points: RestorePoints,
 }
 
 impl LaneManifest {
@@ -69,6 +73,7 @@ impl LaneManifest {
             retention: state.retention.for_manifest(),
             catalogue: state.catalogue.clone(),
             settings: state.settings.clone(),
+            restore_points: state.restore_points.clone(),
         }
     }
 }

@@ -11,7 +11,7 @@
 //!
 //! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
 //! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
-//! The source is only read. See journal/112.
+//! Each lane keeps a [`RestorePoint`] for the anchors of the records that are gone. The source is only read. See journal/112.
 //!
 //! If the bucket has lost an object, its stream can be [taken to end](Backup::end_before) there. The cut then falls
 //! earlier, exactly as if that lane's uploads had stopped.
@@ -34,7 +34,7 @@ use super::LaneManifest;
 use crate::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
-    RegionUuids, Sources, TagLog,
+    RegionUuids, RestorePoint, Sources, TagLog,
 };
 
 /// What one region has uploaded.
@@ -66,6 +66,7 @@ pub struct RestoredStream {
     last: Record,
     archive: Archive,
     generation_history: GenerationHistory,
+    points: Vec<RestorePoint>,
     newest: BTreeMap<Shard, Stamp>,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
@@ -365,7 +366,10 @@ impl Restore {
         let (cut, mut is_cut, mut next) = (self.cut[stream.origin], false, first);
         let (cutoffs, mut overtaken) =
             (self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin), BTreeMap::new());
+        let mut point = RestorePoint { cut, kept: last.position, ..RestorePoint::default() };
         self.backup.scan(source, stream, |record| {
+            // A bundle may begin in the object before, and have tombstones for entries that that one has.
+            let record = record.tail_from(next).expect("a scan goes forward");
             for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
                 if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
                     overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
@@ -373,20 +377,32 @@ impl Restore {
             }
             is_cut |= record.stream_state().newest_entry > cut
                 || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
+            if is_cut {
+                follow_old_log(&mut point, &record);
+            } else {
+                point.kept = record.position();
+            }
             if is_cut && copier.last.closed >= cut {
                 return Ok(false);
             }
             progress(record.index() + 1 - next);
-            let from = std::mem::replace(&mut next, record.index() + 1);
-            copier.add(if is_cut {
-                self.cut_down(&record.entries_from(from), &copier.last)
-            } else {
-                record
-            })?;
+            next = record.index() + 1;
+            copier.add(if is_cut { self.cut_down(&record, &copier.last) } else { record })?;
             Ok(true)
         })?;
         progress(self.backup.end(stream).position.index + 1 - next);
-        copier.finish(stream, overtaken)
+        copier.finish(stream, self.points_with(stream, point), overtaken)
+    }
+
+    /// The stream's earlier restore points, and then this one.
+    fn points_with(&self, stream: Stream, mut point: RestorePoint) -> Vec<RestorePoint> {
+        point.end = point.end.max(point.kept);
+        let lanes = self.backup.layout().all_lanes();
+        let ends = lanes.map(|lane| self.backup.uploaded_end(Stream { lane, ..stream }).position);
+        point.controller_epochs = ends.map(|end| end.generation.controller_epoch()).collect();
+        let earlier = self.backup.manifest(stream.lane).restore_points.get(&stream.origin);
+        let (cut, points) = (point.cut, earlier.into_iter().flatten().cloned().chain([point]));
+        points.map(|it| RestorePoint { cut: it.cut.min(cut), ..it }).collect()
     }
 
     /// How many records [`Self::copy`] will report, for all streams together.
@@ -486,13 +502,16 @@ impl Restore {
             tags: TagLog::having_forgotten(newest),
             catalogue: manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8),
             archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
+            restore_points: (streams.iter().filter(|(stream, _)| stream.lane == local.lane))
+                .map(|(stream, it)| (stream.origin, it.points.clone()))
+                .collect(),
             ..LaneState::default()
         };
         self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));
         state
     }
 
-    /// What each restored region begins with: the retention of the region that made the backup, and the new bucket.
+    /// What the region that made the backup begins with: its retention, and the new bucket.
     pub fn settings(&self, bucket: &str) -> RegionSettings {
         let old = &self.backup.manifest(self.backup.layout().epoch_lane()).settings;
         RegionSettings { revision: old.revision + 1, bucket: Some(bucket.into()), ..old.clone() }
@@ -526,6 +545,10 @@ impl Restore {
             let mut state = self.state(local, streams);
             if local.lane == layout.epoch_lane() {
                 state.settings = settings.clone();
+                // T9: the backup does not say what another region's retention was, and it may have been longer.
+                if region != self.backup.folder.region {
+                    (state.settings.retain_age_ms, state.settings.retain_bytes) = (None, None);
+                }
             }
             let state = state.to_versioned_bytes(PROTOCOL_VERSION);
             store.install(local.lane, *streams[&local].last.stream_state(), state);
@@ -609,13 +632,30 @@ impl Copier<'_> {
         Ok(())
     }
 
-    fn finish(mut self, stream: Stream, overtaken: BTreeMap<Shard, Stamp>) -> io::Result<RestoredStream> {
+    fn finish(
+        mut self,
+        stream: Stream,
+        points: Vec<RestorePoint>,
+        overtaken: BTreeMap<Shard, Stamp>,
+    ) -> io::Result<RestoredStream> {
         self.flush()?;
         let last = self.restore.last_record(stream, &self.last);
         self.follow(&last);
         let Self { archive, generation_history, newest, newest_entry_ms, .. } = self;
-        Ok(RestoredStream { last, archive, generation_history, newest, newest_entry_ms, overtaken })
+        Ok(RestoredStream { last, archive, generation_history, points, newest, newest_entry_ms, overtaken })
     }
+}
+
+/// Notes who wrote a record that does not keep its position, or each of those in such a bundle.
+fn follow_old_log(point: &mut RestorePoint, record: &Record) {
+    point.generation_history.extend(point.end.max(point.kept));
+    if record.header().previous != record.position().generation {
+        for index in record.first_index().max(point.kept.index + 1)..=record.index() {
+            let opening = record.generation_at(index).map(|generation| Position { generation, index });
+            opening.into_iter().for_each(|it| point.generation_history.extend(it));
+        }
+    }
+    point.end = record.position();
 }
 
 /// Oldest first.

@@ -7,7 +7,7 @@ use sennit_wire::{
     Cutoffs, Damage, Epoch, EpochVector, Generation, Index, Origin, Position, Stamp, TopicId, Wire,
 };
 
-use crate::state::{Horizon, OrderPlace, TrimPoint};
+use crate::state::{Horizon, OrderPlace, RestorePoint, TrimPoint};
 
 /// Between a lane's head and the nodes that hold its records.
 #[derive(Clone, Debug, Wire)]
@@ -26,6 +26,9 @@ pub enum RetentionMessage {
         last: Index,
     },
     Sizes(Origin, Vec<HeldRange>),
+    /// To the head: the stream went through these before our region joined the cluster.
+    #[wire(since = 5)]
+    MissedRestores(Origin, Vec<RestorePoint>),
 }
 
 /// Asks for the furthest trim of a stream that is within a limit.

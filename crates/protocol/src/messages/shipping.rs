@@ -6,7 +6,7 @@ use sennit_wire::{
     EpochVector, Index, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, StreamState, Wire,
 };
 
-use crate::state::{GenerationHistory, RegionUuids, TrimPoint};
+use crate::state::{GenerationHistory, RegionUuids, RestorePoint, TrimPoint};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ShippingMessage {
@@ -40,6 +40,9 @@ pub enum ShippingMessage {
         /// Where the sender's copy of the receiver's own stream ends, in this lane.
         copy_end: Position,
     },
+    /// To a region that joined after the cluster was restored, for as long as its pulls show that it lacks them.
+    #[wire(since = 5)]
+    RestorePoints(Stream, Vec<RestorePoint>),
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -108,6 +111,9 @@ pub struct Pull {
     pub committed: Option<(GenerationHistory, Index)>,
     /// With a pull of history: admission waits for these records, so they must not queue behind repairs.
     pub is_requested: bool,
+    /// With a pull of the growing end: how many of the stream's restore points the receiver's lane has.
+    #[wire(since = 5)]
+    pub restore_points: Option<u64>,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -208,6 +208,11 @@ impl Trimmer {
                 tracing::info!(lane = %self.lane, %origin, "entries were trimmed before this region could copy them");
                 raise_shards(ctx, builder, origin, missed.shards.into_iter());
             }
+            RetentionMessage::MissedRestores(origin, points) => {
+                if points.len() > builder.state.restore_points(origin).len() && ctx.version() >= 5 {
+                    builder.change(ctx, Change::RestorePoints(origin, points));
+                }
+            }
             RetentionMessage::TrimScanned(origin, trim) => {
                 self.handle_trim_scanned(ctx, builder, origin, *trim)
             }

@@ -11,7 +11,10 @@ use crate::context::Sender;
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
-use crate::messages::{Channel, ConnectionId, ControlMessage, Input, Message, Now, Output, ShippingMessage};
+use crate::messages::{
+    Channel, ConnectionId, ControlMessage, Input, Message, Now, Output, ReplicaMessage, ReplicationMessage,
+    RetentionMessage, ShippingMessage,
+};
 use crate::replica::Replica;
 use crate::retention::cutoffs_of;
 use crate::state::ControllerEpoch;
@@ -180,6 +183,14 @@ impl Server {
                     pacing,
                 );
             }
+            ShippingMessage::RestorePoints(stream, points) => {
+                if let Some(placement) = ctx.map.placement(stream.lane) {
+                    let (head, generation) = (placement.head().node, placement.generation());
+                    let missed = RetentionMessage::MissedRestores(stream.origin, points);
+                    let body = ReplicationMessage::Retention(missed);
+                    ctx.send_to_replica(head, stream.lane, ReplicaMessage { generation, body });
+                }
+            }
             ShippingMessage::Sent { feed, feed_id, next, bytes, serial } => {
                 self.mirrors.handle_sent(ctx.now, (feed, feed_id, next), bytes, serial)
             }
@@ -217,11 +228,12 @@ impl Server {
             {
                 ctx.respond(from, Response::Retry { lane })
             }
-            Request::Verify { id, stamp, anchor } => {
+            Request::Verify { id, stamp, anchor, place } => {
                 Verification { from, principal, id, origin: stamp.origin(), anchor }.begin(
                     ctx,
                     &self.replicas,
                     stamp,
+                    place,
                 )
             }
             Request::Append(Append { lane, .. })

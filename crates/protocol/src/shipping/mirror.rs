@@ -49,6 +49,8 @@ pub(super) struct Mirror {
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
     pub has_hole: bool,
     missed: MissedCutoffs,
+    /// How many of the stream's restore points the lane has.
+    pub restore_points: u64,
     source_log: SourceLog,
 }
 
@@ -216,6 +218,7 @@ impl Mirror {
         let best = sources.first().copied();
         let mut reason = "it had no source";
         if let Some(receiver) = &mut self.receiver {
+            receiver.restore_points = Some(self.restore_points);
             receiver.tick(ctx);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
                 let body =

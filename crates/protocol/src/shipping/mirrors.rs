@@ -239,9 +239,10 @@ impl Mirrors {
             let replica = &replicas[usize::from(lane.0)];
             // Before it has caught up, a replica does not know what its region has admitted.
             if let Some(placement) = map.placement(lane).filter(|_| replica.serves_reads()) {
-                mirrors
-                    .iter_mut()
-                    .for_each(|(&origin, mirror)| mirror.tick(ctx, Stream { lane, origin }, placement));
+                for (&origin, mirror) in mirrors {
+                    mirror.restore_points = replica.log().state.restore_points(origin).len() as u64;
+                    mirror.tick(ctx, Stream { lane, origin }, placement);
+                }
             }
         }
         for (lane, _) in

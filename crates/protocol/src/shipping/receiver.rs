@@ -74,6 +74,8 @@ pub(super) struct MirrorReceiver {
     /// The records that the source has said that it does not have.
     pub lacks: Option<RangeInclusive<Index>>,
     pub is_requested: bool,
+    /// As in [`Pull`].
+    pub restore_points: Option<u64>,
     after: Stamp,
     committed: Option<(GenerationHistory, Index)>,
     /// Messages that have arrived and not been taken, by the index that they follow on from.
@@ -114,6 +116,7 @@ impl MirrorReceiver {
             fault: None,
             lacks: None,
             is_requested: false,
+            restore_points: None,
             after,
             committed: None,
             arrived: BTreeMap::new(),
@@ -226,6 +229,7 @@ impl MirrorReceiver {
             copy_end: ctx.copy_end(self.feed.stream.lane, self.source.0),
             committed: self.committed.clone(),
             is_requested: self.is_requested,
+            restore_points: self.restore_points,
         };
         ctx.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
     }

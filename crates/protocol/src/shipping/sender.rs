@@ -194,6 +194,12 @@ impl MirrorSenders {
             if !ctx.may_exchange_with(pull.region) {
                 return;
             }
+            let (stream, state) = (pull.feed.stream, &replica.log().state);
+            let points = state.restore_points(stream.origin);
+            if pull.region != ctx.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
+                let message = ShippingMessage::RestorePoints(stream, points.to_vec());
+                ctx.send(pull.receiver, Message::Shipping(message));
+            }
             let tip = *ctx.store.tip(pull.feed.stream);
             send_status(ctx, key, pull.region, feed_id, FeedStatus::Feeding { tip });
             if pull.from < sender.next {

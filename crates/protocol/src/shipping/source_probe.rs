@@ -96,6 +96,7 @@ pub(super) fn pull_nothing(ctx: &mut NodeContext, stream: Stream, (region, node)
         copy_end: ctx.copy_end(stream.lane, region),
         committed: None,
         is_requested: false,
+        restore_points: None,
     };
     ctx.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
 }

@@ -15,6 +15,7 @@ use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
@@ -42,6 +43,8 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
+    #[wire(since = 5)]
+    pub restore_points: RestorePoints,
     /// The first and last of the records that a head last knew the bucket to have lost, in each origin's stream.
     #[wire(since = 5)]
     pub lost_in_bucket: BTreeMap<Origin, Vec<(Index, Index)>>,
@@ -73,6 +76,9 @@ pub(crate) enum Change {
     Settings(Box<RegionSettings>),
     /// The topic has at least this many shards.
     ShardCount(TopicId, u32),
+    /// The restores that this origin's stream went through before this region joined.
+    #[wire(since = 5)]
+    RestorePoints(Origin, Vec<RestorePoint>),
     #[wire(since = 5)]
     LostInBucket(Origin, Vec<(Index, Index)>),
     #[wire(since = 5)]
@@ -131,11 +137,16 @@ impl LaneState {
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
+            Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
             Change::AgeKeys(aging) => self.keys.age(aging),
         }
+    }
+
+    pub fn restore_points(&self, origin: Origin) -> &[RestorePoint] {
+        self.restore_points.get(&origin).map_or(&[], Vec::as_slice)
     }
 
     /// What the lane knows of an append, by its writer and by its key. `claim` is that key's.

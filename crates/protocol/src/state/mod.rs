@@ -21,6 +21,7 @@ mod keys;
 mod lane;
 mod paged_map;
 mod paged_queue;
+mod restore_point;
 mod retention;
 mod seeded_map;
 mod successions;
@@ -41,6 +42,7 @@ pub(crate) use self::hard_state::{Baseline, HardState, LearnedAddress, LearnedAd
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
+pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
 };

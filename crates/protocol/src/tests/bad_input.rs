@@ -86,7 +86,9 @@ fn a_forged_anchor_is_answered_without_harm() {
         for lane in [0, 2, u16::MAX].map(Lane) {
             for stamp in [Stamp::ZERO, Stamp::new(Epoch(0), 1, Lane(0), Origin(1)), Stamp::MAX] {
                 let anchor = Anchor { lane, position };
-                assert!(region.ask(0, Request::Verify { id: 0, stamp, anchor }).is_some());
+                assert!(
+                    region.ask(0, Request::Verify { id: 0, stamp, anchor, place: Some(stamp) }).is_some()
+                );
             }
         }
     }

@@ -139,7 +139,12 @@ fn disk_reads_to_verify_a_context() {
     }
     region.wait(Duration::from_secs(1));
     let stamp = Stamp::new(Epoch(1), 1, stream.lane, stream.origin);
-    let verify = |id| Request::Verify { id, stamp, anchor: Anchor { lane: stream.lane, position: at(1) } };
+    let verify = |id| Request::Verify {
+        id,
+        stamp,
+        anchor: Anchor { lane: stream.lane, position: at(1) },
+        place: None,
+    };
     (0..2000).for_each(|id| region.nodes[0].request_as(HOG, HOG, verify(id)));
     region.nodes[0].request_as(OTHER, OTHER, verify(MARKED));
     end_round(&mut region);

@@ -5,11 +5,14 @@
 //! ```
 //!
 //! Records are shipped whole, so compaction drops nothing that some region has yet to admit. See journal/114.
+//!
+//! Nor does an explicit trim take what the bucket lacks. A restore undoes a trim from beyond its cut, and needs those
+//! entries, since the snapshot that has them is beyond the cut too (O13).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Stamp, Stream};
+use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Shard, Stamp, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -19,6 +22,8 @@ use crate::catalog::Segment;
 pub struct DropRules {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
     shipped: EpochVector,
+    /// With a bucket: how far it has all the entries of each stream.
+    uploaded: BTreeMap<Stream, Stamp>,
     regions: u8,
 }
 
@@ -29,7 +34,11 @@ impl DropRules {
         let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
         // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
         let is_shipped = record.stream_state().clock <= shipped;
-        is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoffs.of(shard).min(shipped)))?
+        let cutoff = |shard: Shard| match self.uploaded.get(&stream) {
+            Some(uploaded) => cutoffs.of(shard).min(cutoffs.of_retention(shard).max(*uploaded)),
+            None => cutoffs.of(shard),
+        };
+        is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoff(shard).min(shipped)))?
     }
 
     /// Whether the cluster's retention has passed the record, so that only some topics keep it.
@@ -55,13 +64,28 @@ impl Store {
         let topics = cutoffs.topics.iter().map(|(topic, stamp)| (before.of_topic(*topic), *stamp));
         let shards =
             cutoffs.shards.not_shared_with(&before.shards).map(|(shard, stamp)| (before.of(*shard), *stamp));
-        let moves = topics.chain(shards).chain([(before.default, cutoffs.default)]).chain(log.newly_cut);
+        let (has_bucket, shards) = (self.options.has_bucket, span(shards));
+        let (waiting, free) = if has_bucket { (shards, None) } else { (None, shards) };
         log.newly_cut =
-            moves.filter(|(from, to)| from < to).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
+            span(topics.chain(free).chain([(before.default, cutoffs.default)]).chain(log.newly_cut));
+        log.cut_before_upload = span(waiting.into_iter().chain(log.cut_before_upload));
+    }
+
+    /// The stamp up to which the bucket has all of the stream's entries, or retention has taken them. None without one.
+    fn uploaded(&self, stream: Stream) -> Option<Stamp> {
+        let archived = self.archive(stream).map(|it| it.end().closed).unwrap_or_default();
+        self.options.has_bucket.then(|| Stamp::end_of(archived.max(self.trim(stream).through.closed)))
     }
 
     /// Marks the segments in which cutoffs have passed more, as far as every region has that.
     pub(super) fn mark_cut_segments(&mut self) {
+        let waiting = self.catalog.streams.iter().filter_map(|(it, log)| Some((*it, log.cut_before_upload?)));
+        for (stream, (after, through)) in Vec::from_iter(waiting) {
+            let uploaded = self.uploaded(stream).map_or(through, |it| it.clamp(after, through));
+            let log = self.catalog.stream(stream);
+            log.newly_cut = span(log.newly_cut.into_iter().chain([(after, uploaded)]));
+            log.cut_before_upload = span([(uploaded, through)].into_iter());
+        }
         for (stream, log) in &mut self.catalog.streams {
             let shipped = Stamp::end_of(self.retention.shipped[stream.origin]);
             let Some((after, through)) = log.newly_cut.filter(|(after, _)| *after < shipped) else {
@@ -81,8 +105,9 @@ impl Store {
 
     pub(super) fn sweep(&self) -> DropRules {
         let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
-        let cutoffs = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
-        DropRules { cutoffs, shipped: self.retention.shipped, regions: self.retention.regions }
+        let cutoffs: BTreeMap<_, _> = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
+        let uploaded = cutoffs.keys().filter_map(|stream| Some((*stream, self.uploaded(*stream)?))).collect();
+        DropRules { cutoffs, uploaded, shipped: self.retention.shipped, regions: self.retention.regions }
     }
 
     /// How far the cluster's retention has got through a segment, when some topic keeps it from taking whole records.
@@ -101,6 +126,11 @@ impl Store {
             (true, false) => Expiry::Whole,
         }
     }
+}
+
+/// From the lowest stamp that any of these cutoffs has moved from, to the highest that any has moved to.
+fn span(moves: impl Iterator<Item = (Stamp, Stamp)>) -> Option<(Stamp, Stamp)> {
+    moves.filter(|(from, to)| from < to).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

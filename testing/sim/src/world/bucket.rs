@@ -232,7 +232,8 @@ impl World {
         let losses = losses.collect::<io::Result<Vec<_>>>()?.concat();
         found.end_before(backup, &losses)?;
         let restore = found.plan(backup, self.random.u64(..), DAWN_MS + self.now.0 / 1_000_000)?;
-        let living: Vec<_> = self.cluster.origins().filter(|it| !restore.backup().is_retired(*it)).collect();
+        let origins = self.cluster.origins().take(restore.backup().regions().len());
+        let living: Vec<_> = origins.filter(|it| !restore.backup().is_retired(*it)).collect();
         let target = MemoryBucket::default();
         let targets: Vec<_> = living.iter().map(|region| (*region, &target as &dyn Bucket)).collect();
         living.iter().try_for_each(|region| restore.claim(*region, &target, 0))?;

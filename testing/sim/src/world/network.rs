@@ -295,7 +295,18 @@ fn through_bytes(message: Message) -> Message {
     }
     match message {
         Message::Peer(message) => Message::Peer(round_trip(&message)),
-        Message::Request(connection, request) => Message::Request(connection, round_trip(&request)),
+        Message::Request(connection, request) => {
+            // As on a connection between this client and this server, which both speak the newest version.
+            let bytes = request.to_versioned_bytes(sennit_wire::PROTOCOL_VERSION);
+            let decoded =
+                sennit_wire::Request::from_versioned_bytes(bytes.clone()).expect("a request decodes");
+            assert_eq!(
+                decoded.to_versioned_bytes(sennit_wire::PROTOCOL_VERSION),
+                bytes,
+                "a request changed on the wire"
+            );
+            Message::Request(connection, decoded)
+        }
         Message::Response(connection, response) => Message::Response(connection, round_trip(&response)),
     }
 }

@@ -1,6 +1,8 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
-use sennit_wire::{Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Tag, Tagging, has_shard};
+use sennit_wire::{
+    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, has_shard,
+};
 
 use super::key;
 use crate::BadConditions;
@@ -89,9 +91,9 @@ impl Conditions {
     }
 
     /// What says which history the bookmark's places in the region `here` are in.
-    pub(super) fn anchors(&self, here: Origin) -> Vec<Anchor> {
+    pub(super) fn anchors(&self, here: Origin) -> Vec<(Stamp, Anchor)> {
         let anchors = self.bookmark.iter().flat_map(|bookmark| bookmark.anchors_to_verify());
-        anchors.filter_map(|(origin, anchor)| (origin == here).then_some(anchor)).collect()
+        anchors.filter_map(|(origin, place, anchor)| (origin == here).then_some((place, anchor))).collect()
     }
 
     /// Refuses to tag or guard a shard of a topic that only the entry's data has chosen. The next entry with the

@@ -29,7 +29,7 @@ const MAX_IN_FLIGHT: usize = 1024;
 pub struct Batch {
     pub body: Body,
     /// Where its guards' bookmark is. It is sent only while the region is known to have that history.
-    pub guarded_from: Vec<Anchor>,
+    pub guarded_from: Vec<(Stamp, Anchor)>,
     pub number: u64,
     pub entries: u32,
     /// The room that it takes.
@@ -43,7 +43,9 @@ pub struct Batch {
 impl Batch {
     /// Whether its guards count from a place in the region's history. None until the region has said.
     fn is_anchored(&self, view: &mut View) -> Option<bool> {
-        self.guarded_from.iter().try_fold(true, |all, anchor| Some(all && view.has_history_of(*anchor)?))
+        self.guarded_from
+            .iter()
+            .try_fold(true, |all, (place, anchor)| Some(all && view.has_history_of(*place, *anchor)?))
     }
 }
 

@@ -36,7 +36,7 @@ use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 pub(super) use self::page::DecodedPage;
 pub use self::page::Received;
-use self::scope::Scope;
+pub(super) use self::scope::Scope;
 use self::seek::ResumeSearch;
 use super::read_stream::Answered;
 use super::trim::{FindCutoffs, skip_cutoffs};

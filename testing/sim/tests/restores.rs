@@ -1,0 +1,186 @@
+//! Snapshots, groups and bookmarks across a restore from the bucket (O12, O13 and S4).
+
+use std::time::Duration;
+
+use sennit::{
+    Bookmark, ContextError, Entry, ReadError, Retain, Session, SnapshotError, Start, StateMachine,
+    StateOptions, Topic, Until,
+};
+use sennit_protocol::messages::{ArchiveMessage, Message};
+use sennit_sim::{Restores, Shape};
+use sennit_wire::{AdminCommand, Lane, Origin};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// It has `regions`, and room for one more.
+fn start(regions: usize) -> Restores {
+    let mut shape = Shape::of(&vec![3; regions + 1], 2, 2);
+    (shape.tuning.upload_after, shape.storage.cache_bytes) = (SECOND / 2, 0);
+    (shape.storage.compact_after, shape.storage.segment_bytes) = (Some(SECOND / 5), 64 << 10);
+    Restores::new(shape, regions, 1)
+}
+
+#[test]
+fn snapshots_and_groups_resume_after_a_restore_in_mid_work_and_after_a_restore_of_that() {
+    let mut it = start(2);
+    for (held, source) in [(0, EAST), (1, WEST)] {
+        it.begin_work(EAST);
+        it.work_for(SECOND);
+        it.hold_uploads(Lane(held));
+        it.work_for(SECOND);
+        it.restore(source);
+        [EAST, WEST].into_iter().for_each(|region| it.judge_state(region));
+        it.judge_group(source);
+    }
+}
+
+async fn read_on(session: &Session, shard: u32, start: Start) -> Result<(usize, Bookmark), ReadError> {
+    let (mut reader, mut count) = (session.read([shard], start, Until::End).await?, 0);
+    while reader.next().await.transpose()?.is_some() {
+        count += 1;
+    }
+    Ok((count, reader.bookmark()))
+}
+
+/// Lane 0 uploads nothing more, so the cut falls before the second entry of shard 1, whose record anchors every place.
+/// Returns a place inside the cut, a bound beyond it, and the place of an entry beyond it.
+fn restore_under_places(it: &mut Restores) -> [Bookmark; 3] {
+    it.run_in(EAST, async |session| session.append(1, "kept").await.unwrap());
+    it.world.run_for(3 * SECOND);
+    it.hold_uploads(Lane(0));
+    let places = it.run_in(EAST, async |session| {
+        session.append(0, "never uploaded").await.unwrap();
+        session.append(1, "cut off").await.unwrap();
+        let mut reader = session.read([1], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        let inside = reader.bookmark();
+        let beyond = read_on(&session, 1, Start::Beginning).await.unwrap().1;
+        [inside.clone(), Bookmark { began: beyond.delivered, ..inside }, beyond]
+    });
+    it.world.run_for(3 * SECOND);
+    it.restore(EAST);
+    it.run_in(EAST, async |session| session.append(1, "new").await.unwrap());
+    it.world.run_for(3 * SECOND);
+    places
+}
+
+fn judge_places(it: &mut Restores, places: &[Bookmark; 3]) {
+    let region = it.world.status().regions.remove(0).name;
+    let refusal = Err(ReadError::Bookmark(ContextError::OtherHistory { region }));
+    for region in [EAST, WEST] {
+        let counts = places.clone().map(|bookmark| {
+            it.run_in(region, async |session| Ok(read_on(&session, 1, Start::Bookmark(bookmark)).await?.0))
+        });
+        assert_eq!(counts, [Ok(1), refusal.clone(), refusal.clone()], "in {region}");
+    }
+}
+
+#[test]
+fn a_place_inside_the_cut_is_taken_whatever_its_anchor_and_one_beyond_is_refused() {
+    let mut it = start(2);
+    let places = restore_under_places(&mut it);
+    judge_places(&mut it, &places);
+}
+
+#[test]
+fn a_restore_of_a_restore_takes_the_places_of_the_first_cluster() {
+    let mut it = start(2);
+    let places = restore_under_places(&mut it);
+    it.restore(WEST);
+    judge_places(&mut it, &places);
+}
+
+#[test]
+fn a_region_that_joins_after_a_restore_takes_the_places_from_before_it() {
+    let mut it = start(1);
+    let places = restore_under_places(&mut it);
+    it.world.add_region();
+    it.world.run_for(SECOND);
+    it.world.order(WEST, AdminCommand::Found);
+    for node in it.world.nodes_of(EAST) {
+        it.world.crash(node);
+        it.world.start(node);
+        it.world.run_for(SECOND);
+    }
+    it.await_health();
+    judge_places(&mut it, &places);
+}
+
+async fn counts(session: &Session) -> Topic {
+    session.client().create_topic_with("counts", 1, Retain::Forever).await.unwrap()
+}
+
+async fn counter(session: &Session) -> StateMachine<u64> {
+    let (options, apply) = (StateOptions::default(), |count: &mut u64, _: &Entry| *count += 1);
+    session.state_machine("count", &counts(session).await, 0, apply, options).await.unwrap()
+}
+
+async fn trim(session: &Session) -> Result<(), SnapshotError> {
+    session.trim_behind_snapshot("count", [&counts(session).await]).await.map(drop)
+}
+
+/// Each saves a snapshot that lacks the other's entry, and trims behind it. Then both get east's trim, and not west's.
+#[test]
+fn a_region_that_is_given_anothers_trims_takes_that_ones_snapshot() {
+    for west_trims in [false, true] {
+        let mut it = start(2);
+        it.run_in(EAST, async |session| drop(counter(&session).await.save_snapshot().await.unwrap()));
+        it.world.run_for(SECOND);
+        it.world.isolate(WEST);
+        for region in [EAST, WEST] {
+            it.run_in(region, async |session| {
+                session.append(&counts(&session).await, "one").await.unwrap();
+                counter(&session).await.save_snapshot().await.unwrap();
+            });
+        }
+        it.world.mend_all();
+        it.world.run_for(3 * SECOND);
+        for region in [EAST].into_iter().chain(west_trims.then_some(WEST)) {
+            it.run_in(region, async |session| trim(&session).await.unwrap());
+        }
+        it.world.run_for(3 * SECOND);
+        it.restore(EAST);
+        it.run_in(WEST, async move |session| {
+            assert_eq!(*counter(&session).await.state(), 2);
+            assert_eq!(trim(&session).await, if west_trims { Err(SnapshotError::Behind) } else { Ok(()) });
+            counter(&session).await.save_snapshot().await.unwrap();
+            trim(&session).await.unwrap();
+            assert_eq!(*counter(&session).await.state(), 2);
+        });
+    }
+}
+
+/// While nothing is uploaded, snapshots are saved and trimmed behind, and the disks are compacted. Then one lane catches up.
+#[test]
+fn the_state_outlives_a_trim_behind_a_snapshot_that_was_never_uploaded() {
+    for held in [0, 1] {
+        let mut it = start(1);
+        it.begin_work(EAST);
+        it.hold_uploads(Lane(1 - held));
+        it.work_for(2 * SECOND);
+        it.world.clear_filter();
+        it.world.drop_messages(|it| matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Upload(_)))));
+        it.work_for(3 * SECOND);
+        it.world.clear_filter();
+        it.hold_uploads(Lane(held));
+        it.world.run_for(3 * SECOND);
+        it.restore(EAST);
+        it.judge_state(EAST);
+        it.judge_group(EAST);
+    }
+}
+
+#[test]
+fn no_region_is_given_the_retention_of_another() {
+    let mut it = start(2);
+    it.world.change_settings(EAST, false, |settings| settings.set_retain_age(Some(10 * SECOND))).unwrap();
+    it.run_in(WEST, async |session| session.append(0, "for ever, here").await.unwrap());
+    it.world.run_for(3 * SECOND);
+    it.restore(EAST);
+    it.world.run_for(20 * SECOND);
+    let left = [EAST, WEST]
+        .map(|region| it.run_in(region, async |it| read_on(&it, 0, Start::Oldest).await.unwrap().0));
+    assert_eq!(left, [0, 1]);
+}
