@@ -10,6 +10,6 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 
 **The test.** `an_administrator_has_room_in_a_catalogue_that_other_tokens_have_filled`, and mutant 587. It replaces the script that showed the bug.
 
-**The cost.** A region can itself create 11,000 topics, and not 10,000. No format changes.
+**The cost.** A region that has tokens can itself create 11,000 topics, and not 10,000. No format changes.
 
 **What is left.** Other tokens still cannot create a topic in a full catalogue. An administrator must create it for them.

@@ -85,8 +85,10 @@ id! {
 }
 
 impl Principal {
-    /// Whom no quota binds until the catalogue is full: every client of a cluster without tokens, and an administrator who creates a topic.
+    /// Whom no quota binds: every client of a cluster without tokens.
     pub const UNLIMITED: Self = Self(0);
+    /// Any administrator who creates a topic.
+    pub const ADMINISTRATOR: Self = Self(u64::MAX);
 }
 
 /// A record's place in its stream, counted from 1.

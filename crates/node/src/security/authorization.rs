@@ -27,7 +27,7 @@ impl Authorization {
     /// Whose quota the request counts against.
     pub fn principal_for(&self, request: &Request) -> Principal {
         match request {
-            Request::CreateTopic { .. } if self.grants.admin => Principal::UNLIMITED,
+            Request::CreateTopic { .. } if self.grants.admin => Principal::ADMINISTRATOR,
             _ => self.principal(),
         }
     }

@@ -33,8 +33,8 @@ pub(crate) fn create_topic(
     if !known.contains_key(&topic) {
         let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
         // Other tokens may have filled it, here or in any region. Only then does an administrator use up a quota.
-        let (is_full, is_admin) = (known.len() >= MAX_TOPICS, principal == Principal::UNLIMITED);
-        let is_counted = is_full || !is_admin;
+        let (is_full, is_admin) = (known.len() >= MAX_TOPICS, principal == Principal::ADMINISTRATOR);
+        let is_counted = if is_admin { is_full } else { principal != Principal::UNLIMITED };
         if is_full && !is_admin || is_counted && created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
         } else if is_disk_full {
