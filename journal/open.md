@@ -10,7 +10,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause.
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
-- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md): a raised count of shards breaks guards on `Topic::shard_for`, and a key's order in a group.
+- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back. It has no test.
 

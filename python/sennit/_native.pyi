@@ -84,7 +84,9 @@ class Topic:
         """How long it keeps entries, as of when it was looked up: "default", "forever", or an age such as "30d"."""
     def shard(self, number: int) -> int: ...
     def shard_for(self, key: _Data) -> int:
-        """The shard that entries with this key go to."""
+        """The shard that entries with this key go to, in the region where the topic was looked up. It never changes there."""
+    def shards_for(self, key: _Data) -> tuple[int, ...]:
+        """The shards that can have this key's entries from any region: several if regions gave the topic different counts."""
 
 @final
 class Snapshot:

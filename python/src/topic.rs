@@ -47,6 +47,10 @@ impl Topic {
         self.0.shard_for(key.0).0
     }
 
+    fn shards_for<'py>(&self, py: Python<'py>, key: Data) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.shards_for(key.0).map(|shard| shard.0).collect::<Vec<_>>())
+    }
+
     fn __repr__(&self) -> String {
         format!("Topic('{}', shards={})", self.name(), self.shard_count())
     }

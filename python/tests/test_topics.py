@@ -30,6 +30,7 @@ def test_a_key_picks_the_shard_and_comes_back_with_the_headers_and_the_time(clie
     session.append([topic, 0], "b")
     first, second = session.read(client.topic(topic.name))
     assert (first.key, first.headers, first.shards) == (b"alice", {"trace": "é"}, (topic.shard_for("alice"),))
+    assert topic.shards_for("alice") == first.shards
     assert (second.key, second.headers, second.data, second.shards[0]) == (None, {}, b"b", 0)
     assert abs(first.time - datetime.now(timezone.utc)) < timedelta(minutes=5)
     assert client.shard_name(topic.shard(2)) == f"{topic.name}/2"

@@ -86,6 +86,14 @@ impl Topic {
                     Retain::Forever => println!("it keeps entries until they are trimmed"),
                     age => println!("it keeps entries for {age}"),
                 }
+                if let TopicJson { key_modulus: Some(modulus), key_stride: Some(stride), .. } =
+                    (&topic).into()
+                {
+                    println!(
+                        "regions gave it different counts: this one puts keys on the first {modulus} shards"
+                    );
+                    println!("another may put a key on any shard that is a multiple of {stride} away");
+                }
                 if !topic.is_settled() {
                     println!("some region has yet to hear of it, and could still create it with more");
                 }

@@ -156,6 +156,10 @@ pub enum BadConditions {
     )]
     NoKey,
     #[error(
+        "regions created the topic with different counts of shards, and here this key's shard is {0}; give the topic, not a shard"
+    )]
+    KeyElsewhere(Shard),
+    #[error(
         "the bookmark is from a history that this region lost when it was restored; read again from the start"
     )]
     OtherHistory,

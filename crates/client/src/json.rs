@@ -45,6 +45,13 @@ pub struct TopicJson {
     pub settled: bool,
     /// `default`, `forever`, or an age such as `30d`.
     pub retain: String,
+    /// The count by which this region places keys. It and the next are given only if regions created the topic with
+    /// different counts of shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_modulus: Option<u32>,
+    /// A key's shards in all regions are a multiple of this apart. See [`Topic::shards_for`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_stride: Option<u32>,
 }
 
 /// The fields are as in [`Snapshot`].
@@ -122,11 +129,14 @@ impl fmt::Display for ShardJson {
 
 impl From<&Topic> for TopicJson {
     fn from(topic: &Topic) -> Self {
+        let has_several_counts = topic.key_stride() < topic.shard_count();
         Self {
             name: topic.name().into(),
             shards: topic.shard_count(),
             settled: topic.is_settled(),
             retain: topic.retain().to_string(),
+            key_modulus: has_several_counts.then(|| topic.key_modulus()),
+            key_stride: has_several_counts.then(|| topic.key_stride()),
         }
     }
 }

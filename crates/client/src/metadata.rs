@@ -171,7 +171,7 @@ pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry:
     let key = entry.metadata().and_then(|metadata| metadata.key.as_deref()).unwrap_or(entry.data());
     let choose = |set| match set {
         ShardSet::One(shard) => shard,
-        ShardSet::Topic { id, shards, .. } => id.shard_for(key, shards),
+        ShardSet::Topic { id, key_modulus, .. } => id.shard_for(key, key_modulus),
     };
     sets.into_iter().map(|set| choose(set.into())).collect()
 }

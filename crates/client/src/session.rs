@@ -19,27 +19,41 @@ pub struct Session {
 }
 
 /// Chooses an entry's shards and encodes it, or else returns from the function with an append that has failed.
-/// `$check` judges the shards if one of a topic was given by its id.
+/// With `waits` it looks topics up if it must, and with `at_once` it refuses instead.
 macro_rules! address {
-    ($sets:expr, $data:expr, $failed:expr, |$shards:ident| $check:expr) => {
-        match Addressed::new($sets, &$data) {
-            Ok(Addressed { shards: $shards, payload, is_by_id }) => {
-                if is_by_id && let Err(error) = $check {
-                    return $failed(Pending::failed(error));
-                }
-                ($shards, payload)
-            }
-            Err(mistake) => return $failed(Pending::failed(mistake)),
-        }
+    ($client:expr, waits, $($rest:tt)*) => {
+        address!($client, localize, expect_shards, [.await], $($rest)*)
     };
-    ($sets:expr, $data:expr, $failed:expr, |$shards:ident| $check:expr, $conditions:expr) => {{
+    ($client:expr, at_once, $($rest:tt)*) => {
+        address!($client, localize_known, expect_known_shards, [], $($rest)*)
+    };
+    ($client:expr, $localize:ident, $expect:ident, [$($wait:tt)*], $sets:expr, $data:expr, $failed:expr $(, $conditions:expr)?) => {{
         let mut sets = Vec::from_iter($sets.into_iter().map(Into::into));
-        let key = $data.metadata().and_then(|metadata| metadata.key.as_deref());
-        if let Err(mistake) = $conditions.place(&mut sets, key) {
-            return $failed(Pending::failed(AppendError::Refused(Refused::BadConditions(mistake))));
+        if let Err(error) = $client.$localize(&mut sets)$($wait)* {
+            return $failed(Pending::failed(error));
         }
-        address!(sets, $data, $failed, |$shards| $check)
+        $(if let Err(mistake) = $conditions.place(&mut sets, key_of(&$data)) {
+            return $failed(Pending::failed(AppendError::Refused(Refused::BadConditions(mistake))));
+        })?
+        let Addressed { shards, payload, is_by_id } = match Addressed::new(sets, &$data) {
+            Ok(addressed) => addressed,
+            Err(mistake) => return $failed(Pending::failed(mistake)),
+        };
+        if is_by_id && let Err(error) = $client.$expect(&shards)$($wait)* {
+            return $failed(Pending::failed(error));
+        }
+        $(if is_by_id
+            && let Some(key) = key_of(&$data)
+            && let Err(error) = $client.check_key($conditions, &shards, key)
+        {
+            return $failed(Pending::failed(error));
+        })?
+        (shards, payload)
     }};
+}
+
+fn key_of(entry: &impl AsEntry) -> Option<&[u8]> {
+    entry.metadata()?.key.as_deref()
 }
 
 impl Session {
@@ -63,7 +77,13 @@ impl Session {
 
     /// Begins an append, waiting only for room. Entries submitted to one shard keep their order.
     pub async fn submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Pending {
-        let addressed = match Addressed::new([shard], &data) {
+        let mut sets = [shard.into()];
+        if self.client.localize_known(&mut sets).is_err()
+            && let Err(error) = self.client.localize(&mut sets).await
+        {
+            return Pending::failed(error);
+        }
+        let addressed = match Addressed::new(sets, &data) {
             Ok(addressed) => addressed,
             Err(mistake) => return Pending::failed(mistake),
         };
@@ -90,10 +110,14 @@ impl Session {
 
     /// Like [`Self::submit`], but does nothing if the lane has no room. A task that feeds many shards
     /// can then set that lane's entries aside, and go on with the others. A shard of a topic that is
-    /// given by its id is refused unless this client has looked the topic up.
+    /// given by its id, or a topic from another region's lookup, may be refused unless this client has looked the topic up.
     #[inline]
     pub fn try_submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Result<Pending, NoRoom> {
-        let addressed = match Addressed::new([shard], &data) {
+        let mut sets = [shard.into()];
+        if let Err(error) = self.client.localize_known(&mut sets) {
+            return Ok(Pending::failed(error));
+        }
+        let addressed = match Addressed::new(sets, &data) {
             Ok(addressed) => addressed,
             Err(mistake) => return Ok(Pending::failed(mistake)),
         };
@@ -122,10 +146,8 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> Pending {
-        let ((shards, data), shared) = (
-            address!(shards, data, identity, |it| self.client.expect_shards(&it).await),
-            self.client.shared(),
-        );
+        let ((shards, data), shared) =
+            (address!(self.client, waits, shards, data, identity), self.client.shared());
         shared.submit(|machine, now| machine.submit_atomic(now, &self.seen, &shards, &data)).await
     }
 
@@ -135,7 +157,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> Result<Pending, NoRoom> {
-        let (shards, data) = address!(shards, data, Ok, |it| self.client.expect_known_shards(&it));
+        let (shards, data) = address!(self.client, at_once, shards, data, Ok);
         self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, &data))
     }
 
@@ -158,10 +180,8 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Pending {
-        let ((shards, data), shared) = (
-            address!(shards, data, identity, |it| self.client.expect_shards(&it).await, conditions),
-            self.client.shared(),
-        );
+        let ((shards, data), shared) =
+            (address!(self.client, waits, shards, data, identity, conditions), self.client.shared());
         shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, &data, conditions)).await
     }
 
@@ -172,10 +192,8 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Pending, NoRoom> {
-        let ((shards, data), shared) = (
-            address!(shards, data, Ok, |it| self.client.expect_known_shards(&it), conditions),
-            self.client.shared(),
-        );
+        let ((shards, data), shared) =
+            (address!(self.client, at_once, shards, data, Ok, conditions), self.client.shared());
         shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, &data, conditions))
     }
 
@@ -197,10 +215,8 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         data: impl AsEntry,
     ) -> KeyedPending {
-        let ((shards, data), shared) = (
-            address!(shards, data, KeyedPending, |it| self.client.expect_shards(&it).await),
-            self.client.shared(),
-        );
+        let ((shards, data), shared) =
+            (address!(self.client, waits, shards, data, KeyedPending), self.client.shared());
         shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, &data)).await
     }
 
@@ -224,10 +240,8 @@ impl Session {
         data: impl AsEntry,
         conditions: &Conditions,
     ) -> KeyedPending {
-        let ((shards, data), seen) = (
-            address!(shards, data, KeyedPending, |it| self.client.expect_shards(&it).await, conditions),
-            &self.seen,
-        );
+        let ((shards, data), seen) =
+            (address!(self.client, waits, shards, data, KeyedPending, conditions), &self.seen);
         let shared = self.client.shared();
         shared
             .submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, &data, conditions))

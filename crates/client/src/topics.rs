@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
-use crate::machine::{CreateTopic, FindTopics, SetRetention};
-use crate::{AppendError, Client, Refused, Topic, TopicError};
+use crate::machine::{AwaitTopic, CreateTopic, FindTopics, SetRetention};
+use crate::{AppendError, Client, Conditions, Refused, Topic, TopicError};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
@@ -109,16 +109,65 @@ impl Client {
             // The box keeps the future of every append small.
             let lookup =
                 Box::pin(self.shared().run(FindTopics::fresh(shard.topic().expect("it is a topic's"))));
-            lookup.await.map_err(|error| match error {
-                TopicError::Outage(outage) => AppendError::Refused(Refused::Outage(outage)),
-                TopicError::Refused(refusal) => refusal.into(),
-                _ => AppendError::Refused(Refused::NeverSent(self.cluster().layout().epoch_lane())),
-            })?;
+            lookup.await.map_err(|error| self.refuse_for(error))?;
             if self.first_unknown(&[shard]).is_some() {
                 return Err(Refusal::UnknownShard(shard).into());
             }
         }
         Ok(())
+    }
+
+    fn refuse_for(&self, failed_lookup: TopicError) -> AppendError {
+        match failed_lookup {
+            TopicError::Outage(outage) => AppendError::Refused(Refused::Outage(outage)),
+            TopicError::Refused(refusal) => refusal.into(),
+            _ => AppendError::Refused(Refused::NeverSent(self.cluster().layout().epoch_lane())),
+        }
+    }
+
+    /// Replaces each topic that was looked up in another region, which may place keys otherwise (K1). It waits for
+    /// one that has yet to arrive here.
+    pub(crate) async fn localize(&self, sets: &mut [ShardSet]) -> Result<(), AppendError> {
+        while let Some(id) = self.replace_known(sets) {
+            // The box keeps the future of every append small.
+            Box::pin(self.shared().run(AwaitTopic::new(id))).await.map_err(|error| self.refuse_for(error))?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::localize`], for an append that cannot wait for a lookup.
+    #[inline]
+    pub(crate) fn localize_known(&self, sets: &mut [ShardSet]) -> Result<(), AppendError> {
+        self.replace_known(sets)
+            .map_or(Ok(()), |id| Err(AppendError::Refused(Refused::NotLookedUp(id.shard(0)))))
+    }
+
+    /// Returns the first topic that must be looked up.
+    #[inline]
+    fn replace_known(&self, sets: &mut [ShardSet]) -> Option<TopicId> {
+        for set in sets {
+            if let ShardSet::Topic { id, placed_in, .. } = *set
+                && placed_in & 1 << self.origin().0 == 0
+            {
+                let known = self.shared().state.lock().machine.known_topic(id).map(ShardSet::from);
+                let Some(known) = known else { return Some(id) };
+                *set = known;
+            }
+        }
+        None
+    }
+
+    /// For a conditional entry with a key, and with shards that were given by their ids and have been looked up.
+    pub(crate) fn check_key(
+        &self,
+        conditions: &Conditions,
+        shards: &[Shard],
+        key: &[u8],
+    ) -> Result<(), AppendError> {
+        let machine = &self.shared().state.lock().machine;
+        let mut topics = shards.iter().filter_map(|shard| machine.known_topic(shard.topic()?));
+        let checked = topics.try_for_each(|topic| conditions.check_key(topic, shards, key));
+        checked.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))
     }
 
     /// Like [`Self::expect_shards`], for an append that cannot wait for a lookup.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId, Wire,
-    checksum,
+    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId, Trailing,
+    Wire, checksum,
 };
 
 /// Once a region knows of this many topics, only administrators may create more, and only [`MAX_TOPICS_PER_TOKEN`].
@@ -49,6 +49,10 @@ pub struct TopicDefinition {
     pub name: String,
     pub shards: u32,
     pub retention: TopicRetention,
+    /// If regions created it with different counts of shards, the greatest common divisor of those. Otherwise zero,
+    /// as it always is at version 4. Each region places keys by its own count, so a key's shards are a multiple of
+    /// this apart.
+    pub key_stride: u32,
 }
 
 /// How long a topic keeps its entries.
@@ -88,6 +92,9 @@ pub struct TopicListing {
     pub settled_among: u8,
     /// Its count of shards when this region first logged it, which never changes.
     pub first_shards: u32,
+    /// The count by which this region places keys. Zero stands for the count of shards.
+    #[wire(since = 5)]
+    pub key_modulus: u32,
 }
 
 /// A name or a count of shards that no topic can have.
@@ -277,10 +284,10 @@ impl TopicId {
         (self.shard(0), self.shard(MAX_TOPIC_SHARDS - 1))
     }
 
-    /// The shard for a key: its CRC-32C, modulo the topic's count of shards.
+    /// The shard for a key: its CRC-32C, modulo the count by which the region places the topic's keys.
     #[inline]
-    pub fn shard_for(self, key: &[u8], shards: u32) -> Shard {
-        self.shard(checksum(key) % shards)
+    pub fn shard_for(self, key: &[u8], modulus: u32) -> Shard {
+        self.shard(checksum(key) % modulus)
     }
 }
 
@@ -288,12 +295,15 @@ impl TopicId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardSet {
     One(Shard),
-    /// The fields are as in [`TopicListing`].
+    /// The fields are as in [`TopicListing`], but `key_modulus` is never zero.
     Topic {
         id: TopicId,
         shards: u32,
         settled_among: u8,
         first_shards: u32,
+        key_modulus: u32,
+        /// One bit for each origin that is known to place keys by `key_modulus`.
+        placed_in: u16,
     },
 }
 
@@ -332,7 +342,8 @@ impl<T: Into<Shard>> From<T> for ShardSet {
 impl TopicDefinition {
     /// As `origin` creates it.
     pub fn new(name: &str, shards: u32, origin: Origin, retain: Retain) -> Self {
-        Self { name: name.into(), shards, retention: TopicRetention::default().changed(origin, retain) }
+        let retention = TopicRetention::default().changed(origin, retain);
+        Self { name: name.into(), shards, retention, key_stride: 0 }
     }
 
     /// How long the topic keeps its entries.
@@ -345,7 +356,14 @@ impl TopicDefinition {
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
     pub fn merged(&self, other: &Self) -> Self {
         let (shards, name) = (self.shards, &self.name).max((other.shards, &other.name));
-        Self { name: name.clone(), shards, retention: self.retention.merged(&other.retention) }
+        let key_stride = gcd(self.key_stride, other.key_stride);
+        Self { name: name.clone(), shards, retention: self.retention.merged(&other.retention), key_stride }
+    }
+
+    /// The same, once some region is known to have placed keys by this count.
+    pub fn with_keys_placed_by(self, count: u32) -> Self {
+        let key_stride = gcd(self.key_stride, gcd(self.shards, count));
+        if key_stride == self.shards { self } else { Self { key_stride, ..self } }
     }
 
     /// Checks the name and the count of shards, and returns the topic's id.
@@ -360,6 +378,11 @@ impl TopicDefinition {
     }
 }
 
+/// The greatest common divisor. Zero is its identity.
+pub fn gcd(one: u32, other: u32) -> u32 {
+    if other == 0 { one } else { gcd(other, one % other) }
+}
+
 impl NewTopic {
     /// The topic's id, and its definition as `origin` would create it.
     pub fn define(&self, origin: Origin) -> Result<(TopicId, TopicDefinition), BadTopic> {
@@ -370,17 +393,20 @@ impl NewTopic {
 }
 
 impl Wire for TopicDefinition {
+    /// It leaves out the trailing field, which version 4 neither writes nor reads.
     fn describe(schema: &mut Schema) {
         schema.group("sized", "TopicDefinition", <((String, u32), TopicRetention)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        ((self.name.clone(), self.shards), self.retention.clone()).to_bytes().encode(out);
+        let fields = ((self.name.clone(), self.shards), self.retention.clone());
+        (fields, Trailing(self.key_stride)).to_bytes().encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let ((name, shards), retention) = Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
-        Ok(Self { name, shards, retention })
+        let (((name, shards), retention), Trailing(key_stride)) =
+            Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
+        Ok(Self { name, shards, retention, key_stride })
     }
 }
 
@@ -426,7 +452,7 @@ mod tests {
     fn fields_of_a_later_version_are_passed_over() {
         let definition = TopicDefinition::new("orders", 8, Origin(1), Retain::Forever);
         let known = (("orders".to_string(), 8u32), definition.retention.clone());
-        let later = (known, "settings".to_string()).to_bytes().to_bytes();
+        let later = ((known, definition.key_stride), "settings".to_string()).to_bytes().to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
     }
 

@@ -387,7 +387,11 @@ fn an_update_whose_entry_went_into_a_snapshot_unseen_is_called_unknown_and_not_r
 
 #[test]
 fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_other() {
-    let (mut world, processes) = start(2, |_| {});
+    [false, true].into_iter().for_each(check_machines_with_different_counts);
+}
+
+fn check_machines_with_different_counts(is_unfinalized: bool) {
+    let (mut world, processes) = start(2, |shape| shape.is_unfinalized = is_unfinalized);
     let open = async |session: Session| {
         let (topic, options) = (session.client().topic("bank").await.unwrap(), StateOptions::default());
         let apply = |balance: &mut i64, entry: &Entry| {
@@ -405,8 +409,9 @@ fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_
     world.run_for(ms(3000));
     let newcomer = world.new_process(EAST);
     let (late, wide) = run(&mut world, &newcomer, open);
-    let key =
-        (0..).map(|it: u32| it.to_string()).find(|key| narrow.shard_for(key) != wide.shard_for(key)).unwrap();
+    let is_apart =
+        |key: &String| narrow.shard_for(key) != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+    let key = (0..).map(|it: u32| it.to_string()).find(is_apart).unwrap();
 
     // Both decide on the full balance before either append arrives.
     world.filter(

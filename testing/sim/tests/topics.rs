@@ -121,7 +121,11 @@ fn an_append_by_id_to_a_shard_that_no_topic_has_is_refused() {
 
 #[test]
 fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
-    let mut world = World::healthy(Shape::plain(2));
+    [false, true].into_iter().for_each(check_guards_by_key);
+}
+
+fn check_guards_by_key(is_unfinalized: bool) {
+    let mut world = World::healthy(Shape { is_unfinalized, ..Shape::plain(2) });
     let processes = [EAST, Origin(1)].map(|region| world.new_process(region));
     world.isolate(Origin(1));
     let [narrow, _] = [(0, 4), (1, 12)].map(|(region, shards)| {
@@ -134,8 +138,9 @@ fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
     let session = processes[0].client().session();
     world.block_on(&processes[0], async move {
         let wide = session.client().describe_topic("bank").await.unwrap();
-        let mut keys =
-            (0..).map(|it: u32| it.to_string()).filter(|key| narrow.shard_for(key) != wide.shard_for(key));
+        let is_apart =
+            |key: &String| narrow.shard_for(key) != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+        let mut keys = (0..).map(|it: u32| it.to_string()).filter(is_apart);
         for [first, second] in [[&narrow, &wide], [&wide, &narrow]] {
             let (key, read) =
                 (keys.next().unwrap(), session.read([&wide], Start::End, Until::End).await.unwrap());

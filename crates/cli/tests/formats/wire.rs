@@ -226,6 +226,7 @@ fn responses(samples: &mut Samples) {
         definition: topic.define(Origin(1)).unwrap().1,
         settled_among: 3,
         first_shards: 4,
+        key_modulus: 0,
     }];
     let list = Request::Topics { id: 1, from: TopicId(5), limit: 9 };
     samples.frames("topic-request", [list, Request::CreateTopic { id: 1, topic }]);

@@ -50,7 +50,7 @@ pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, U
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
-pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
+pub use self::topics::{AwaitTopic, CreateTopic, FindTopics, SetRetention, Topic};
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;

@@ -1,19 +1,26 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
+use std::time::Duration;
+
 use sennit_wire::{
-    BadTopic, NewTopic, Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE,
-    TopicId, TopicListing,
+    BadTopic, NewTopic, Origin, Request, Response, Retain, Selection, Shard, ShardSet, Stamp,
+    TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing, gcd,
 };
 
 use super::calls::{CallId, Target};
 use super::{ClientCore, OpContext, Operation};
 use crate::TopicError;
 
+/// How often [`AwaitTopic`] asks again.
+const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// A named set of shards. Give it to an append, whose key picks one of them, or to a read, which takes them all.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     id: TopicId,
     listing: TopicListing,
+    /// The region in which it was looked up.
+    origin: Origin,
 }
 
 impl Topic {
@@ -43,27 +50,57 @@ impl Topic {
         (number < self.shard_count()).then(|| self.id.shard(number))
     }
 
-    /// The shard that entries with this key go to.
+    /// The shard that entries with this key go to, in the region where the topic was looked up. It never changes there.
+    /// To read the key's entries from all regions, use [`Self::shards_for`].
     pub fn shard_for(&self, key: impl AsRef<[u8]>) -> Shard {
-        self.id.shard_for(key.as_ref(), self.shard_count())
+        self.id.shard_for(key.as_ref(), self.key_modulus())
     }
 
-    /// The shard that this key had when the region first heard of the topic. Unlike [`Self::shard_for`], it is the same
-    /// for all of the region's clients, whenever they looked the topic up.
+    /// The shards that can have entries with this key, from any region. That is only [`Self::shard_for`], unless
+    /// regions created the topic with different counts of shards. It is final once the topic [is settled](Self::is_settled).
+    pub fn shards_for<K: AsRef<[u8]>>(&self, key: K) -> impl Iterator<Item = Shard> + use<K> {
+        self.key_class(self.shard_for(key))
+    }
+
+    /// The shards that may have a key in common with this one, itself included.
+    pub(crate) fn key_class(&self, shard: Shard) -> impl Iterator<Item = Shard> + use<> {
+        let (id, stride) = (self.id, self.key_stride());
+        (shard.number() % stride..self.shard_count()).step_by(stride as usize).map(move |it| id.shard(it))
+    }
+
+    /// The count by which the region places keys.
+    pub(crate) fn key_modulus(&self) -> u32 {
+        if self.listing.key_modulus == 0 { self.shard_count() } else { self.listing.key_modulus }
+    }
+
+    /// A key's shards are a multiple of this apart. It is the count of shards if all regions gave the same.
+    pub(crate) fn key_stride(&self) -> u32 {
+        let TopicDefinition { key_stride, shards, .. } = self.listing.definition;
+        gcd(key_stride, gcd(shards, self.listing.first_shards))
+    }
+
+    /// Whether each of so many regions had logged it.
+    pub(crate) fn is_settled_among(&self, origins: u8) -> bool {
+        self.listing.settled_among >= origins
+    }
+
+    /// The shard that this key had when the region first heard of the topic. It differs from [`Self::shard_for`] only
+    /// if the count was raised at version 4, which moved keys.
     pub(crate) fn first_shard_for(&self, key: &[u8]) -> Shard {
         self.id.shard_for(key, self.listing.first_shards)
     }
 
     /// Whether every region had heard of it when it was looked up. Until then another may create it with
-    /// more shards, which would move keys. Readers of the topic miss nothing either way.
+    /// more shards. That moves no key, and readers of the topic miss nothing either way.
     pub fn is_settled(&self) -> bool {
         self.listing.settled_among > 0
     }
 
-    fn new(listing: TopicListing) -> Result<Self, TopicError> {
+    fn new(listing: TopicListing, origin: Origin) -> Result<Self, TopicError> {
         let id = listing.definition.validate()?;
-        let is_sound = (1..=listing.definition.shards).contains(&listing.first_shards);
-        if is_sound { Ok(Self { id, listing }) } else { Err(BadTopic::ShardCount.into()) }
+        let is_sound = (1..=listing.definition.shards).contains(&listing.first_shards)
+            && listing.key_modulus <= listing.definition.shards;
+        if is_sound { Ok(Self { id, listing, origin }) } else { Err(BadTopic::ShardCount.into()) }
     }
 }
 
@@ -71,7 +108,10 @@ impl From<&Topic> for ShardSet {
     #[inline]
     fn from(topic: &Topic) -> Self {
         let TopicListing { settled_among, first_shards, .. } = topic.listing;
-        Self::Topic { id: topic.id, shards: topic.shard_count(), settled_among, first_shards }
+        let (id, shards, key_modulus) = (topic.id, topic.shard_count(), topic.key_modulus());
+        let agreed = if topic.key_stride() == shards { (1u32 << settled_among.min(16)) - 1 } else { 0 };
+        let placed_in = agreed as u16 | 1 << topic.origin.0;
+        Self::Topic { id, shards, settled_among, first_shards, key_modulus, placed_in }
     }
 }
 
@@ -95,7 +135,10 @@ fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<T
     match ctx.calls.take(call) {
         None => Ok(None),
         Some(Response::Topics { clock, topics, .. }) => {
-            let topics = topics.into_iter().map(Topic::new).collect::<Result<Vec<_>, _>>()?;
+            let topics = topics
+                .into_iter()
+                .map(|it| Topic::new(it, ctx.view.origin))
+                .collect::<Result<Vec<_>, _>>()?;
             ctx.view.topics.extend(topics.iter().map(|topic| (topic.id, topic.clone())));
             Ok(Some((clock, topics)))
         }
@@ -187,6 +230,39 @@ impl Operation for FindTopics {
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         self.step(ctx).map(|is_done| is_done.then(|| std::mem::take(&mut self.found))).transpose()
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}
+
+/// Waits until the region has a topic that another region is known to have.
+pub struct AwaitTopic {
+    id: TopicId,
+    find: FindTopics,
+    ask_at: Time,
+}
+
+impl AwaitTopic {
+    pub fn new(id: TopicId) -> Self {
+        Self { id, find: FindTopics::one(id), ask_at: Time(0) }
+    }
+}
+
+impl Operation for AwaitTopic {
+    type Output = Result<(), TopicError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        while ctx.has_come(self.ask_at) {
+            match self.find.poll(ctx)? {
+                Ok(found) if found.is_empty() => {
+                    *self = Self { ask_at: ctx.now + ARRIVAL_POLL_INTERVAL, ..Self::new(self.id) }
+                }
+                outcome => return Some(outcome.map(drop)),
+            }
+        }
+        None
     }
 
     fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {

@@ -9,6 +9,9 @@
 //! and so does the longest of the retentions that no later change has replaced.
 //!
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
+//!
+//! A larger count adds shards, but moves no key (K1). Guards see only their own region's entries, so they meet as long
+//! as the region goes on placing keys as it began to.
 
 use sennit_wire::{
     Cluster, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response,
@@ -87,7 +90,10 @@ pub(super) fn merge(
     let id = definition.validate().expect("only valid definitions are logged");
     let known = builder.state.catalogue.topics.get(&id);
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
-    let merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
+    let mut merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
+    if let Some(topic) = known.filter(|_| ctx.version() >= 5) {
+        merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
+    }
     if known.is_none_or(|topic| topic.definition != merged) {
         if let Some(CatalogueEntry { definition: ours, .. }) = known {
             if ours.shards != merged.shards {
@@ -104,6 +110,16 @@ pub(super) fn merge(
     if !is_confirmed {
         change(ctx, builder, CatalogueChange::Logged(origin, definition));
     }
+}
+
+/// Version 4 moved a region's keys when its count was raised, and told no other region where they had been.
+pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let amended = |topic: &CatalogueEntry| {
+        Some(topic.definition.clone().with_keys_placed_by(topic.first_shards))
+            .filter(|it| *it != topic.definition)
+    };
+    let definitions: Vec<_> = builder.state.catalogue.topics.values().filter_map(amended).collect();
+    definitions.into_iter().for_each(|definition| log(ctx, builder, definition));
 }
 
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
@@ -154,6 +170,7 @@ impl Catalogue {
         let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
+            key_modulus: topic.key_moduli.get(&ctx.origin).copied().unwrap_or(0),
             settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
         };
         let topics =

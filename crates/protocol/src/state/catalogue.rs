@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
+use sennit_wire::{Epoch, MAX_ORIGINS, Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
@@ -23,7 +23,11 @@ impl Catalogue {
                     logged_by: 0,
                     first_shards: definition.shards,
                     retain_since: Epoch(0),
+                    key_moduli: BTreeMap::new(),
                 });
+                if topic.definition.key_stride != 0 || definition.key_stride != 0 {
+                    topic.fix_key_moduli(origin, definition.shards);
+                }
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
             }
@@ -69,6 +73,20 @@ pub(crate) struct CatalogueEntry {
     /// The epoch in which its retention last changed here. An age counts from then. Only committed state has it.
     #[wire(since = 5)]
     pub retain_since: Epoch,
+    /// Once regions are known to disagree on the count of shards, the count by which each places keys (K1). Those of
+    /// the other regions are for a restore.
+    #[wire(since = 5)]
+    pub key_moduli: BTreeMap<Origin, u32>,
+}
+
+impl CatalogueEntry {
+    /// Each region keeps the count that it has now. `origin` has `shards`, if this is the first that it has logged.
+    fn fix_key_moduli(&mut self, origin: Origin, shards: u32) {
+        for known in (0..MAX_ORIGINS as u8).map(Origin).filter(|it| self.logged_by & bit(*it) != 0) {
+            self.key_moduli.entry(known).or_insert(self.definition.shards);
+        }
+        self.key_moduli.entry(origin).or_insert(shards);
+    }
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -6,6 +6,7 @@ use sennit_wire::{
 
 use super::key;
 use crate::BadConditions;
+use crate::machine::Topic;
 
 /// The tags of an entry, and the guards under which it is appended.
 ///
@@ -99,7 +100,7 @@ impl Conditions {
     /// Refuses to tag or guard a shard of a topic that only the entry's data has chosen. The next entry with the
     /// same tag would go to another shard, where no guard sees it.
     ///
-    /// If another region has raised the topic's count of shards, writers may disagree on a key's shard. So the entry
+    /// If the topic's count of shards was raised at version 4, writers may disagree on a key's shard. So the entry
     /// also goes to the one that the key had at first, where they all meet.
     pub(crate) fn place(&self, sets: &mut Vec<ShardSet>, key: Option<&[u8]>) -> Result<(), BadConditions> {
         let is_conditional =
@@ -109,16 +110,42 @@ impl Conditions {
                     || { read }.any(|range| range.0 <= last && first <= range.1)
             };
         for index in 0..sets.len() {
-            let set @ ShardSet::Topic { id, shards: shards @ 2.., settled_among, first_shards } = sets[index]
+            let set @ ShardSet::Topic {
+                id,
+                shards: shards @ 2..,
+                settled_among,
+                first_shards,
+                key_modulus,
+                placed_in,
+            } = sets[index]
             else {
                 continue;
             };
             if is_conditional(set.range()) {
                 let key = key.ok_or(BadConditions::NoKey)?;
-                if first_shards != shards && id.shard_for(key, first_shards) != id.shard_for(key, shards) {
-                    sets.push(ShardSet::Topic { id, shards: first_shards, settled_among, first_shards });
+                if id.shard_for(key, first_shards) != id.shard_for(key, key_modulus) {
+                    let key_modulus = first_shards;
+                    sets.push(ShardSet::Topic {
+                        id,
+                        shards,
+                        settled_among,
+                        first_shards,
+                        key_modulus,
+                        placed_in,
+                    });
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses a shard that the key has only under another region's count. No guard of this region would meet it there.
+    pub(crate) fn check_key(&self, topic: &Topic, shards: &[Shard], key: &[u8]) -> Result<(), BadConditions> {
+        let is_on_all_shards = self.tags.iter().any(|(shard, _)| shard.is_none()) || !self.guards.is_empty();
+        let own = topic.shard_for(key);
+        if is_on_all_shards && !shards.contains(&own) && topic.shards_for(key).any(|it| shards.contains(&it))
+        {
+            return Err(BadConditions::KeyElsewhere(own));
         }
         Ok(())
     }

@@ -4,9 +4,30 @@ use sennit_wire::Shard;
 
 use super::log::{MemberId, Owners};
 
+/// Like [`assign`], but shards that are a multiple of `stride` apart go with the lowest of them, since they can share
+/// a key (G6). `shards` are all of a topic's, ascending.
+pub fn assign_classes(
+    owners: &Owners,
+    live: &[MemberId],
+    shards: &[Shard],
+    stride: u32,
+    giver: Option<MemberId>,
+) -> Owners {
+    let lowest = |own: &[Shard]| own.iter().copied().filter(|it| it.number() < stride).collect::<Vec<_>>();
+    let owners = owners.iter().map(|(id, own)| (*id, lowest(own))).collect();
+    let mut next = assign(&owners, live.iter().copied(), lowest(shards).into_iter(), giver);
+    for own in next.values_mut() {
+        let class =
+            |first: &Shard| shards[first.number() as usize..].iter().step_by(stride as usize).copied();
+        *own = own.iter().flat_map(class).collect();
+        own.sort_unstable();
+    }
+    next
+}
+
 /// Gives every shard that no live member owns to the live members with the fewest. Of the other shards, only those of
 /// `giver` move, since only their owner knows when it has no uncommitted work on them.
-pub fn assign(
+fn assign(
     owners: &Owners,
     live: impl Iterator<Item = MemberId>,
     shards: impl Iterator<Item = Shard>,

@@ -70,6 +70,16 @@ impl LazyReader {
         self.poll_output(client, now, waker)?.map(ReaderCore::take_entry)
     }
 
+    pub fn has_output(&self) -> bool {
+        matches!(&self.stage, ReaderStage::Open(reader) if reader.has_output())
+    }
+
+    /// See [`ReaderCore::take_up_to`]. It must have output.
+    pub fn take_up_to(&mut self, limit: usize, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+        let ReaderStage::Open(reader) = &mut self.stage else { unreachable!("it has output") };
+        reader.take_up_to(limit, entries)
+    }
+
     pub fn follow(&mut self) {
         self.until = Until::Forever;
         if let ReaderStage::Open(reader) = &mut self.stage {

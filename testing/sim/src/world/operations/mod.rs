@@ -34,6 +34,8 @@ pub(super) struct Operations {
     contexts: u64,
     /// Each topic as each client last heard of it.
     topics: BTreeMap<(ClientId, TopicId), Topic>,
+    /// Each region's first answer about each topic.
+    first_topics: BTreeMap<(Origin, TopicId), Topic>,
 }
 
 pub(super) enum Operation {

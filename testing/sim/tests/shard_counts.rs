@@ -1,0 +1,366 @@
+//! Regions that create one topic with different counts of shards. Guards must hold, and keys keep their order (K1, G6).
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit::{Conditions, Entry, NewEntry, Session, ShardSet, Start, Topic, Until};
+use sennit_sim::{Process, Shape, World};
+use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const RESULTS: u32 = 1;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn run<T: 'static>(
+    world: &mut World,
+    process: &Process,
+    task: impl AsyncFnOnce(Session) -> T + 'static,
+) -> T {
+    let session = process.client().session();
+    world.block_on(process, async move { task(session).await })
+}
+
+/// Two regions in a split, each with a process that has created the topic with its own count.
+fn split(shape: Shape, counts: [u32; 2]) -> (World, [Process; 2], [Topic; 2]) {
+    let mut world = World::healthy(shape);
+    let processes = [EAST, WEST].map(|region| world.new_process(region));
+    world.isolate(WEST);
+    let topics = [0, 1].map(|region| {
+        let create = async move |it: Session| it.client().create_topic("bank", counts[region]).await.unwrap();
+        run(&mut world, &processes[region], create)
+    });
+    world.run_for(ms(500));
+    (world, processes, topics)
+}
+
+fn heal(world: &mut World) {
+    world.mend_all();
+    world.run_for(ms(3000));
+}
+
+fn unfinalized() -> Shape {
+    Shape { is_unfinalized: true, ..Shape::plain(2) }
+}
+
+fn finalize(world: &mut World, processes: &[Process]) {
+    for process in processes {
+        let command = AdminCommand::Finalize(PROTOCOL_VERSION);
+        run(world, process, async move |it| it.client().order(command).await.unwrap());
+    }
+    world.run_for(ms(3000));
+}
+
+fn describe(world: &mut World, process: &Process) -> Topic {
+    run(world, process, async |it| it.client().describe_topic("bank").await.unwrap())
+}
+
+/// Keys whose shards differ under these two counts.
+fn keys_apart(topic: &Topic, [one, other]: [u32; 2]) -> impl Iterator<Item = String> + use<> {
+    let id = topic.id();
+    let is_apart =
+        move |key: &String| id.shard_for(key.as_bytes(), one) != id.shard_for(key.as_bytes(), other);
+    (0..).map(|it: u32| it.to_string()).filter(is_apart)
+}
+
+/// How many of these withdrawals are appended, all of which are guarded at one bookmark.
+async fn withdraw(session: &Session, key: &str, targets: [ShardSet; 2]) -> usize {
+    let topic = session.client().topic("bank").await.unwrap();
+    let read = session.read([&topic], Start::End, Until::End).await.unwrap();
+    let (unchanged, mut appended) = (Conditions::new().tag(key).unless_changed(&read.bookmark()), 0);
+    for target in targets {
+        match session.append_if([target], NewEntry::new("-100").key(key), &unchanged).await {
+            Ok(_) => appended += 1,
+            Err(error) => assert!(error.is_definite(), "{error}"),
+        }
+    }
+    appended
+}
+
+#[test]
+fn a_guard_holds_whichever_lookup_of_the_topic_chose_its_shard() {
+    let (mut world, processes, created) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    let described = processes.each_ref().map(|process| describe(&mut world, process));
+    let topics = [created, described].concat();
+    for process in &processes {
+        let topics = topics.clone();
+        run(&mut world, process, async move |session| {
+            let key = keys_apart(&topics[0], [4, 12]).next().unwrap();
+            let own = session.client().topic("bank").await.unwrap().shard_for(&key);
+            for topic in &topics {
+                for other in [topic.into(), topic.shard_for(&key).into()] {
+                    assert_eq!(withdraw(&session, &key, [own.into(), other]).await, 1, "{other:?}");
+                    assert_eq!(withdraw(&session, &key, [other, own.into()]).await, 1, "{other:?}");
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_key_stays_on_its_shard_when_another_region_raises_the_count() {
+    let (mut world, processes, created) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    for node in world.replicas(EAST, processes[0].client().cluster().layout().epoch_lane()) {
+        world.crash(node);
+        world.run_for(ms(2000));
+        world.start(node);
+        world.run_for(ms(2000));
+    }
+    for (process, before) in processes.iter().zip(&created) {
+        let after = describe(&mut world, process);
+        assert_eq!(after.shard_count(), 12);
+        for key in keys_apart(&after, [4, 12]).take(20) {
+            assert_eq!(after.shard_for(&key), before.shard_for(&key));
+            assert!(created.iter().all(|it| after.shards_for(&key).any(|shard| shard == it.shard_for(&key))));
+        }
+    }
+}
+
+#[test]
+fn a_restore_from_one_regions_bucket_moves_no_key_of_another() {
+    let mut shape = Shape::plain(2);
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, ms(100));
+    let (mut world, _, created) = split(shape, [4, 12]);
+    heal(&mut world);
+    world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    world.await_health();
+    for (region, before) in [EAST, WEST].into_iter().zip(created) {
+        let process = world.new_process(region);
+        let (after, key) = (describe(&mut world, &process), keys_apart(&before, [4, 12]).next().unwrap());
+        assert_eq!(after.shard_for(&key), before.shard_for(&key));
+    }
+}
+
+#[test]
+fn an_append_with_another_regions_lookup_waits_for_the_topic_and_uses_its_own_regions_shard() {
+    let (mut world, _, [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    let (stranger, creator) = (world.new_process(EAST), world.new_process(WEST));
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    run(&mut world, &stranger, async move |session| {
+        session.append(&wide, NewEntry::new("1").key(&key)).await.unwrap();
+        let mut reader = session.read([&wide], Start::Beginning, Until::End).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().shards(), [narrow.shard_for(&key)]);
+    });
+
+    let later = run(&mut world, &creator, async |it| it.client().create_topic("later", 3).await.unwrap());
+    let session = stranger.client().session();
+    let appended = world.spawn(&stranger, async move { session.append(&later, "1").await });
+    world.run_for(ms(500));
+    heal(&mut world);
+    appended.take().unwrap().unwrap();
+}
+
+/// A member that commits each entry with its data as the result. It takes none while its process is paused.
+fn hire(world: &mut World, region: Origin) -> Process {
+    let process = world.new_process(region);
+    let session = process.client().session();
+    let (topic, results) = (describe(world, &process), [ShardSet::from(RESULTS)]);
+    let join = async move { session.join_group("mailer", &topic, Default::default()).await.unwrap() };
+    let mut member = world.block_on(&process, join);
+    world.spawn(&process, async move {
+        loop {
+            let outcome = match member.next().await.unwrap() {
+                Ok(entry) => member.commit_with(results, entry.data).await.map(drop),
+                Err(error) => Err(error),
+            };
+            assert!(outcome.as_ref().err().is_none_or(|it| it.is_retryable()), "{outcome:?}");
+        }
+    });
+    process
+}
+
+async fn read_all(session: &Session, shards: ShardSet) -> Vec<Entry> {
+    let (mut reader, mut entries) =
+        (session.read([shards], Start::Beginning, Until::End).await.unwrap(), vec![]);
+    while let Some(entry) = reader.next().await {
+        entries.push(entry.unwrap());
+    }
+    entries
+}
+
+fn number(entry: &Entry) -> usize {
+    str::from_utf8(&entry.data).unwrap().parse().unwrap()
+}
+
+/// Numbered entries, and for each the earlier entries of its key that its writer had read.
+#[derive(Clone, Default)]
+struct Orders(Rc<RefCell<Vec<Vec<usize>>>>);
+
+impl Orders {
+    fn append(&self, world: &mut World, process: &Process, topic: &Topic, key: &str, is_tagged: bool) {
+        let (causes, topic, key) = (self.0.clone(), topic.clone(), key.to_owned());
+        run(world, process, async move |session| {
+            let read = read_all(&session, (&topic).into()).await;
+            let entry = NewEntry::new(causes.borrow().len().to_string()).key(&key);
+            let of_key = read.iter().filter(|it| it.key() == Some(key.as_bytes()));
+            causes.borrow_mut().push(of_key.map(number).collect());
+            let conditions = if is_tagged { Conditions::new().tag(&key) } else { Conditions::new() };
+            session.append_if([&topic], entry, &conditions).await.unwrap();
+        });
+    }
+
+    /// Each must have one result, after those of its causes.
+    fn audit(&self, world: &mut World, region: Origin) {
+        let (auditor, causes, mut done) =
+            (world.new_process(region), self.0.borrow().clone(), BTreeSet::new());
+        for result in run(world, &auditor, async |it| read_all(&it, RESULTS.into()).await).iter().map(number)
+        {
+            let late: Vec<_> = causes[result].iter().filter(|cause| !done.contains(*cause)).collect();
+            assert!(late.is_empty(), "entry {result} was committed before {late:?}, of the same key");
+            assert!(done.insert(result), "entry {result} was committed twice");
+        }
+        assert_eq!(done.len(), causes.len(), "some entries have no result");
+    }
+}
+
+/// West's entries of a key follow east's, while each member in turn is paused.
+fn check_order_across_regions(
+    world: &mut World,
+    processes: &[Process; 2],
+    topics: &[Topic; 2],
+    members: &[Process],
+) {
+    let (orders, mut keys) = (Orders::default(), keys_apart(&topics[0], [4, 6]));
+    for member in members {
+        world.pause_client(member.id);
+        for key in keys.by_ref().take(6) {
+            orders.append(world, &processes[0], &topics[0], &key, false);
+            world.run_for(ms(150));
+            orders.append(world, &processes[1], &topics[1], &key, false);
+        }
+        world.run_for(ms(300));
+        world.resume_client(member.id);
+        world.run_for(ms(1000));
+    }
+    world.run_for(ms(6000));
+    world.regions().into_iter().for_each(|region| orders.audit(world, region));
+}
+
+#[test]
+fn a_group_keeps_the_order_of_a_key_that_two_regions_put_on_different_shards() {
+    for home in [EAST, WEST] {
+        let (mut world, processes, topics) = split(Shape::plain(2), [4, 6]);
+        // They share the shards before they can know of the other count, and get no plan for some seconds.
+        let members = [(); 2].map(|()| hire(&mut world, home));
+        world.run_for(ms(200));
+        world.mend_all();
+        world.run_for(ms(1000));
+        check_order_across_regions(&mut world, &processes, &topics, &members);
+    }
+}
+
+#[test]
+fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_keep_order() {
+    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    heal(&mut world);
+    let before = describe(&mut world, &processes[0]);
+    finalize(&mut world, &processes);
+    let (after, narrow) = (describe(&mut world, &processes[0]), topics[0].clone());
+    let key = keys_apart(&after, [4, 6]).next().unwrap();
+    assert_eq!([before.shard_for(&key), after.shard_for(&key)], [topics[1].shard_for(&key); 2]);
+    run(&mut world, &processes[0], async move |session| {
+        assert_eq!(withdraw(&session, &key, [(&narrow).into(), (&after).into()]).await, 1);
+        assert_eq!(
+            withdraw(&session, &key, [narrow.shard_for(&key).into(), after.shard_for(&key).into()]).await,
+            1
+        );
+    });
+
+    // West never had the smaller count, and hears of it only once the upgrade is finalized.
+    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    heal(&mut world);
+    finalize(&mut world, &processes);
+    let members = [(); 2].map(|()| hire(&mut world, WEST));
+    check_order_across_regions(&mut world, &processes, &topics, &members);
+}
+
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
+    let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
+    heal(&mut world);
+    let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
+    assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
+}
+
+/// Three regions create the topic in a split, with any counts. Then they heal and split at random, while writers that
+/// hold lookups of any age append and withdraw, and members come, pause and die.
+fn survive(seed: u64) {
+    let (mut random, mut world) = (Rng::with_seed(seed), World::new(Shape::plain(3), seed));
+    world.await_health();
+    world.allow_unfired_faults();
+    let (regions, orders) = (world.regions(), Orders::default());
+    let writers: Vec<_> = regions.iter().map(|region| world.new_process(*region)).collect();
+    regions.iter().for_each(|region| world.isolate(*region));
+    let mut lookups = BTreeMap::new();
+    for (index, writer) in writers.iter().enumerate() {
+        let count = *random.choice(&[2, 3, 4, 6, 8, 12]).unwrap();
+        let create = async move |it: Session| it.client().create_topic("bank", count).await.unwrap();
+        lookups.insert(index, vec![run(&mut world, writer, create)]);
+    }
+    let home = *random.choice(&regions).unwrap();
+    let mut members: Vec<_> = (0..3).map(|_| hire(&mut world, home)).collect();
+    for _ in 0..60 {
+        let (index, key) = (random.usize(..writers.len()), random.u8(..4).to_string());
+        let (writer, member) = (&writers[index], random.usize(..members.len()));
+        let owner = if random.u8(..4) == 0 { random.usize(..writers.len()) } else { index };
+        let topic = random.choice(&lookups[&owner]).unwrap().clone();
+        match random.u8(..16) {
+            0 => world.isolate(regions[index]),
+            1 | 2 => world.mend_all(),
+            3 => lookups.get_mut(&index).unwrap().push(describe(&mut world, writer)),
+            4 | 5 => world.pause_client(members[member].id),
+            6 => world.resume_client(members[member].id),
+            7 => {
+                world.kill_client(members[member].id);
+                members[member] = hire(&mut world, home);
+            }
+            8 => {
+                let [one, other] = [(); 2].map(|()| random.choice(&lookups[&index]).unwrap().shard_for(&key));
+                assert_eq!(one, other, "a key moved");
+            }
+            _ => orders.append(&mut world, writer, &topic, &key, random.bool()),
+        }
+        world.run_for(ms(random.u64(..200)));
+    }
+    world.mend_all();
+    members.iter().for_each(|member| world.resume_client(member.id));
+    world.run_for(ms(10_000));
+    orders.audit(&mut world, home);
+
+    for (index, writer) in writers.iter().enumerate() {
+        let owner = random.usize(..writers.len());
+        let topic = random.choice(&lookups[&owner]).unwrap().clone();
+        let (key, own) = (random.u32(..).to_string(), lookups[&index][0].clone());
+        run(&mut world, writer, async move |session| {
+            let targets = [(&topic).into(), own.shard_for(&key).into()];
+            assert_eq!(withdraw(&session, &key, targets).await, 1);
+        });
+    }
+}
+
+fn survive_all(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
+        println!("seed {seed}");
+        survive(seed);
+    }
+}
+
+#[test]
+fn guards_hold_and_keys_keep_their_order_whatever_counts_regions_choose() {
+    survive_all(0..2);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn guards_hold_and_keys_keep_their_order_over_many_seeds() {
+    survive_all(2..30);
+}
