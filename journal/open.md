@@ -7,7 +7,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md): an emptied bucket is not refilled from a region that has trimmed anything. Of each stream, only the oldest lost range is fetched from other regions.
 - [BUG-336](bug-336-one-lost-object-ends-all-backups.md): a loss in the bucket that nothing can repair ends all backups. No command accepts it, and its readers get "unavailable", never "damaged".
-- [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause.
+- [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).

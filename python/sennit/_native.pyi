@@ -64,6 +64,12 @@ class Entry:
     def headers(self) -> dict[str, str]: ...
     @property
     def data(self) -> bytes: ...
+    @property
+    def starts_anew(self) -> bool:
+        """Whether this entry, and those after it, may be causes or repeats of earlier ones.
+
+        That can happen after a join of bookmarks, and when a group's member gains a shard or goes back.
+        """
 
 @final
 class Topic:

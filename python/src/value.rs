@@ -203,6 +203,9 @@ pub struct Entry {
     headers: Vec<(String, String)>,
     #[pyo3(get)]
     data: Py<PyBytes>,
+    /// Whether this entry, and those after it, may be causes or repeats of earlier ones.
+    #[pyo3(get)]
+    starts_anew: bool,
 }
 
 impl Entry {
@@ -216,6 +219,7 @@ impl Entry {
             key: entry.key().map(|key| PyBytes::new(py, key).unbind()),
             headers: entry.headers().map(|(name, value)| (name.into(), value.into())).collect(),
             data: PyBytes::new(py, &entry.data).unbind(),
+            starts_anew: entry.starts_anew(),
         }
     }
 }

@@ -32,7 +32,7 @@ def test_a_group_goes_on_from_its_last_commit(client, orders, shard):
     with session.join_group(name, orders, follow=False) as member:
         assert [entry.data for entry in member] == [b"b", b"c"]
         member.rewind()
-        assert member.batch(limit=1)[0].data == b"b"
+        assert [(entry.data, entry.starts_anew) for entry in member.batch(limit=1)] == [(b"b", True)]
         member.commit()
     assert [entry.data for entry in session.read(shard)] == [b"A"]
     assert name in client.groups() and client.describe_group(name).lag_entries == 1

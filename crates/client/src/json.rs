@@ -27,6 +27,9 @@ pub struct EntryJson<'a> {
     pub data: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data_base64: Option<String>,
+    /// See [`Entry::starts_anew`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub starts_anew: bool,
 }
 
 /// Such as `3` or `"orders/2"`. The id of a topic's shard is too wide for many readers of JSON.
@@ -104,6 +107,7 @@ impl<'a> EntryJson<'a> {
             headers: entry.headers().collect(),
             data,
             data_base64,
+            starts_anew: entry.starts_anew(),
         }
     }
 }

@@ -167,6 +167,7 @@ impl Bookmark {
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
     /// order, every entry that any of its shards has yet to have. So an atomic entry comes again if only some of
     /// the readers had got it, and a shard that was behind may give the cause of an entry that another already gave.
+    /// The reader's first entry then says that the order starts anew.
     pub fn join<'a>(bookmarks: impl IntoIterator<Item = &'a Self>) -> Result<Self, BookmarkError> {
         let bookmarks: Vec<_> = bookmarks.into_iter().collect();
         let cluster = bookmarks.first().ok_or(BookmarkError::Empty)?.cluster;
@@ -242,6 +243,15 @@ impl Bookmark {
     fn common_part(&self) -> BookmarkPart {
         let Self { shards, delivered, began, anchors, .. } = self;
         BookmarkPart { shards: shards.clone(), delivered: *delivered, began: *began, anchors: anchors.0 }
+    }
+
+    /// For each origin, the stamp up to which every shard has had all of its entries.
+    pub fn lowest_place(&self) -> PerOrigin<Stamp> {
+        self.parts()
+            .iter()
+            .map(BookmarkPart::place)
+            .reduce(|one, other| one.lowest(&other))
+            .unwrap_or_default()
     }
 
     /// Each shard once, with its whole place.

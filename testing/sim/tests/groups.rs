@@ -12,7 +12,7 @@ use sennit::{
     Addressed, AppendError, Client, Entry, GroupError, GroupOptions, Pending, Retain, Start, Topic, Until,
 };
 use sennit_sim::{ClientId, Fate, Party, Shape, World};
-use sennit_wire::{Origin, Request, Response, Shard, ShardSet, Time};
+use sennit_wire::{Origin, Request, Response, Shard, ShardSet, Stamp, Time};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -52,6 +52,8 @@ struct WorkerState {
     is_leaving: bool,
     shards: usize,
     committed: usize,
+    /// The last entry of each origin since its order last started anew.
+    newest: BTreeMap<Origin, Stamp>,
     errors: Vec<GroupError>,
 }
 
@@ -152,6 +154,17 @@ impl Shop {
 }
 
 impl WorkerState {
+    fn check_order(&mut self, entry: &Entry) {
+        if entry.starts_anew() {
+            self.newest.clear();
+        }
+        let before = self.newest.insert(entry.origin(), entry.stamp);
+        assert!(
+            before < Some(entry.stamp),
+            "a member went back from {before:?} to {entry:?}, and did not say so"
+        );
+    }
+
     fn work(&mut self, member: &mut MemberCore, client: &mut machine::ClientCore, now: Time, waker: &Waker) {
         if self.is_leaving {
             member.leave();
@@ -165,6 +178,7 @@ impl WorkerState {
                 outcome.map(drop)
             } else if self.batch.is_empty() || self.is_greedy {
                 let Poll::Ready(entries) = member.poll_entries(client, now, waker, 3) else { break };
+                entries.iter().flatten().flatten().for_each(|entry| self.check_order(entry));
                 let number = |entry: Entry| str::from_utf8(&entry.data).unwrap().parse::<u32>().unwrap();
                 entries.map(|entries| self.batch.extend(entries.unwrap().into_iter().map(number)))
             } else if self.is_slow {

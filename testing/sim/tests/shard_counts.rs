@@ -131,7 +131,7 @@ fn a_restore_from_one_regions_bucket_moves_no_key_of_another() {
     let (mut world, _, created) = split(shape, [4, 12]);
     heal(&mut world);
     world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
-    world.await_health();
+    world.run_until("the restored cluster", |world| world.status().healthy);
     for (region, before) in [EAST, WEST].into_iter().zip(created) {
         let process = world.new_process(region);
         let (after, key) = (describe(&mut world, &process), keys_apart(&before, [4, 12]).next().unwrap());

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use sennit_wire::{AtomicHeader, Origin, Shard, Shards, Stamp};
+use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp};
 
 use crate::metadata;
 
@@ -21,7 +21,14 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum EntryDetails {
     Plain(Shard),
-    Boxed(Box<(Shards, Bytes)>),
+    Boxed(Box<BoxedDetails>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct BoxedDetails {
+    shards: Shards,
+    metadata: Bytes,
+    starts_anew: bool,
 }
 
 impl Entry {
@@ -52,7 +59,31 @@ impl Entry {
             (encoded, self.data) = (self.data.slice_ref(metadata), self.data.slice_ref(data));
         }
         if shards.len() > 1 || !encoded.is_empty() {
-            self.details = EntryDetails::Boxed(Box::new((shards, encoded)));
+            self.details =
+                EntryDetails::Boxed(Box::new(BoxedDetails { shards, metadata: encoded, starts_anew: false }));
+        }
+    }
+
+    /// Whether the order starts anew here: this entry, and those after it, may be causes or repeats of earlier ones.
+    ///
+    /// That can happen to a group's member that has gained a shard or gone back to its stored place, and to the reader of
+    /// a [joined](sennit_wire::Bookmark::join) bookmark. From here to the next such entry, all come in the region's order.
+    pub fn starts_anew(&self) -> bool {
+        matches!(&self.details, EntryDetails::Boxed(details) if details.starts_anew)
+    }
+
+    /// For the first entry of a reader whose shards were all at `place` or beyond. `given` is the newest of each origin
+    /// that its application has had.
+    pub(in crate::machine) fn mark_unless_after(
+        &mut self,
+        mut place: PerOrigin<Stamp>,
+        given: &PerOrigin<Stamp>,
+    ) {
+        place[self.origin()] = self.stamp.just_before();
+        let starts_anew = !place.covers(given);
+        if starts_anew != self.starts_anew() {
+            let (shards, metadata) = (self.shards().into(), Bytes::copy_from_slice(self.metadata()));
+            self.details = EntryDetails::Boxed(Box::new(BoxedDetails { shards, metadata, starts_anew }));
         }
     }
 
@@ -60,7 +91,7 @@ impl Entry {
     pub fn shards(&self) -> &[Shard] {
         match &self.details {
             EntryDetails::Plain(shard) => std::slice::from_ref(shard),
-            EntryDetails::Boxed(details) => &details.0,
+            EntryDetails::Boxed(details) => &details.shards,
         }
     }
 
@@ -97,7 +128,7 @@ impl Entry {
     fn metadata(&self) -> &[u8] {
         match &self.details {
             EntryDetails::Plain(_) => &[],
-            EntryDetails::Boxed(details) => &details.1,
+            EntryDetails::Boxed(details) => &details.metadata,
         }
     }
 }

@@ -62,6 +62,8 @@ pub struct ReaderCore {
     may_have_forked: bool,
     /// It moves only as entries are taken.
     bookmark: Bookmark,
+    /// It began at a joined bookmark, and has yet to merge the entry at which the order may start anew.
+    is_joining: bool,
     /// It wants the oldest entries that are left and has none ready, so it may still move its start.
     is_seeking: bool,
     /// While it is seeking, once it has found the log to be trimmed.
@@ -110,6 +112,7 @@ impl ReaderCore {
             anchors: bookmark.anchors.0,
             awaited: PerOrigin::default(),
             may_have_forked: false,
+            is_joining: !bookmark.ahead.0.is_empty(),
             bookmark,
             is_seeking: false,
             lead: None,
@@ -253,7 +256,10 @@ impl ReaderCore {
                 self.anchors[origin] = cursor.anchor();
             }
         }
-        if !self.ready.is_empty() {
+        if let Some(first) = self.ready.front_mut() {
+            if std::mem::take(&mut self.is_joining) {
+                first.mark_unless_after(self.bookmark.lowest_place(), &self.bookmark.context().seen);
+            }
             self.stalled_since = None;
             match &mut self.lead {
                 Some(lead) => lead.hold(&mut self.ready),

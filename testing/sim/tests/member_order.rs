@@ -1,0 +1,96 @@
+//! Where a member or a reader can get a cause after its effect, the entry says that the order starts anew.
+
+use std::time::Duration;
+
+use sennit::json::EntryJson;
+use sennit::{Bookmark, Entry, Member, Session, Start, Until};
+use sennit_sim::{Shape, World};
+use sennit_wire::Origin;
+
+const EAST: Origin = Origin(0);
+
+/// Its data, after a `*` if the order starts anew.
+fn spell(entry: &Entry) -> String {
+    format!("{}{}", if entry.starts_anew() { "*" } else { "" }, str::from_utf8(&entry.data).unwrap())
+}
+
+async fn take(member: &mut Member) -> String {
+    spell(&member.next().await.unwrap().unwrap())
+}
+
+/// What a member gets that takes over the shard of a cause, which was appended in `region`.
+fn take_over(region: Origin) -> Vec<String> {
+    let mut world = World::healthy(Shape::plain(2));
+    let (process, writer) = (world.new_process(EAST), world.new_process(region));
+    let session = process.client().session();
+    let (topic, mut stays, mut leaves) = world.block_on(&process, async move {
+        let topic = session.client().create_topic("events", 2).await.unwrap();
+        let join = async || session.join_group("workers", &topic, Default::default()).await.unwrap();
+        let (stays, leaves) = (join().await, join().await);
+        (topic, stays, leaves)
+    });
+    world.run_for(Duration::from_secs(1));
+    let (own, other, session) = (stays.shards()[0], leaves.shards()[0], writer.client().session());
+    let context = world.block_on(&writer, async move {
+        session.append(other, "cause").await.unwrap();
+        session.context()
+    });
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        session.follow(&context).await.unwrap();
+        session.append(own, "effect").await.unwrap();
+        session.append_atomic(topic.shards(), "atomic").await.unwrap();
+        let mut got = vec![take(&mut stays).await];
+        leaves.leave().await;
+        for _ in 0..2 {
+            stays.commit().await.unwrap();
+            got.push(take(&mut stays).await);
+        }
+        stays.rewind();
+        got.push(take(&mut stays).await);
+        got
+    })
+}
+
+#[test]
+fn a_member_is_told_where_its_order_starts_anew() {
+    for region in [EAST, Origin(1)] {
+        assert_eq!(take_over(region), ["effect", "*cause", "atomic", "*atomic"]);
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-349"]
+fn open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause() {
+    assert_eq!(take_over(EAST)[..2], ["cause", "effect"]);
+}
+
+async fn read(session: &Session, shards: &[u32], start: Start) -> (Vec<Entry>, Bookmark) {
+    let (mut reader, mut entries) = (session.read(shards, start, Until::End).await.unwrap(), Vec::new());
+    while let Some(entry) = reader.next().await {
+        entries.push(entry.unwrap());
+    }
+    (entries, reader.bookmark())
+}
+
+#[test]
+fn the_reader_of_a_joined_bookmark_is_told_if_its_order_starts_anew() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let (_, behind) = read(&session, &[1], Start::Beginning).await;
+        for (shard, data) in [(1, "cause"), (0, "effect"), (1, "later")] {
+            session.append(shard, data).await.unwrap();
+        }
+        let (_, ahead) = read(&session, &[0], Start::Beginning).await;
+        let join = |other: &Bookmark| Start::Bookmark(Bookmark::join([&ahead, other]).unwrap());
+        let (entries, _) = read(&session, &[0, 1], join(&behind)).await;
+        assert_eq!(Vec::from_iter(entries.iter().map(spell)), ["*cause", "later"]);
+        assert!(EntryJson::new(session.client(), &entries[0]).starts_anew);
+
+        let (_, caught_up) = read(&session, &[1], Start::Beginning).await;
+        session.append(0, "last").await.unwrap();
+        assert_eq!(spell(&read(&session, &[0, 1], join(&caught_up)).await.0[0]), "last");
+    });
+}
