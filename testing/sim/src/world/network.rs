@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
-use sennit_wire::{NodeId, Origin, Request, Response, Route, Time, Wire};
+use sennit_wire::{NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
 use crate::rng::{RngExt, ms};
@@ -293,21 +293,19 @@ fn through_bytes(message: Message) -> Message {
         assert_eq!(decoded.to_bytes(), bytes, "a message changed on the wire");
         decoded
     }
+    // A client and a node use the newest version that both speak, whatever the cluster's is.
+    fn round_trip_at_newest<T: Wire>(value: &T) -> T {
+        let bytes = value.to_versioned_bytes(PROTOCOL_VERSION);
+        let decoded = T::from_versioned_bytes(bytes.clone()).expect("a message decodes");
+        assert_eq!(decoded.to_versioned_bytes(PROTOCOL_VERSION), bytes, "a message changed on the wire");
+        decoded
+    }
     match message {
         Message::Peer(message) => Message::Peer(round_trip(&message)),
-        Message::Request(connection, request) => {
-            // As on a connection between this client and this server, which both speak the newest version.
-            let bytes = request.to_versioned_bytes(sennit_wire::PROTOCOL_VERSION);
-            let decoded =
-                sennit_wire::Request::from_versioned_bytes(bytes.clone()).expect("a request decodes");
-            assert_eq!(
-                decoded.to_versioned_bytes(sennit_wire::PROTOCOL_VERSION),
-                bytes,
-                "a request changed on the wire"
-            );
-            Message::Request(connection, decoded)
+        Message::Request(connection, request) => Message::Request(connection, round_trip_at_newest(&request)),
+        Message::Response(connection, response) => {
+            Message::Response(connection, round_trip_at_newest(&response))
         }
-        Message::Response(connection, response) => Message::Response(connection, round_trip(&response)),
     }
 }
 
