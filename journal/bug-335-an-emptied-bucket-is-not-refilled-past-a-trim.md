@@ -1,11 +1,25 @@
-# BUG-335: an emptied bucket is not refilled from a region that has trimmed anything
+# An emptied bucket was not refilled from a region that had trimmed anything
 
-2027-01-02. Severity: critical. Status: **open**. No fix has been tried.
+| | |
+|---|---|
+| Date | 2027-01-02 |
+| Severity | Critical: lost data |
+| Status | Fixed |
 
-**How it showed.** With retention, a region whose bucket was emptied gave 0 of 900 unexpired entries, though another region had them all. A trim of one shard in the other region also blocks the repair of every other.
+**How it showed.** With retention, a region whose bucket was emptied gave 0 of 900 unexpired entries, though another region had them all. A trim of one shard in the other region also blocked the repair of every other.
 
-**Cause.** The region asks only from its first lost record, which the other has trimmed (`archivist.rs`, `backfill.rs`).
+**The cause.** A head asked only for a stream's oldest lost range, and only from its first record. A pull stops at the first record that its source lacks, or has tombstones in.
 
-**Test.** `open_bug_an_emptied_bucket_gets_what_another_region_has_yet_to_trim`.
+**The fix.**
 
-**What to try.** Ask for each lost range, from where the source still has it. That needs BUG-336 too.
+- A head seeks every lost range (`archive/losses.rs`). A source says how far it lacks a range, and what follows is asked for separately (`shipping/refill.rs`). That no longer holds up eviction.
+- Lost records cannot be scanned for a trim. So the source sends its own trim, and the head commits that once its own retention allows it.
+- Once every node of every living region has answered, and 30 s have passed, a copy with another region's tombstones is taken. Readers of that shard are told "trimmed".
+
+**The tests.** In `bucket_losses.rs`: `an_emptied_bucket_gets_what_another_region_has_yet_to_trim`, `retention_takes_lost_records_that_another_region_has_trimmed`,
+`a_shard_that_another_region_has_trimmed_does_not_keep_the_others_from_being_repaired` and `a_loss_that_no_region_can_repair_holds_up_no_other_repair`. Mutant 535. One seed in sixteen loses objects beside retention and trims.
+
+**The cost.** A new answer to a pull at version 5. Until an upgrade is finalized, the repair gets past another region's retention, but often not past its trims of shards or its own losses, and its trim is not used.
+
+**What is left.** A record is taken whole from one region. If two others have each trimmed a different shard of it, one of those shards loses entries that still exist. An original that is put back after a copy with tombstones
+has replaced it is not read.

@@ -1,11 +1,23 @@
-# BUG-336: one object that nothing can repair ends all backups
+# One object that nothing could repair ended all backups
 
-2027-01-02. Severity: critical. Status: **open**. No fix has been tried.
+| | |
+|---|---|
+| Date | 2027-01-02 |
+| Severity | Critical: lost data |
+| Status | Fixed, but for [records that were never shipped](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md) |
 
-**How it showed.** The region stays unhealthy, and even `restore --accept-loss` gives no later entry of any lane.
+**How it showed.** The region stayed unhealthy, and even `restore --accept-loss` gave no later entry of any lane. Readers got "unavailable".
 
-**Cause.** No command accepts a loss, and a restore stops at the last point before it.
+**The cause.** An archive had no way to say that some records are gone, so a restore stopped at the last point before them.
 
-**Test.** `testing/open_bugs/bug_336.py`.
+**The fix.** `sennit admin accept-loss` names the records that every node of every living region has said that it lacks, and with `--yes` their lane commits that in its archive ([O14](../docs/PROTOCOL.md#object-storage)).
+A read still tries the bucket, and then fails as damaged. A restore passes over the records, and the new cluster's archive has the same gap. It also keeps each shard's newest stamp up to there, or a reader of a quiet shard would pass the gap in silence.
+`status` is healthy, warns of the records, and no longer says that the bucket "has everything". The head takes the acceptance back if the records turn up, and asks the other regions for them every five minutes.
+A seed showed the need for that: a node had a lost object in its cache, and gave it to one region after another had accepted the loss.
 
-**What to try.** Add an order that accepts the loss. Readers are then told "damaged", and uploads and restores go on past it.
+**The tests.** In `bucket_losses.rs`: `readers_are_told_of_an_accepted_loss_and_all_else_goes_on`, `a_restore_leaves_no_silent_gap_where_a_loss_was_accepted`, `no_loss_is_accepted_while_a_node_or_a_region_that_may_have_the_records_is_silent`,
+`an_accepted_loss_is_repaired_once_another_region_has_the_records_again` and `an_object_that_is_put_back_ends_its_accepted_loss`. On real processes, `an_accepted_loss_ends_no_backup`. Mutants 536, 750 and 751. One seed in sixteen accepts losses while heads crash, and then restores.
+
+**The cost.** A new command and order, a field in `status --json`, and new fields and a change at version 5. The command refuses until an upgrade is finalized.
+
+**What is left.** Nobody knows which shards the lost records had, so a reader of any shard of the lane that has a later entry is told "damaged". A bucket that was never told of its loss, because the cluster died first, still restores only to the point before it.

@@ -783,6 +783,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-334, critical**. [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
 - **BUG-335, critical** (open). [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
 - **BUG-336, critical** (open). [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
+- **BUG-334, critical** (open). [Snapshots and groups are often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
+- **BUG-335, critical.** [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
+- **BUG-336, critical.** [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
+- **BUG-341, critical** (open). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-348, critical**. [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
 - **BUG-341, critical.** [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-349, critical** (has no fix, and is now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
@@ -822,3 +826,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
 - **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).
+- **BUG-550, high** (open). [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).

@@ -5,8 +5,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Losses and wrong answers
 
-- [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md): an emptied bucket is not refilled from a region that has trimmed anything. Of each stream, only the oldest lost range is fetched from other regions.
-- [BUG-336](bug-336-one-lost-object-ends-all-backups.md): a loss in the bucket that nothing can repair ends all backups. No command accepts it, and its readers get "unavailable", never "damaged".
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
@@ -16,6 +14,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Stalls and other bugs
 
+- [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
@@ -48,7 +47,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: until an upgrade from 0.3.0 is finalized, only an overruled lane's own nodes leave the backup alone, and other lanes' retention can destroy it (`open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized`).
 - BUG-331, in part: a copy of an idle region's disks that is given write access takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
-- BUG-338, in part: a stream that 0.3.0 has repaired is not evicted until retention passes the repair, or the region moves to a new bucket (`open_bug_what_lies_before_a_replacement_of_0_3_0_can_be_evicted`).
 - A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.

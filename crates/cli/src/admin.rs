@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use sennit::{AdminCommand, Client, Cluster, Lane, NodeId, NodeInfo, Origin, RegionSettings, Report, Status};
+use sennit::{
+    AdminCommand, Client, Cluster, Damage, Lane, NodeId, NodeInfo, Origin, RegionSettings, Report, Status,
+};
 use sennit_node::provision;
 use sennit_wire::BucketMismatch;
 
@@ -42,6 +44,8 @@ enum Command {
     },
     /// Take the bucket of --region into use again after it was emptied, rolled back or replaced by a copy, and fill it from the disks and other regions
     MarkBucket,
+    /// Go on without the records that the bucket of --region has lost, and that no disk or region has. Without --yes it only names them
+    AcceptLoss,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
     /// Move every lane and all history off a node, without ever having fewer copies
@@ -78,6 +82,9 @@ impl Admin {
                 let client = connect(origin).await?;
                 mark_bucket(client).await.context("cannot mark the bucket")?;
                 eprintln!("every node finds the region's identity in the bucket");
+            }
+            Command::AcceptLoss => {
+                self.accept_loss(&cluster, connect(named_region(target, &cluster)?).await?).await?
             }
             Command::Exclude { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
@@ -151,6 +158,40 @@ impl Admin {
                 retire(target, origin).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn accept_loss(&self, cluster: &Cluster, client: Client) -> anyhow::Result<()> {
+        let reports = Vec::from_iter(client.reports().await.into_iter().filter_map(|(_, report)| report));
+        ensure!(!reports.is_empty(), "no node answers; see `sennit status`");
+        ensure!(
+            reports.iter().all(|it| it.version >= 5),
+            "first end the upgrade, with `sennit admin finalize`"
+        );
+        let losses = Vec::from_iter(reports.iter().flat_map(|it| &it.bucket.unrepairable).copied());
+        if losses.is_empty() {
+            ensure!(
+                reports.iter().all(|it| it.bucket.lost_records == 0),
+                "what the bucket has lost may yet be repaired. A loss can be accepted once every node of every region \
+                 has said that it lacks the records, so start or forget any node that is down; see `sennit status`"
+            );
+            eprintln!("the bucket is not known to have lost anything else");
+            return Ok(());
+        }
+        for Damage { stream, first, last } in &losses {
+            let origin =
+                cluster.regions.get(usize::from(stream.origin.0)).map_or("a new region", |it| &it.name);
+            println!("records {first} to {last} of lane {} from {origin}", stream.lane);
+        }
+        self.confirm(
+            "no disk and no region has these records. Their readers will be told \"damaged\", and restores will go on \
+             without them. If the bucket keeps old versions, put their objects back instead"
+                .into(),
+        )?;
+        for loss in losses {
+            client.order(AdminCommand::AcceptLoss(loss)).await.context("cannot accept the loss")?;
+        }
+        eprintln!("their loss is accepted; `sennit status` shows whether any other is left");
         Ok(())
     }
 

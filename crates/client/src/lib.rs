@@ -71,9 +71,9 @@ pub use metadata::{
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
-    AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, EpochVector, Lane, Malformed,
-    NodeId, NodeInfo, Origin, Outage, Refusal, RegionSettings, Report, Retain, SettingsRefusal, Shard,
-    ShardSet, Stamp, TopicId,
+    AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,
+    Malformed, NodeId, NodeInfo, Origin, Outage, Refusal, RegionSettings, Report, Retain, SettingsRefusal,
+    Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};

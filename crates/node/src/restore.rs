@@ -59,7 +59,7 @@ pub struct Restored {
     pub overtaken: BTreeSet<Shard>,
     /// The shards that have entries again which the old cluster had trimmed.
     pub undone_trims: BTreeSet<Shard>,
-    /// What the bucket had lost. It is empty unless that was accepted.
+    /// What the bucket had lost. It is empty unless that was accepted, for this restore or in the old cluster.
     pub losses: Vec<String>,
 }
 
@@ -132,6 +132,16 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     };
     let point = cluster.origins().zip(&cluster.regions).map(point).collect();
     let overtaken = streams.values().flat_map(|it| it.overtaken.keys().copied()).collect();
+    let accepted = streams.iter().flat_map(|(&stream, it)| {
+        let cause = "the old cluster had accepted that; readers are told \"damaged\" there";
+        it.accepted_losses().map(move |records| Lost {
+            stream,
+            records,
+            cause: cause.into(),
+            has_stand_in: false,
+        })
+    });
+    let losses = Vec::from_iter(losses.into_iter().chain(accepted));
     let (undone_trims, losses) = (plan.undone_trims().clone(), describe(&losses, plan.backup()));
     Ok(Restored {
         undone_trims,

@@ -76,7 +76,7 @@ impl Verification {
             Answer::Records(records) => {
                 records.first().map(|it| it.generation_at(index).is_some_and(|ours| ours != generation))
             }
-            Answer::Trimmed => Some(false),
+            Answer::Trimmed | Answer::Lost(_) => Some(false),
             Answer::Page(_) | Answer::Missing => {
                 // The client asks again.
                 ctx.ranges.request(

@@ -54,6 +54,7 @@ pub use format::identity::Identity;
 pub use job::{Done, Job, JobQueue, Scratch};
 pub use options::Options;
 pub use query::{Answer, Found, Query, Ticket, Want};
+pub use ranges::RangeSet;
 pub use recovery::{Recovered, RecoveredLane};
 pub use store::{BucketOutcome, HeldRange, SizeSample, Space, Store, TrimLimit};
 pub use trim::Trim;

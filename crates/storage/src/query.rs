@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Epoch, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState};
+use sennit_wire::{
+    Damage, Epoch, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState,
+};
 
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
@@ -43,6 +45,8 @@ pub enum Answer {
     Trimmed,
     /// The seek may fall in a gap, or the data proved damaged, or too many reads are in flight.
     Missing,
+    /// The seek falls among records whose loss is accepted.
+    Lost(Damage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

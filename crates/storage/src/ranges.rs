@@ -2,13 +2,32 @@
 
 use std::ops::RangeInclusive;
 
-use sennit_wire::Index;
+use sennit_wire::{Index, Wire};
 
 /// The first and last index of each range. They ascend, and no two touch.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct RangeSet(Vec<(Index, Index)>);
 
+impl FromIterator<RangeInclusive<Index>> for RangeSet {
+    fn from_iter<T: IntoIterator<Item = RangeInclusive<Index>>>(ranges: T) -> Self {
+        let mut set = Self::default();
+        ranges.into_iter().for_each(|range| set.insert(range));
+        set
+    }
+}
+
 impl RangeSet {
+    /// Ascending.
+    pub fn iter(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
+        self.0.iter().map(|(first, last)| *first..=*last)
+    }
+
+    /// The whole range that has this index.
+    pub fn range_at(&self, index: Index) -> Option<RangeInclusive<Index>> {
+        let (first, last) = self.0.get(self.0.partition_point(|(_, last)| *last < index))?;
+        (*first <= index).then_some(*first..=*last)
+    }
+
     pub fn insert(&mut self, range: RangeInclusive<Index>) {
         let (mut first, mut last) = range.into_inner();
         assert!(first <= last, "an empty range is never inserted");

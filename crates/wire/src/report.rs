@@ -138,6 +138,12 @@ pub struct BucketReport {
     /// It has read every object of the lanes that it leads within this time. None if it has yet to.
     #[wire(since = 5)]
     pub scrub_age_ms: Option<u64>,
+    /// Of the lanes that it leads: the lost records that every node of every living region has said that it lacks.
+    #[wire(since = 5)]
+    pub unrepairable: Vec<Damage>,
+    /// Of those lanes: the untrimmed records whose loss an operator has accepted.
+    #[wire(since = 5)]
+    pub accepted: Vec<Damage>,
 }
 
 /// How a bucket differs from what a lane's log accounts for.

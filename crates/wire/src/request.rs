@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    Anchor, Append, AppendId, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
+    Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
     ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
     SettingsRefusal, SharedCutoff, Stamp, Stream, StreamState, TopicId, TopicListing, Wire, WriterId,
     WriterState,
@@ -276,6 +276,10 @@ pub enum AdminCommand {
     Exclude(NodeId),
     /// Moves the whole cluster to this protocol version, for good. Every node must already be able to speak it.
     Finalize(u32),
+    /// Lets the region go on without records that its bucket has lost. It is ignored unless they are
+    /// [unrepairable](crate::BucketReport::unrepairable).
+    #[wire(since = 5)]
+    AcceptLoss(Damage),
 }
 
 /// Where a region's lanes are.

@@ -34,6 +34,7 @@
 //! | `shape`, `limits`, `workload`, `surge`, `topics`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
 //! | `policy` | A second world, in which retention changes at the worst moments |
+//! | `refill` | A second world, whose buckets lose objects for good beside retention and trims |
 //! | `restores` | A second world, whose state machines and group go through restores |
 //! | `campaign` | Many seeds on many cores |
 
@@ -47,6 +48,7 @@ mod faults;
 mod limits;
 mod liveness;
 mod policy;
+mod refill;
 mod restores;
 mod rng;
 mod run;

@@ -15,6 +15,7 @@ use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
 use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
 use crate::policy::PolicyChanges;
+use crate::refill::Refill;
 use crate::restores::Restores;
 use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
@@ -159,6 +160,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     if Restores::is_in(seed) {
         let judged = Restores::run(seed, choices);
         tally.evidence.insert((Promise::Durable, "states and groups resumed after a restore"), judged);
+    }
+    if Refill::is_in(seed) {
+        let accepted = Refill::run(seed, choices);
+        tally.evidence.insert((Promise::Durable, "losses accepted"), accepted);
     }
     if PolicyChanges::is_in(seed) {
         let kept = PolicyChanges::run(seed, choices);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Limits, Shape, World};
-use sennit_wire::{Lane, Origin, Stream};
+use sennit_wire::{Lane, Origin};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -37,39 +37,6 @@ fn open_bug_a_client_that_has_seen_a_lost_entry_is_told_though_its_newest_entry_
         world.status()
     );
     assert!(next.is_err() || on_0.contains(&deposit), "the client went on, though its deposit is gone");
-}
-
-/// East cannot trim while its bucket is empty, so central's retention gets ahead of east's. Central has all the rest.
-#[test]
-#[ignore = "open bug: BUG-335"]
-fn open_bug_an_emptied_bucket_gets_what_another_region_has_yet_to_trim() {
-    const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
-    let mut shape = Shape::plain(2);
-    (shape.storage.has_bucket, shape.storage.local_bytes) = (true, Some(0));
-    (shape.storage.retain_age, shape.tuning.upload_after) = (Some(60 * SECOND), SECOND / 10);
-    let mut world = World::healthy(shape);
-    let session = world.new_session(EAST);
-    let append = |world: &mut World, count| {
-        for _ in 0..count {
-            world.append_in_turn(session, 0, 1);
-            world.run_for(SECOND / 50);
-        }
-    };
-    let head = |world: &World| world.replicas(EAST, STREAM.lane)[0];
-    append(&mut world, 20);
-    world.run_for(45 * SECOND);
-    let first_young = world.server(head(&world)).unwrap().store().last(STREAM.lane).index + 1;
-    append(&mut world, 200);
-    world.run_for(3 * SECOND);
-    world.empty_bucket(EAST);
-    world.run_for(20 * SECOND);
-    world.mark_bucket(EAST);
-    world.run_for(25 * SECOND);
-    let lost = Vec::from_iter(world.server(head(&world)).unwrap().store().lost_in_bucket(STREAM));
-    assert!(
-        lost.iter().all(|it| *it.end() < first_young),
-        "{lost:?} are lost, and central has all from {first_young}"
-    );
 }
 
 /// A reader that has waited long in one replica's queue asks the next, and the first still sends its page.

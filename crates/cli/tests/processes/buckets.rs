@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use sennit::{Client, ClientOptions, GroupOptions, Start, Until};
@@ -98,6 +99,46 @@ async fn a_restore_says_what_is_lost_and_can_be_run_again() {
     let said = shell.run(&restore).await.succeeds();
     assert!(said.contains("east: 1 entries") && said.contains("the bucket has lost records"), "{said}");
     shell.run(&restore).await.fails(1, "there is already a cluster here");
+}
+
+/// BUG-336. The region's one disk is smaller than all that follows the lost entries, so it cannot have them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_accepted_loss_ends_no_backup() {
+    let folder = Scratch::new();
+    let (shell, bucket) = (folder.shell(), folder.shell().path("old"));
+    ["old", "new"].iter().for_each(|name| fs::create_dir(shell.path(name)).unwrap());
+    let rig = Rig::one_region(|plan| {
+        small_disks(plan);
+        (plan.nodes, plan.settings.bucket) = (1, Some(bucket.to_str().unwrap().into()));
+    })
+    .await;
+    let count = pour(&rig, EAST, DISK_BYTES / MIB + 8).await.len();
+    until_uploaded(&rig, EAST).await;
+    let (node, paths_in) =
+        (rig.nodes(EAST).remove(0), |it| fs::read_dir(it).unwrap().map(|it| it.unwrap().path()));
+    rig.kill(&node);
+    let objects = paths_in(paths_in(bucket).next().unwrap().join("1/0"));
+    let has_entries = |path: &PathBuf| path.metadata().unwrap().len() > 16 << 10;
+    fs::remove_file(objects.filter(has_entries).min().unwrap()).unwrap();
+    rig.restart(&node);
+
+    until("the loss to be named", async || {
+        let ran = rig.shell.run("admin accept-loss").await;
+        ran.status == Some(2) && ran.stdout.contains("of lane 1 from east")
+    })
+    .await;
+    until("the loss to be accepted", async || {
+        rig.shell.run("admin accept-loss --yes").await;
+        rig.shell.run("status").await.stdout.contains("lacks only the accepted losses")
+    })
+    .await;
+    until("a reader to be told", async || {
+        rig.shell.run("read --shard 1").await.stderr.contains("are damaged")
+    })
+    .await;
+    rig.kill(&node);
+    let said = shell.run("restore --from old --bucket new --dir cluster east=127.0.0.1:1").await.succeeds();
+    assert!(said.contains(&format!("east: {count} entries")) && said.contains("had accepted"), "{said}");
 }
 
 /// A region of which the folder `old` has a whole backup.

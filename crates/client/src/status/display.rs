@@ -80,8 +80,12 @@ impl Status {
                 .collect();
             writeln!(f, "  trimmed: the oldest {}", parts.join(", "))?;
         }
-        if let Some(BucketStatus { lag_ms, errors, scrub_age_ms }) = region.bucket {
-            let lag = if lag_ms == 0 { "has everything".into() } else { format!("{lag_ms} ms behind") };
+        if let Some(BucketStatus { lag_ms, errors, scrub_age_ms, has_accepted_loss }) = region.bucket {
+            let lag = match (lag_ms, has_accepted_loss) {
+                (0, false) => "has everything".into(),
+                (0, true) => "lacks only the accepted losses".into(),
+                _ => format!("{lag_ms} ms behind"),
+            };
             let scrub = match scrub_age_ms {
                 Some(age_ms) => format!("every object read in the last {} s", age_ms.div_ceil(1000)),
                 None => "not yet scrubbed whole".into(),

@@ -104,6 +104,8 @@ pub struct BucketStatus {
     pub errors: u64,
     /// Every object has been read within this time, so only a later loss can be unknown. None until each lane's present head has read all of its own.
     pub scrub_age_ms: Option<u64>,
+    /// The backup lacks records whose loss an operator has accepted. They do not count as lag, and a warning names them.
+    pub has_accepted_loss: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -279,6 +279,20 @@ impl<'a> RegionReports<'a> {
                 self.name
             ));
         }
+        if let Some(lost) = self.name_losses(buckets().flat_map(|it| &it.unrepairable)) {
+            problems.push(format!(
+                "no disk and no region has {lost}, which {0}'s bucket had, and a restore stops before them. Put their objects \
+                 back, or run `sennit admin accept-loss --region {0}`",
+                self.name
+            ));
+        }
+        let accepted = self.name_losses(buckets().flat_map(|it| &it.accepted));
+        if let Some(lost) = &accepted {
+            warnings.push(format!(
+                "{} has accepted the loss of {lost}; their readers are told \"damaged\"",
+                self.name
+            ));
+        }
         let mut mismatches = buckets().filter_map(|it| it.mismatch);
         if let Some((lane, _)) = mismatches.find(|(_, it)| *it == BucketMismatch::Foreign) {
             problems.push(format!(
@@ -318,7 +332,23 @@ impl<'a> RegionReports<'a> {
         let lag_ms = if is_known { lag_ms } else { lag_ms.max(1) };
         let ages = buckets().map(|it| it.scrub_age_ms.filter(|_| is_known)).collect::<Option<Vec<_>>>();
         let scrub_age_ms = ages.and_then(|ages| ages.into_iter().max());
-        is_used.then(|| BucketStatus { lag_ms, scrub_age_ms, errors: buckets().map(|it| it.errors).sum() })
+        let (errors, has_accepted_loss) = (buckets().map(|it| it.errors).sum(), accepted.is_some());
+        is_used.then_some(BucketStatus { lag_ms, scrub_age_ms, errors, has_accepted_loss })
+    }
+
+    /// Names the first few, if there are any.
+    fn name_losses<'b>(&self, losses: impl Iterator<Item = &'b Damage>) -> Option<String> {
+        const NAMED: usize = 4;
+        let name = |Damage { stream, first, last }: &Damage| {
+            let origin = region_name(self.cluster, stream.origin);
+            format!("records {first} to {last} of lane {} from {origin}", stream.lane)
+        };
+        let mut names = Vec::from_iter(losses.map(name));
+        if names.len() > NAMED + 1 {
+            let more = names.split_off(NAMED).len();
+            names.push(format!("and {more} more ranges"));
+        }
+        (!names.is_empty()).then(|| names.join(", "))
     }
 
     /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.

@@ -14,12 +14,12 @@ use sennit_storage::{
     Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Standing, Store, Ticket, Upload,
 };
 use sennit_wire::{
-    Epoch, Generation, Index, Lane, NodeId, Origin, Position, Stream, StreamState, Time, Wire,
+    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Stream, StreamState, Time, Wire,
 };
 
 use super::marker::is_marker_shared;
 use super::surveyor::{Surveyor, expectation};
-use super::{LaneManifest, send};
+use super::{LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
@@ -38,6 +38,8 @@ pub(super) struct Archivist {
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
+    /// The losses that an operator has accepted since the last tick.
+    pub orders: Vec<Damage>,
 }
 
 struct StreamUploads {
@@ -114,6 +116,7 @@ impl Archivist {
             generation: ctx.tip(lane).position.generation,
             streams: ctx.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
+            orders: Vec::new(),
         }
     }
 
@@ -133,7 +136,11 @@ impl Archivist {
         builder: &mut RecordBuilder,
         surveyor: &Surveyor,
     ) {
+        let orders = std::mem::take(&mut self.orders);
         for uploads in self.streams.values_mut() {
+            if may_write(ctx, log.lane) && losses::update_accepted(ctx, builder, uploads.stream, &orders) {
+                self.publisher.waiting_since[0].get_or_insert(ctx.now);
+            }
             // Records that retention takes first are never uploaded, but a restore stops at them until a manifest says so.
             let trimmed = log.state.retention.trimmed_through(uploads.stream.origin);
             let is_overtaken = trimmed
@@ -147,14 +154,14 @@ impl Archivist {
                 ctx.store.measure_archive(uploads.stream);
             }
         }
-        let ids = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::id));
+        let revisions = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::revision));
         let is_lost =
             self.publisher.written.is_some_and(|(as_of, at)| surveyor.misses_manifest(log.lane, as_of, at));
         if is_lost || !may_write(ctx, log.lane) {
             self.publisher.forget(ctx.now);
             return;
         }
-        if ids(&builder.state) == ids(&log.state) {
+        if revisions(&builder.state) == revisions(&log.state) {
             self.publisher.tick(ctx, log);
         }
     }
@@ -236,7 +243,7 @@ impl StreamUploads {
         if ctx.is_period_start(ctx.tuning.upload_after) {
             self.due_through = uploadable_epoch(ctx, stream);
         }
-        request_lost_records(ctx, stream);
+        losses::seek(ctx, stream);
         if ctx.now < self.retry_at {
             return;
         }
@@ -310,7 +317,7 @@ impl StreamUploads {
 }
 
 /// O7 and O8: whether this head may put anything in the bucket, or commit an object that is there.
-fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
+pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
     is_marker_shared(ctx) && ctx.ranges.own_verdicts.is_accounted(lane) && RangeMap::may_change_bucket(ctx)
 }
 
@@ -328,24 +335,6 @@ fn replaceable(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index
         let on_disks = parts.filter(|part| !part.is_empty()).map(|part| *part.start());
         Some(on_disks.chain(ctx.store.first_with_stand_in(stream, lost.clone())).min()?..=*lost.end())
     })
-}
-
-/// Has the oldest lost records copied to this node, unless the region has the first of them.
-fn request_lost_records(ctx: &mut NodeContext, stream: Stream) {
-    let Some(lost) = ctx.store.lost_in_bucket(stream).next() else { return };
-    let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
-    // A stream has one request at a time, and admissions must not wait for this one.
-    let is_free =
-        ctx.ranges.needed.get(&stream).is_none_or(|(it, _)| *it.end() <= ctx.store.archived(stream));
-    let has_source = ctx.remote_origins().any(|origin| ctx.regions.is_reachable(ctx.now, origin));
-    if has_source
-        && has_room
-        && is_free
-        && replaceable(ctx, stream).is_none_or(|held| held.start() > lost.start())
-    {
-        reached!("records that the bucket had lost were asked of other regions");
-        ctx.ranges.request(ctx.now, stream, lost);
-    }
 }
 
 /// The last record that is in the bucket or trimmed.

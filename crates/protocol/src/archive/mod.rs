@@ -9,9 +9,10 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O11 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O14 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
+mod losses;
 mod marker;
 pub mod restore;
 mod scrubber;
@@ -23,11 +24,11 @@ use std::ops::RangeInclusive;
 
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
-    BucketMismatch, BucketReport, ClusterId, Index, Lane, Layout, NodeId, Origin, RegionSettings, Stamp,
-    Stream, Wire,
+    BucketMismatch, BucketReport, ClusterId, Damage, Index, Lane, Layout, NodeId, Origin, RegionSettings,
+    Stamp, Stream, Wire,
 };
 
-use self::archivist::Archivist;
+use self::archivist::{Archivist, may_write};
 use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::{Scrubber, committed_losses};
 use self::surveyor::Surveyor;
@@ -107,6 +108,12 @@ impl Archiver {
         }
     }
 
+    /// Every node is given the order, and only the lane's head heeds it.
+    pub fn accept_loss(&mut self, loss: Damage) {
+        let archivist = self.archivists.get_mut(&loss.stream.lane);
+        archivist.into_iter().for_each(|archivist| archivist.orders.push(loss));
+    }
+
     pub fn handle_records(&mut self, ctx: &mut NodeContext, stream: Stream, ticket: Ticket, answer: Answer) {
         self.uploader.handle_records(ctx, stream, ticket, answer);
     }
@@ -130,7 +137,7 @@ impl Archiver {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         if !ctx.store.options().has_bucket {
             *self = Self::default();
-            (ctx.ranges.own_verdicts, ctx.ranges.verdicts) = Default::default();
+            (ctx.ranges.own_verdicts, ctx.ranges.verdicts, ctx.ranges.sought) = Default::default();
             return;
         }
         self.uploader.tick(ctx.now);
@@ -154,6 +161,7 @@ impl Archiver {
                 }
             }
         }
+        ctx.ranges.sought.retain(|stream, _| self.archivists.contains_key(&stream.lane));
         if ctx.is_period_start(EVICT_INTERVAL) {
             self.marker.tick(ctx, self.archivists.contains_key(&ctx.layout.epoch_lane()));
             self.scrubber.tick(ctx, replicas, |stream| self.archivists.contains_key(&stream.lane));
@@ -185,7 +193,21 @@ impl Archiver {
         let mismatch = ctx.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
         let mismatch = mismatch.or(ctx.ranges.own_verdicts.mismatch());
         let lag = oldest.map(|since| ctx.now - since);
+        let damage = |stream, records: RangeInclusive<Index>| Damage {
+            stream,
+            first: *records.start(),
+            last: *records.end(),
+        };
+        // A loss is named only once all of the stream's missing objects have been found, and it can be accepted.
+        let judged = led().filter(|it| self.scrubber.has_listed(ctx, *it) && may_write(ctx, it.lane));
+        let unrepairable = judged.flat_map(|stream| {
+            Vec::from_iter(losses::unrepairable(ctx, stream).iter().map(|it| damage(stream, it)))
+        });
+        let accepted =
+            led().flat_map(|stream| ctx.store.accepted_losses(stream).map(move |it| damage(stream, it)));
         BucketReport {
+            unrepairable: unrepairable.collect(),
+            accepted: accepted.collect(),
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
             lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx) || mismatch.is_some(),

@@ -14,10 +14,12 @@
 //! Each lane keeps a [`RestorePoint`] for the anchors of the records that are gone. The source is only read. See journal/112.
 //!
 //! If the bucket has lost an object, its stream can be [taken to end](Backup::end_before) there. The cut then falls
-//! earlier, exactly as if that lane's uploads had stopped.
+//! earlier, exactly as if that lane's uploads had stopped. A loss that the region had accepted is passed over instead, and is
+//! an accepted loss in the new cluster too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use sennit_storage::{
@@ -165,7 +167,7 @@ impl Backup {
     pub fn find_losses(&self, bucket: &dyn Bucket, stream: Stream) -> io::Result<Vec<Lost>> {
         let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
         let (mut next, last) = (self.trimmed(stream).position.index + 1, self.archive(stream).index());
-        let mut losses = Vec::<Lost>::new();
+        let (archive, mut losses) = (self.archive(stream), Vec::<Lost>::new());
         while next <= last {
             let mut verified = reader.verify(bucket, next..=last)?;
             // The bytes may have been damaged only on their way here.
@@ -173,7 +175,10 @@ impl Backup {
                 verified = reader.verify(bucket, next..=last)?;
             }
             next = verified.next;
-            for lost in verified.lost.into_iter().filter(|lost| !lost.has_stand_in) {
+            let unaccepted = verified.lost.iter().filter(|lost| !lost.has_stand_in).flat_map(|lost| {
+                archive.accepted().gaps(lost.records.clone()).map(|records| Lost { records, ..lost.clone() })
+            });
+            for lost in unaccepted {
                 match losses.last_mut().filter(|before| before.records.end() + 1 == *lost.records.start()) {
                     Some(before) => before.records = *before.records.start()..=*lost.records.end(),
                     None => losses.push(lost),
@@ -189,7 +194,8 @@ impl Backup {
             if !self.intact_ends.contains_key(&stream) {
                 let (reader, trimmed) =
                     (ArchiveReader::new(self.folder, stream, self.archive(stream)), self.trimmed(stream));
-                let last = records.start() - 1;
+                let accepted = self.archive(stream).accepted().range_at(records.start() - 1);
+                let last = accepted.as_ref().unwrap_or(records).start() - 1;
                 let block = if last > trimmed.position.index {
                     reader.records_from(bucket, last)?
                 } else {
@@ -202,25 +208,47 @@ impl Backup {
         Ok(())
     }
 
-    /// Gives `each` the stream's records after its trim, until that returns false.
+    /// Gives `each` the stream's records after its trim, until that returns false. With each go the records just before it
+    /// whose loss is accepted, if any. A record with no entries follows those that end the stream.
     fn scan(
         &self,
         bucket: &dyn Bucket,
         stream: Stream,
-        mut each: impl FnMut(Record) -> io::Result<bool>,
+        mut each: impl FnMut(Record, Option<RangeInclusive<u64>>) -> io::Result<bool>,
     ) -> io::Result<()> {
-        let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
+        let (archive, mut skipped) = (self.archive(stream), None::<RangeInclusive<u64>>);
+        let reader = ArchiveReader::new(self.folder, stream, archive.clone());
         let mut next = self.trimmed(stream).position.index + 1;
         let end = self.end(stream).position.index;
         while next <= end {
-            let records = reader.records_from(bucket, next)?;
+            let records = match (reader.records_from(bucket, next), archive.accepted().range_at(next)) {
+                (Err(error), Some(accepted)) => {
+                    let Some(lost) = Lost::in_error(&error) else { return Err(error) };
+                    let last = *lost.records.end().min(accepted.end());
+                    skipped = Some(skipped.map_or(next, |it| *it.start())..=last);
+                    next = last + 1;
+                    continue;
+                }
+                (records, _) => records?,
+            };
             let lacking = || io::Error::other(format!("the backup lacks record {next} of {stream:?}"));
             next = records.last().ok_or_else(lacking)?.index() + 1;
             for record in records.into_iter().take_while(|it| it.index() <= end) {
-                if !each(record)? {
+                if !each(record, skipped.take())? {
                     return Ok(());
                 }
             }
+        }
+        if skipped.is_some() {
+            let mut stream_state = self.end(stream);
+            stream_state.position.index += 1;
+            let header = Header {
+                stream,
+                stream_state,
+                previous: stream_state.position.generation,
+                ..Header::default()
+            };
+            each(Record::build(header, &[], &mut ChunksBuilder::default()), skipped)?;
         }
         Ok(())
     }
@@ -242,7 +270,16 @@ impl Backup {
             ));
         }
         let (mut cut, mut local) = (deps, closed[region]);
-        self.scan(bucket, stream, |record| {
+        let mut closed_before = self.trimmed(stream).closed;
+        self.scan(bucket, stream, |record, skipped| {
+            // The next header depends on no less than any admission that is lost.
+            let StreamState { clock, deps, closed, .. } = *record.stream_state();
+            if skipped.is_some() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
+                local = local.min(closed_before);
+                return Ok(false);
+            }
+            skipped.iter().for_each(|_| cut.merge(&deps));
+            closed_before = closed;
             for admission in admissions_in(&record) {
                 if !is_whole(&admission) {
                     local = local.min(Epoch(admission.epoch.0 - 1));
@@ -367,7 +404,17 @@ impl Restore {
         let (cutoffs, mut overtaken) =
             (self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin), BTreeMap::new());
         let mut point = RestorePoint { cut, kept: last.position, ..RestorePoint::default() };
-        self.backup.scan(source, stream, |record| {
+        self.backup.scan(source, stream, |record, skipped| {
+            if let Some(skipped) = skipped {
+                if copier.last.closed >= cut {
+                    return Ok(false);
+                }
+                next = skipped.end() + 1;
+                let old = self.backup.archive(stream);
+                let end = ArchiveReader::new(self.backup.folder, stream, old.clone())
+                    .bound_of_lost(source, next - 1)?;
+                copier.skip(skipped, &old, end.unwrap_or(*record.stream_state()))?;
+            }
             // A bundle may begin in the object before, and have tombstones for entries that that one has.
             let record = record.tail_from(next).expect("a scan goes forward");
             for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
@@ -390,7 +437,7 @@ impl Restore {
             copier.add(if is_cut { self.cut_down(&record, &copier.last) } else { record })?;
             Ok(true)
         })?;
-        progress(self.backup.end(stream).position.index + 1 - next);
+        progress((self.backup.end(stream).position.index + 1).saturating_sub(next));
         copier.finish(stream, self.points_with(stream, point), overtaken)
     }
 
@@ -563,6 +610,11 @@ impl Restore {
 }
 
 impl RestoredStream {
+    /// The records whose loss the old cluster had accepted.
+    pub fn accepted_losses(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.archive.accepted().iter()
+    }
+
     /// How many entries it has had, with any that were trimmed.
     pub fn entries(&self) -> u64 {
         self.last.stream_state().entries
@@ -591,6 +643,19 @@ impl Copier<'_> {
         self.waiting_bytes += record.bytes().len() as u64;
         self.waiting.push(record);
         if self.waiting_bytes >= MAX_OBJECT_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    /// Leaves room for lost records. Any shard of the old archive may have had entries there, up to `end`.
+    fn skip(&mut self, lost: RangeInclusive<u64>, old: &Archive, end: StreamState) -> io::Result<()> {
+        self.flush()?;
+        self.last.position.index += lost.end() + 1 - lost.start();
+        let newest = || old.newest_entries().map(|(shard, stamp)| (shard, stamp.min(end.clock)));
+        self.archive.skip(self.first..=self.last.position.index, end, newest());
+        for (shard, stamp) in newest().filter(|(shard, _)| !shard.is_reserved()) {
+            self.newest.entry(shard).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        }
+        self.first = self.last.position.index + 1;
+        Ok(())
     }
 
     fn follow(&mut self, record: &Record) {

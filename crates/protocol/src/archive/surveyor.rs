@@ -69,7 +69,8 @@ pub(super) fn expectation(ctx: &NodeContext, log: &Log) -> Expectation {
     let (history, tip) = (state.generation_history.clone(), ctx.tip(lane).position);
     let latest = state.archives.iter().filter_map(|(&origin, archive)| {
         let object = archive.latest().filter(|it| it.last() > state.retention.trimmed_through(origin))?;
-        Some((Stream { lane, origin }, *object))
+        let is_accepted = archive.accepted().overlaps(object.first..=object.last());
+        (!is_accepted).then_some((Stream { lane, origin }, *object))
     });
     Expectation {
         lane,

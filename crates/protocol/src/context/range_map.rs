@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Archive, HeldRange};
+use sennit_storage::{Archive, HeldRange, RangeSet, Trim};
 use sennit_wire::{
     Damage, Epoch, EpochVector, Index, InventoryVersion, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState,
     Time,
@@ -27,6 +27,8 @@ pub(crate) struct RangeMap {
     pub released_suspect: BTreeSet<Stream>,
     /// Records that this node needs for its own work, and when it last did.
     pub needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
+    /// O6: for each stream that this node leads, the records that it seeks in other regions for its bucket.
+    pub sought: BTreeMap<Stream, Sought>,
     /// Which lanes this node has found to account for its bucket.
     pub own_verdicts: Verdicts,
     /// The last that it has heard of each lane, from any node that sees the same bucket.
@@ -35,6 +37,16 @@ pub(crate) struct RangeMap {
     pub eviction_pause: u64,
     /// When that head ends its pause.
     pub pauses_eviction_until: Time,
+}
+
+/// Records that the bucket has lost, and that no disk of the region has.
+#[derive(Default)]
+pub(crate) struct Sought {
+    pub records: RangeSet,
+    /// Those that every node of every other living region has said that it lacks.
+    pub nowhere: RangeSet,
+    /// Another region's trim of the oldest of them.
+    pub trim: Option<Trim>,
 }
 
 pub(crate) struct NodeInventory {
@@ -114,7 +126,7 @@ impl RangeMap {
 
     /// Whether some node has a newer archive of the stream than this one.
     pub fn has_newer_archive(ctx: &NodeContext, stream: Stream) -> bool {
-        let own = ctx.store.archive(stream).map_or(0, Archive::version);
+        let own = ctx.store.archive(stream).map_or(0, Archive::revision);
         Self::current_holdings(ctx, stream).any(|holding| holding.archive_version > own)
     }
 
@@ -249,6 +261,17 @@ impl RangeMap {
             (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
             (None, holders) => ReadAnswer::HeldBy(holders),
         }
+    }
+
+    pub fn is_sought(&self, stream: Stream, index: Index) -> bool {
+        self.sought.get(&stream).is_some_and(|it| it.records.range_at(index).is_some())
+    }
+
+    /// Whether every node has said what it holds, and knows that to be right or wrong.
+    pub fn knows_all_holders(ctx: &NodeContext, stream: Stream) -> bool {
+        let mut ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
+        ctx.map.present_nodes().all(|node| Self::live(ctx).any(|(live, _)| live == node))
+            && ranges.all(|(_, state)| *state != RangeState::Unverified)
     }
 
     /// Whether some of the stream has been [requested](Self::request) lately.

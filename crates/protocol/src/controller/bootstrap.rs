@@ -75,6 +75,7 @@ impl PendingCommands {
             AdminCommand::Drain(_)
             | AdminCommand::Overrule(_)
             | AdminCommand::Retire(_)
+            | AdminCommand::AcceptLoss(_)
             | AdminCommand::Finalize(_) => {}
         }
     }

@@ -171,6 +171,7 @@ impl Planner {
                 AdminCommand::Forget(_)
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found
+                | AdminCommand::AcceptLoss(_)
                 | AdminCommand::Finalize(_) => {}
             }
         }

@@ -105,8 +105,8 @@ impl Provenance {
         let Claim { origin, position, .. } = claim;
         let generation = match answer {
             Answer::Records(records) => records.first().and_then(|it| it.generation_at(position.index)),
-            // Every region had admitted it before it was trimmed.
-            Answer::Trimmed => Some(position.generation),
+            // Every region had admitted it before it was trimmed, and no region has a record whose loss is accepted.
+            Answer::Trimmed | Answer::Lost(_) => Some(position.generation),
             Answer::Page(_) | Answer::Missing => {
                 let stream = Stream { lane: ctx.layout.epoch_lane(), origin };
                 return ctx.ranges.request(ctx.now, stream, position.index..=position.index);

@@ -79,7 +79,7 @@ fn holding(
         cutoffs: ctx.store.cutoffs(stream).version,
         may_leap,
         archived,
-        archive_version: ctx.store.archive(stream).map_or(0, Archive::version),
+        archive_version: ctx.store.archive(stream).map_or(0, Archive::revision),
         evicted: ctx.store.evicted(stream).map(RangeInclusive::into_inner).collect(),
         lost_in_bucket: ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner).collect(),
         landmarks,

@@ -244,9 +244,14 @@ impl HistoryKeeper {
         }
         let needed =
             ctx.ranges.needed.iter().map(|(stream, (indexes, _))| Repair::requested(*stream, indexes));
+        let sought =
+            ctx.ranges.sought.iter().flat_map(|(stream, it)| {
+                it.records.iter().map(|indexes| Repair::requested(*stream, &indexes))
+            });
         let is_confirmed =
             |repair: &Repair| self.earlier_repairs.iter().any(|earlier| earlier.overlaps(repair));
-        self.repairs = needed.chain(self.plan.repairs.iter().copied().filter(is_confirmed)).collect();
+        self.repairs =
+            needed.chain(sought).chain(self.plan.repairs.iter().copied().filter(is_confirmed)).collect();
     }
 
     fn begin_merges(&mut self, ctx: &mut NodeContext) {

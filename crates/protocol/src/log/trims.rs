@@ -61,7 +61,9 @@ pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archi
     for origin in ctx.cluster.origins() {
         let (stream, none) = (Stream { lane, origin }, Archive::default());
         let archive = archives.get(&origin).unwrap_or(&none);
-        if ctx.store.archive(stream).map_or(0, Archive::id) != archive.id() {
+        if ctx.store.archive(stream).map_or((0, 0), |it| (it.id(), it.revision()))
+            != (archive.id(), archive.revision())
+        {
             ctx.store.set_archive(ctx.region_uuid(), stream, archive);
         }
     }

@@ -129,8 +129,17 @@ pub(crate) enum FeedStatus {
         first: Index,
         last: Index,
     },
-    /// The source's lane trimmed the records before the receiver's region joined the cluster.
+    /// The source's lane trimmed the records before the receiver's region joined the cluster. For requested history,
+    /// at any time.
     Trimmed(TrimPoint),
+    /// For history: these records are not on the source's disk, though its region may have uploaded them. Either the bucket has
+    /// lost them, or they are another node's to send. Neither is a loss for a reader (O4).
+    #[wire(since = 5)]
+    Evicted {
+        first: Index,
+        last: Index,
+        is_lost: bool,
+    },
 }
 
 /// What the receiver's [scheduler](crate::scheduler) needs to know of some records.

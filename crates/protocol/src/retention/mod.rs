@@ -151,6 +151,11 @@ impl Trimmer {
             topics.commit(ctx, builder, &expired.default, &expired.shipped);
         }
         self.request_trim_scans(ctx, log);
+        for origin in ctx.cluster.origins() {
+            if let Some(trim) = trim_of_lost_records(ctx, Stream { lane: self.lane, origin }) {
+                self.handle_trim_scanned(ctx, builder, origin, trim);
+            }
+        }
     }
 
     /// Forgets the horizons of other settings, so that a longer retention keeps all that has yet to be trimmed.
@@ -231,7 +236,16 @@ impl Trimmer {
         // T9: the scan was asked for earlier, perhaps by another head or under another policy.
         let (StreamState { clock, newest_entry, deps, .. }, limit) =
             (trim.through, self.trim_limit(ctx, origin));
-        if clock.min(Stamp::end_of(newest_entry)) > limit.0 || limit.1.is_some_and(|it| !it.covers(&deps)) {
+        let stream = Stream { lane: self.lane, origin };
+        let before = ctx.store.trim(stream).through;
+        // Another region's lost records hold nothing to keep if they have no entries.
+        let is_empty = origin != ctx.origin
+            && ctx.ranges.is_sought(stream, trim.index())
+            && newest_entry == before.newest_entry
+            && newest_entry <= before.closed;
+        if (clock.min(Stamp::end_of(newest_entry)) > limit.0 && !is_empty)
+            || limit.1.is_some_and(|it| !it.covers(&deps))
+        {
             return;
         }
         let regions = ctx.cluster.regions.len() as u8;
@@ -398,6 +412,18 @@ impl Trimmer {
             }
         }
     }
+}
+
+/// Lost records cannot be scanned. But a trim says the same of a stream in any region, so another's will do once it is due here.
+fn trim_of_lost_records(ctx: &NodeContext, stream: Stream) -> Option<Trim> {
+    let (sought, present) = (ctx.ranges.sought.get(&stream)?, ctx.store.trim(stream));
+    let (trim, lost) = (sought.trim.as_ref()?, sought.records.range_at(present.index() + 1)?);
+    // T7: some region may have yet to get the records that follow the last entry.
+    if trim.index() <= *lost.end() || trim.through.closed < RemoteRegions::shipped(ctx)[stream.origin] {
+        return Some(trim.clone());
+    }
+    let archive = ctx.store.archive(stream).filter(|archive| archive.index() == *lost.end())?;
+    Some(archive.trim_all(present.clone()))
 }
 
 /// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new

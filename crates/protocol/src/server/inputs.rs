@@ -2,8 +2,8 @@
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
-    Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request, Response, Routes,
-    Stamp,
+    AdminCommand, Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
+    Response, Routes, Stamp,
 };
 
 use super::{Lifecycle, Server, led_epoch_lane};
@@ -302,7 +302,10 @@ impl Server {
             }
             Request::Cancel { cursor, lane } => self.reads.cancel(from, lane, cursor),
             Request::Admin { id, command } => {
-                self.controller.handle_command(ctx, command);
+                match command {
+                    AdminCommand::AcceptLoss(loss) => self.archiver.accept_loss(loss),
+                    _ => self.controller.handle_command(ctx, command),
+                }
                 ctx.respond(from, Response::AdminAck { id });
             }
         }

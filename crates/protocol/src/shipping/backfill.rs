@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use sennit_wire::{Damage, Index, Lane, Record, Stamp, Stream, StreamState, Time};
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
+use super::refill::Refill;
 use super::source_log::SourceLog;
 use super::tombstones::foreign_tombstones;
 use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
@@ -29,6 +30,7 @@ pub(super) struct Backfill {
     /// Whether it has had its one go at the part that exists in no other region.
     tried_unshipped: bool,
     damage: DamageDetector,
+    refill: Refill,
     source_log: SourceLog,
 }
 
@@ -41,6 +43,7 @@ impl Backfill {
         if let Some(receiver) =
             self.receiver.take_if(|receiver| receiver.fault.is_some() && !receiver.is_ready())
         {
+            self.refill.handle_failure(ctx, &receiver, false);
             self.fail(ctx.now, &receiver);
         }
         if self.receiver.take_if(|receiver| receiver.next > receiver.until).is_some() {
@@ -80,7 +83,12 @@ impl Backfill {
         let is_awaited = |it: &Repair| it.is_requested && !lacking(ctx, it).is_empty();
         let earlier =
             std::mem::replace(&mut self.requests, repairs.iter().copied().filter(is_awaited).collect());
-        if self.requests.iter().any(|request| !earlier.contains(request)) {
+        // What is sought for the bucket shrinks as it arrives.
+        let is_known = |it: &Repair| match ctx.ranges.is_sought(it.stream, it.first) {
+            true => earlier.iter().any(|before| before.overlaps(it)),
+            false => earlier.contains(it),
+        };
+        if !self.requests.iter().all(is_known) {
             self.receiver = None;
             self.turn %= all_sources(ctx).len().max(1);
         }
@@ -98,6 +106,7 @@ impl Backfill {
         let mut gaps: Vec<_> = repairs.iter().flat_map(|repair| lacking(ctx, repair)).collect();
         let everyone = all_sources(ctx);
         self.damage.judge(ctx, log.lane, &everyone, &mut gaps);
+        self.refill.judge(ctx, log.lane, &everyone, &mut gaps);
         if gaps.is_empty() || everyone.is_empty() {
             return;
         }
@@ -171,10 +180,14 @@ impl Backfill {
             };
             // Another region's tombstones will do only once no node of any region has the entries.
             let first = record.first_index().max(wanted);
-            if is_incomplete(&record) && damage_at(ctx, stream, first).is_none() {
+            if is_incomplete(&record)
+                && damage_at(ctx, stream, first).is_none()
+                && !self.refill.takes(ctx, receiver.source.0, &record, first)
+            {
                 reached!("a repair passed over records that another region had trimmed");
                 let mut receiver = self.receiver.take().expect("it has just given records");
                 (receiver.next, receiver.lacks) = (first, Some(first..=receiver.until.max(first)));
+                self.refill.handle_failure(ctx, &receiver, true);
                 self.fail(ctx.now, &receiver);
                 return bytes;
             }

@@ -17,6 +17,7 @@ mod detour;
 mod mirror;
 mod mirrors;
 mod receiver;
+mod refill;
 mod sender;
 mod source_log;
 mod source_probe;

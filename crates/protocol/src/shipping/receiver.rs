@@ -73,6 +73,8 @@ pub(super) struct MirrorReceiver {
     pub fault: Option<SourceFault>,
     /// The records that the source has said that it does not have.
     pub lacks: Option<RangeInclusive<Index>>,
+    /// The same for those that its region has uploaded, and whether its bucket has lost them.
+    pub evicted: Option<(RangeInclusive<Index>, bool)>,
     pub is_requested: bool,
     /// As in [`Pull`].
     pub restore_points: Option<u64>,
@@ -115,6 +117,7 @@ impl MirrorReceiver {
             advanced: ctx.now,
             fault: None,
             lacks: None,
+            evicted: None,
             is_requested: false,
             restore_points: None,
             after,
@@ -275,7 +278,13 @@ impl MirrorReceiver {
             FeedStatus::Lacks { first, last } => {
                 (self.fault, self.lacks) = (Some(SourceFault::Missing), Some(first..=last))
             }
-            FeedStatus::Trimmed(trim) => self.fault = Some(SourceFault::Trimmed(Box::new(trim))),
+            FeedStatus::Evicted { first, last, is_lost } => {
+                (self.fault, self.evicted) = (Some(SourceFault::Missing), Some((first..=last, is_lost)))
+            }
+            FeedStatus::Trimmed(point) => {
+                self.lacks = Some(0..=point.trim.index());
+                self.fault = Some(SourceFault::Trimmed(Box::new(point)));
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! is backlog, which goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
@@ -15,6 +16,7 @@ use crate::history::doubtful_end;
 use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
 use crate::replica::Replica;
 use crate::scheduler::{Background, TokenBucket};
+use crate::state::TrimPoint;
 use crate::timeouts::{FETCH_NEARBY_TIMEOUT, OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT};
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
@@ -170,7 +172,15 @@ impl MirrorSenders {
         let is_last_resort = pull.feed.is_backfill && pull.region == ctx.origin;
         if !is_last_resort && (!replica.is_verified(ctx) || doubtful_end(ctx, pull.feed.stream).is_some()) {
             self.0.remove(&key);
-            return send_status(ctx, key, pull.region, feed_id, FeedStatus::Missing);
+            // A node that has long left the lane is never verified again, but it can say what is not on its disk.
+            let gap = gap_at(&ctx.store, pull.feed.stream, pull.from)
+                .filter(|_| pull.is_requested && ctx.version() >= 5);
+            let status = gap.map_or(FeedStatus::Missing, |gap| FeedStatus::Evicted {
+                first: pull.from,
+                last: *gap.end(),
+                is_lost: false,
+            });
+            return send_status(ctx, key, pull.region, feed_id, status);
         }
         if self.0.get(&key).is_none_or(|sender| sender.feed_id != feed_id) {
             assert!(
@@ -392,8 +402,17 @@ impl MirrorSender {
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
+                let is_for_bucket =
+                    self.kind == Background::CatchUp && self.region != ctx.origin && ctx.version() >= 5;
                 let status = match feed.is_backfill {
+                    true if first <= trimmed && is_for_bucket => FeedStatus::Trimmed(TrimPoint {
+                        trim: ctx.store.trim(feed.stream).clone(),
+                        regions: 0,
+                    }),
                     true if first <= trimmed => FeedStatus::Lacks { first, last: trimmed },
+                    true if first <= ctx.store.archived(feed.stream) && is_for_bucket => {
+                        describe_evicted(ctx, feed.stream, first)
+                    }
                     true => describe_missing(&ctx.store, feed.stream, first),
                     false if answer == Answer::Trimmed => FeedStatus::Missing,
                     false => {
@@ -499,12 +518,32 @@ impl MirrorSender {
     }
 }
 
-fn describe_missing(store: &Store, stream: Stream, first: Index) -> FeedStatus {
+fn gap_at(store: &Store, stream: Stream, index: Index) -> Option<RangeInclusive<Index>> {
     let beyond_tip = store.tip(stream).position.index + 1..=Index::MAX;
-    let gap = store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
+    store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&index))
+}
+
+fn describe_missing(store: &Store, stream: Stream, first: Index) -> FeedStatus {
+    let gap = gap_at(store, stream, first);
     // O4: a bucket that does not answer has lost nothing.
     gap.filter(|_| first > store.archived(stream))
         .map_or(FeedStatus::Missing, |gap| FeedStatus::Lacks { first, last: *gap.end() })
+}
+
+fn describe_evicted(ctx: &NodeContext, stream: Stream, first: Index) -> FeedStatus {
+    let Some(gap) = gap_at(&ctx.store, stream, first) else {
+        return FeedStatus::Missing;
+    };
+    let has_stand_in = ctx.store.first_with_stand_in(stream, first..=first).is_some();
+    let mut lost =
+        ctx.store.lost_in_bucket(stream).filter(|_| !has_stand_in).chain(ctx.store.accepted_losses(stream));
+    if !RangeMap::is_only_archived(ctx, stream, &Seek { from: first, ..Seek::default() }) {
+        FeedStatus::Evicted { first, last: *gap.end(), is_lost: false }
+    } else if let Some(lost) = lost.find(|lost| lost.contains(&first)) {
+        FeedStatus::Evicted { first, last: *gap.end().min(lost.end()), is_lost: true }
+    } else {
+        FeedStatus::Missing
+    }
 }
 
 pub(super) fn size(records: &[Record]) -> u64 {

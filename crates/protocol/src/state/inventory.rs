@@ -57,7 +57,7 @@ pub(crate) struct Holding {
     pub may_leap: bool,
     /// How far it knows the stream to be in the bucket.
     pub archived: Index,
-    /// The version of that archive.
+    /// The revision of that archive.
     pub archive_version: u64,
     /// The first and last of the records that it gave up after seeing them in the bucket. That stands for its copy.
     pub evicted: Vec<(Index, Index)>,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_storage::{Archive, Upload};
+use sennit_storage::{Archive, RangeSet, Upload};
 use sennit_wire::{
     Append, Decoder, Index, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings,
     RegionUuid, Stamp, TopicId, Wire,
@@ -83,6 +83,9 @@ pub(crate) enum Change {
     LostInBucket(Origin, Vec<(Index, Index)>),
     #[wire(since = 5)]
     BucketIsNew(bool),
+    /// All the records of this origin's stream whose loss is accepted.
+    #[wire(since = 5)]
+    AcceptedLosses(Origin, RangeSet),
 }
 
 impl Change {
@@ -136,6 +139,9 @@ impl LaneState {
             }
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
+            Change::AcceptedLosses(origin, records) => {
+                self.archives.entry(origin).or_default().set_accepted(records)
+            }
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
             Change::Tags(change) => self.tags.apply(change),

@@ -45,6 +45,7 @@ pub use self::reader::{ArchiveReader, Lost, Verified};
 pub use self::standing::{Expectation, Standing};
 pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Section;
+use crate::{RangeSet, Trim};
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -59,6 +60,15 @@ pub struct Archive {
     version: u64,
     /// The id of the last of those.
     id: u64,
+    /// O14: the records that an operator has accepted to be lost.
+    #[wire(since = 5)]
+    accepted: RangeSet,
+    /// How often those have changed.
+    #[wire(since = 5)]
+    acceptances: u64,
+    /// After a restore, no object names those that were lost. This has how they ended, so that a seek can pass them.
+    #[wire(since = 5)]
+    skipped_ends: Vec<StreamState>,
 }
 
 /// Each shard's newest entry, in an archive or in some first objects of one.
@@ -132,6 +142,46 @@ impl Archive {
         self.version
     }
 
+    /// It rises with any change.
+    pub fn revision(&self) -> u64 {
+        self.version + self.acceptances
+    }
+
+    /// The records whose loss is accepted. Some may have been trimmed since.
+    pub fn accepted(&self) -> &RangeSet {
+        &self.accepted
+    }
+
+    pub fn set_accepted(&mut self, records: RangeSet) {
+        (self.accepted, self.acceptances) = (records, self.acceptances + 1);
+    }
+
+    /// For a restore: goes on without some records, which came to no more than `end`. They may have had entries up to
+    /// `newest`, and readers must not pass over them for want of their shards.
+    pub fn skip(
+        &mut self,
+        records: RangeInclusive<Index>,
+        mut end: StreamState,
+        newest: impl Iterator<Item = (Shard, Stamp)>,
+    ) {
+        end.position.index = *records.end();
+        self.skipped_ends.push(end);
+        self.accepted.insert(records);
+        newest.for_each(|(shard, stamp)| self.newest.raise(shard, stamp));
+    }
+
+    /// Extends a trim to the archive's end, which takes reading no object.
+    pub fn trim_all(&self, mut trim: Trim) -> Trim {
+        (trim.through, trim.open_reservations) = (self.end(), None);
+        self.newest_entries().for_each(|(shard, stamp)| trim.account_for(shard, stamp));
+        trim
+    }
+
+    /// Each shard's newest entry.
+    pub fn newest_entries(&self) -> impl Iterator<Item = (Shard, Stamp)> {
+        self.newest.0.iter().map(|(shard, stamp)| (*shard, *stamp))
+    }
+
     /// The object that it took last.
     pub fn latest(&self) -> Option<&Object> {
         self.roots.iter().find(|root| root.id == self.id)
@@ -165,6 +215,8 @@ impl Archive {
     /// Forgets what it needs only for the records up to this one.
     pub fn forget_through(&mut self, trimmed: Index) {
         self.ends.retain(|_, last| *last > trimmed);
+        self.accepted.remove(0..=trimmed);
+        self.skipped_ends.retain(|end| end.position.index > trimmed);
     }
 
     /// Whether an object is of this archive's log, as every one is that it has ever taken.

@@ -131,7 +131,10 @@ impl ArchiveReader {
             let Some(from) = Lost::in_error(&error).map(|lost| *lost.records.start()) else {
                 return Err(error);
             };
-            let Some(stand_in) = self.stand_in(bucket, &self.list(bucket)?, from)? else { return Err(error) };
+            let Some(stand_in) = self.stand_in(bucket, &self.list(bucket)?, from)? else {
+                query.seek.from = self.after_accepted(bucket, &query.seek, from)?.ok_or(error)?;
+                continue;
+            };
             if query.seek.is_reached_by(&stand_in.end) {
                 query.seek.from = from;
                 let archive = Arc::new(Archive { roots: vec![stand_in], ..Archive::default() });
@@ -139,6 +142,23 @@ impl ArchiveReader {
             }
             query.seek.from = stand_in.last() + 1;
         }
+    }
+
+    /// The record after an accepted loss, if the seek is known to lie beyond that.
+    fn after_accepted(&self, bucket: &dyn Bucket, seek: &Seek, lost: Index) -> io::Result<Option<Index>> {
+        let Some(last) = self.archive.accepted.range_at(lost).map(|it| *it.end()) else { return Ok(None) };
+        Ok(self.bound_of_lost(bucket, last)?.filter(|bound| !seek.is_reached_by(bound)).map(|_| last + 1))
+    }
+
+    /// The stream as of the last of some lost records if anything says that, or else as of the next record.
+    pub fn bound_of_lost(&self, bucket: &dyn Bucket, last: Index) -> io::Result<Option<StreamState>> {
+        let named = self.find(bucket, last + 1)?.passed.last().map(|object| object.end);
+        let mut ends = self.archive.skipped_ends.iter().copied().chain(named);
+        if let Some(end) = ends.find(|end| end.position.index == last) {
+            return Ok(Some(end));
+        }
+        let next = unless_lost(self.records_from(bucket, last + 1))?.unwrap_or_default();
+        Ok(next.first().map(|record| *record.stream_state()))
     }
 
     fn answer_from_tree(&self, bucket: &dyn Bucket, mut query: Query) -> io::Result<Answer> {
@@ -228,8 +248,9 @@ impl ArchiveReader {
                 Some(directory) if stops_at(&next, &directory) => return Ok(place),
                 Some(directory) => directory.earlier.clone(),
                 None => {
-                    place.has_listed = true;
-                    self.list_earlier(bucket, &next)?
+                    let (earlier, is_certain) = self.list_earlier(bucket, &next)?;
+                    place.has_listed |= !is_certain;
+                    earlier
                 }
             };
         }
@@ -237,13 +258,20 @@ impl ArchiveReader {
     }
 
     /// In place of the list in a lost directory: the newest intact object before the lost one, and all that it names.
-    fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<Vec<Object>> {
+    ///
+    /// Also says whether that object is as good as named. The lane committed some object that ends just before the lost
+    /// one, so the only one that does is it, unless the bucket has lost that too.
+    fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<(Vec<Object>, bool)> {
         reached!("the objects before a lost one were found by listing");
         let names = bucket.list(&self.folder.of_stream(self.stream), &sortable(lost.first))?;
         let Some((object, directory)) = self.first_intact(bucket, names.iter().rev())? else {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), false));
         };
-        Ok(directory.earlier.into_iter().filter(|it| it.last() < object.first).chain([object]).collect())
+        let adjoining = names.iter().filter(|name| name.starts_with(&sortable(lost.first - 1)));
+        let is_certain =
+            object.last() + 1 == lost.first && adjoining.count() == 1 && !directory.is_replacement;
+        let earlier = directory.earlier.into_iter().filter(|it| it.last() < object.first);
+        Ok((earlier.chain([object]).collect(), is_certain))
     }
 
     /// The names of the stream's objects, as far as the archive goes.

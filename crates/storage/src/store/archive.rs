@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream};
+use sennit_wire::{BucketReport, Damage, Index, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream};
 
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
@@ -59,6 +59,8 @@ struct Archived {
     lost: RangeSet,
     /// Those of them that it last found a stand-in for. It may also have records that are no longer lost.
     stand_ins: RangeSet,
+    /// The records whose loss is accepted, and that it has read after all.
+    recovered: RangeSet,
     /// The records of the last replacement. A job with an earlier ticket does not know of it, and may call them lost.
     replaced: Option<(Ticket, RangeInclusive<Index>)>,
     /// The records that it has read in order to evict them, and when it last read any.
@@ -126,7 +128,14 @@ impl Store {
         if archive.index() < known.archive.index() {
             *known = Archived::default();
         }
-        if let Some(replacement) = archive.latest().filter(|latest| latest.first <= known.archive.index()) {
+        if archive.accepted() != known.archive.accepted() {
+            // What is no longer accepted is lost until it has been looked for again.
+            known.archive.accepted().iter().for_each(|records| known.lost.insert(records));
+            archive.accepted().iter().for_each(|records| known.lost.remove(records));
+            known.recovered = RangeSet::default();
+        }
+        let is_new = archive.id() != known.archive.id();
+        if let Some(replacement) = archive.latest().filter(|it| is_new && it.first <= known.archive.index()) {
             known.lost.remove(replacement.first..=replacement.last());
             known.replaced = Some((now, replacement.first..=replacement.last()));
         }
@@ -283,6 +292,22 @@ impl Store {
         self.archives.streams.get(&stream).into_iter().flat_map(move |it| it.lost.within(untrimmed.clone()))
     }
 
+    /// The untrimmed records whose loss is accepted, ascending. They are not among [`Self::lost_in_bucket`].
+    pub fn accepted_losses(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
+        let untrimmed = self.trim(stream).index() + 1..=Index::MAX;
+        self.archive(stream).into_iter().flat_map(move |it| it.accepted().within(untrimmed.clone()))
+    }
+
+    /// Those of them that this node has since found in the bucket.
+    pub fn recovered_losses(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
+        self.archives.streams.get(&stream).into_iter().flat_map(|it| it.recovered.iter())
+    }
+
+    /// The records that can be read from some other object than their own.
+    pub fn stand_ins(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
+        self.archives.streams.get(&stream).into_iter().flat_map(|it| it.stand_ins.iter())
+    }
+
     /// The first of these lost records that can still be read from some other object.
     pub fn first_with_stand_in(&self, stream: Stream, lost: RangeInclusive<Index>) -> Option<Index> {
         Some(*self.archives.streams.get(&stream)?.stand_ins.within(lost).next()?.start())
@@ -437,6 +462,10 @@ impl Store {
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
             (_, Ok(Product::Unlisted(records))) => BucketOutcome::Unlisted(records),
             (_, Ok(_)) => BucketOutcome::Succeeded,
+            (Purpose::Read(..), Err(error)) if self.accepted_in(&error).is_some() => {
+                BucketOutcome::Answer(Answer::Lost(self.accepted_in(&error)?))
+            }
+            (Purpose::TrimScan(_), Err(error)) if self.accepted_in(&error).is_some() => return None,
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);
                 Lost::in_error(&error).into_iter().for_each(|lost| self.record_loss(ticket, lost));
@@ -455,6 +484,14 @@ impl Store {
         Some((ticket, outcome))
     }
 
+    /// The accepted loss that this error is about, if it is about one.
+    fn accepted_in(&self, error: &std::io::Error) -> Option<Damage> {
+        let &Lost { stream, ref records, .. } = Lost::in_error(error)?;
+        let (first, last) =
+            self.accepted_losses(stream).find(|it| it.contains(records.start()))?.into_inner();
+        Some(Damage { stream, first, last })
+    }
+
     /// The region's settings name another bucket, in which this node has found nothing yet.
     pub(super) fn forget_bucket(&mut self) {
         self.archives.moved_at = Some(self.new_ticket());
@@ -467,13 +504,17 @@ impl Store {
             tracing::info!(?marker, "looked for the region's identity in the bucket");
         }
         for known in self.archives.streams.values_mut().filter(|_| marker.is_missing()) {
-            (known.lost, known.seen) = Default::default();
+            (known.lost, known.seen, known.recovered) = Default::default();
         }
     }
 
     fn handle_verified(&mut self, stream: Stream, ticket: Ticket, verified: &Verified) {
         let Some(known) = self.archives.streams.get_mut(&stream) else { return };
         verified.intact.iter().for_each(|records| known.lost.remove(records.clone()));
+        let stand_ins = verified.lost.iter().filter(|it| it.has_stand_in).map(|it| &it.records);
+        let readable = verified.intact.iter().chain(stand_ins);
+        let recovered = readable.flat_map(|records| known.archive.accepted().within(records.clone()));
+        recovered.for_each(|records| known.recovered.insert(records));
         verified.lost.iter().for_each(|lost| self.record_loss(ticket, lost));
     }
 
@@ -495,11 +536,15 @@ impl Store {
     fn record_loss(&mut self, ticket: Ticket, lost: &Lost) {
         let is_trimmed = *lost.records.end() <= self.trim(lost.stream).index();
         let Some(known) = self.archives.streams.get_mut(&lost.stream).filter(|_| !is_trimmed) else { return };
+        let unaccepted = Vec::from_iter(known.archive.accepted().gaps(lost.records.clone()));
+        if unaccepted.is_empty() {
+            return;
+        }
         reached!("the bucket was found to have lost an object");
-        if known.lost.gaps(lost.records.clone()).next().is_some() {
+        if unaccepted.iter().any(|records| known.lost.gaps(records.clone()).next().is_some()) {
             tracing::error!(%lost, "the bucket has lost an object");
         }
-        known.lost.insert(lost.records.clone());
+        unaccepted.into_iter().for_each(|records| known.lost.insert(records));
         known.stand_ins.remove(lost.records.clone());
         if lost.has_stand_in {
             known.stand_ins.insert(lost.records.clone());

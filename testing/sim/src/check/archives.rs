@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_protocol::restore::Backup;
-use sennit_storage::{Archive, ArchiveReader, Bucket, MemoryBucket, RegionFolder};
+use sennit_storage::{Archive, ArchiveReader, Bucket, Lost, MemoryBucket, RegionFolder};
 use sennit_wire::{
     BucketMismatch, ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream, Time,
 };
@@ -299,7 +299,8 @@ pub fn obstacle(world: &World) -> Option<String> {
     })
 }
 
-/// O6: the first records that a lane of the region has committed to the bucket, and that are not there intact.
+/// O6: the first records that a lane of the region has committed to the bucket, and that are not there intact,
+/// but for those whose loss an operator has accepted.
 pub fn unrepaired(world: &World, region: Origin) -> Option<String> {
     streams(world).find_map(|stream| {
         let store = world.server(world.replicas(region, stream.lane)[0])?.store();
@@ -307,7 +308,12 @@ pub fn unrepaired(world: &World, region: Origin) -> Option<String> {
         let mut next = store.trim(stream).index() + 1;
         while next <= store.archived(stream) {
             let verified = reader.verify(world.bucket(), next..=Index::MAX).expect("it does not fail");
-            if let Some(lost) = verified.lost.first() {
+            let is_accepted = |lost: &&Lost| {
+                store
+                    .accepted_losses(stream)
+                    .any(|it| it.contains(lost.records.start()) && it.contains(lost.records.end()))
+            };
+            if let Some(lost) = verified.lost.iter().find(|lost| !is_accepted(lost)) {
                 return Some(format!("O6: a loss is not repaired: region {region} lacks {lost}"));
             }
             next = verified.next;

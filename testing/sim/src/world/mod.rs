@@ -71,6 +71,7 @@ pub struct World {
     pub(crate) steps: u64,
     /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
     pub(crate) is_checked: bool,
+    allows_losses: bool,
     /// Its regions were founded by a restore, so no operator founds them.
     pub(crate) is_restored: bool,
     /// How many of the shape's regions the cluster file lists. The rest have yet to be [added](Self::add_region).
@@ -168,6 +169,7 @@ impl World {
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),
             bandwidth: Bandwidth::default(),
+            allows_losses: false,
             is_checked: listed_regions == cluster.regions.len(),
             shape,
             cluster,

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use sennit_protocol::Input;
 use sennit_wire::{
-    BucketMismatch, Origin, Principal, RegionSettings, Request, Response, SettingsRefusal, Time,
+    AdminCommand, BucketMismatch, Damage, Origin, Principal, RegionSettings, Request, Response,
+    SettingsRefusal, Time,
 };
 
 use super::inject::OPERATOR;
@@ -101,5 +102,19 @@ impl World {
             let request = request.clone();
             self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
         }
+    }
+
+    /// Does what `sennit admin accept-loss` does, without waiting. Returns the losses. The usual checks allow none, so they stop.
+    pub fn accept_losses(&mut self, region: Origin) -> Vec<Damage> {
+        self.allow_losses();
+        let servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
+        let losses = Vec::from_iter(servers.flat_map(|server| server.report().bucket.unrepairable));
+        losses.iter().for_each(|loss| self.order(region, AdminCommand::AcceptLoss(*loss)));
+        losses
+    }
+
+    /// Stops the usual checks, for a script that loses entries for good.
+    pub fn allow_losses(&mut self) {
+        (self.allows_losses, self.is_checked, self.status_check) = (true, false, None);
     }
 }

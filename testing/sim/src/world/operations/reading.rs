@@ -242,6 +242,7 @@ impl World {
                 starts::judge(self, id);
                 Ending::ReachedEnd
             }
+            Err(ReadError::Trimmed { .. }) if self.allows_losses => Ending::Trimmed,
             Err(ReadError::Trimmed { .. }) => {
                 let Reading { session, ids, bookmark, .. } = self.reading(id);
                 // A search for a start can be told too.
