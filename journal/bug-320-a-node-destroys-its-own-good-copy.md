@@ -18,16 +18,19 @@ And no folder was synced after a configuration, tokens, bookmark or context file
 - Start-up fails if it cannot read the identity, a segment that it replays, the trims or an attachment.
 - A segment whose scan met an error is *partly read*. What was read is served, and the rest is a gap for peers to fill. It is not indexed, compacted or deleted, and is scanned again each minute.
 - Once the disk has failed any read, a segment with damaged records stays even if space is short. A rebuilt index releases only its own segment.
+- Each minute, a disk that has ever failed a read is asked again for each damaged record that no peer has replaced, and for each pack that start-up could not open (`store/retry.rs`). What can be read fills its gap.
+  A release is logged even if none of its records is known to be here, while some file is unread. Otherwise they would come back.
 - A rename closes the handles to the name. One function replaces small files, and syncs the file and its folder. A restore syncs the removal of its marker, and `init` does not take an error for the absence of a cluster.
 
 **The tests.** `crates/storage/tests/store/real_faults.rs`, where `no_read_error_at_start_up_loses_anything` fails each block of each file in turn, and `a_replaced_file_and_its_folder_are_synced`,
-which traces the program's renames and fsyncs. Each failed before the fix. Mutants 520 and 640 to 642.
+which traces the program's renames and fsyncs. Each failed before the fix. Mutants 520, and 640 to 642.
 
 **The cost.** A lasting bad sector in the newest segment now stops the node until an operator acts ([how](../docs/OPERATIONS.md#a-failing-disk)). One in an older segment can hold that segment's space.
 Each save of a bookmark or context file takes two fsyncs.
 
-**What is left.** A record that failed a read, or a pack that failed at start-up, is not tried again until a restart, so its last replica reports it lost meanwhile. The simulator's disks return no read errors.
+**What is left.** A record's last replica can report it lost for a minute after the error has passed. The simulator's disks return no read errors.
 
 **Review.** An independent review let read errors come and go at random over every kind of file, among appends, repairs, trims, compactions and power cuts. Nothing was lost in 3,000 seeds, and
 `read_errors_at_random_lose_nothing` keeps 500 of them. The refusal to start could strand a node after the error had passed, which was [BUG-471](bug-471-a-passing-read-error-stranded-a-node.md). A lasting error, which 0.3.0 repaired from peers, does need an operator.
-If even an index that was just rewritten cannot be read, the store rebuilds it over and over while that lasts. What is left has a test, `open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`.
+If even an index that was just rewritten cannot be read, the store rebuilds it over and over while that lasts. The review also showed that nothing which had failed a read was tried again.
+`a_record_that_once_failed_a_read_is_found_again_without_a_restart` and the three tests after it failed until that was mended.

@@ -70,6 +70,14 @@ impl StreamLog {
         }
     }
 
+    /// Fills gaps from the piece, but for what is trimmed or released.
+    pub fn underlay(&mut self, piece: &Piece) {
+        let gaps: Vec<_> =
+            self.extent_map.gaps(piece.first.max(self.trim.index() + 1)..=piece.last).collect();
+        gaps.into_iter().for_each(|gap| self.extent_map.insert(piece.part(*gap.start(), *gap.end())));
+        self.carve_released(piece.first..=piece.last);
+    }
+
     /// To be called after these records were indexed other than by being added.
     pub fn carve_released(&mut self, range: RangeInclusive<Index>) {
         self.released.within(range).for_each(|released| self.extent_map.carve(released));
@@ -148,6 +156,8 @@ fn scale(bytes: u64, ratio: Option<(u64, u64)>) -> u64 {
 pub struct Catalog {
     pub streams: BTreeMap<Stream, StreamLog>,
     pub segments: BTreeMap<u64, Segment>,
+    /// The packs whose directories the disk has failed to read, and their sizes.
+    pub unread_packs: Vec<(SegmentId, u64)>,
 }
 
 impl Catalog {
@@ -249,6 +259,15 @@ impl Catalog {
 
     /// Adds a pack, whose records take the place of any other copies. They yield to the trims and releases.
     pub fn load_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
+        self.add_pack(id, file_bytes, directory, true);
+    }
+
+    /// Adds a pack that could not be read at start-up. Its records only fill gaps, since any others may be newer.
+    pub fn underlay_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
+        self.add_pack(id, file_bytes, directory, false);
+    }
+
+    fn add_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory, replaces: bool) {
         let mut pack =
             Segment { index_bytes: Some(0), ..Segment::rolled(id, file_bytes, directory.rolled_ms) };
         for (number, listing) in directory.listings.iter().enumerate() {
@@ -258,10 +277,14 @@ impl Catalog {
             pack.record_entries(stream, stream_state);
             self.invalidate_live_bytes(stream, first..=last);
             let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(stream_state));
-            let StreamLog { extent_map, trim, released, .. } = self.stream(stream);
+            let log = self.stream(stream);
             let whole = Piece { first, last, extent, bound, bytes, is_estimate: false };
-            for kept in released.gaps(first.max(trim.index() + 1)..=last) {
-                extent_map.insert(whole.part(*kept.start(), *kept.end()));
+            if replaces {
+                for kept in log.released.gaps(first.max(log.trim.index() + 1)..=last) {
+                    log.extent_map.insert(whole.part(*kept.start(), *kept.end()));
+                }
+            } else {
+                log.underlay(&whole);
             }
         }
         pack.compression = Some((file_bytes, pack.extents.iter().map(|extent| extent.bytes).sum()));
@@ -273,14 +296,10 @@ impl Catalog {
     pub fn underlay(&mut self, segment: Segment) {
         for (number, extent) in segment.extents.iter().enumerate().rev() {
             let ExtentTable::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
-            let log = self.stream(extent.stream);
-            let gaps: Vec<_> =
-                log.extent_map.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
             let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
             let id = ExtentId { segment: segment.id.number, number };
             let whole = Piece { first, last, extent: id, bound, bytes, is_estimate: false };
-            gaps.into_iter().for_each(|gap| log.extent_map.insert(whole.part(*gap.start(), *gap.end())));
-            log.carve_released(first..=last);
+            self.stream(extent.stream).underlay(&whole);
         }
         self.segments.insert(segment.id.number, segment);
     }

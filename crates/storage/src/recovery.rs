@@ -200,6 +200,8 @@ impl PackLoader<'_> {
             } else if !has_read_error {
                 reached!("an unfinished pack was removed");
                 self.disk.remove(&id.file_name())?;
+            } else {
+                replay.catalog.unread_packs.push((id, file_bytes));
             }
         }
     }

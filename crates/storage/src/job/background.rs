@@ -11,10 +11,11 @@ use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSa
 use super::trim_scan::TrimScan;
 use crate::catalog::Segment;
 use crate::disk::is_full;
+use crate::extent_map::Piece;
 use crate::format::index::{Extent, IndexDirectory};
 use crate::format::names::{self, AttachmentId, SegmentId};
 use crate::format::{BLOCK_BYTES, blob};
-use crate::packed::PackedSpan;
+use crate::packed::{Opened, PackedSpan, open_pack};
 use crate::rescan::{CommitProof, rescan};
 use crate::span::{ReadFault, Span};
 use crate::store::DropRules;
@@ -41,6 +42,10 @@ pub enum BackgroundJob {
     Sample(u64, Vec<Span>, CompactionLimits, DropRules),
     Compact(Box<Compaction>),
     Scrub(Span),
+    /// Reads the front of a piece that was taken for damaged.
+    Reread(Stream, Piece, Span),
+    /// Reads the directory of a pack, of this size, that start-up could not.
+    OpenPack(SegmentId, u64),
     /// Verifies the first records of the spans.
     ReadBack(Vec<Span>),
     WriteAttachment(AttachmentId, Bytes),
@@ -66,6 +71,8 @@ pub enum BackgroundOutcome {
     Compacted(CompactionStep),
     /// The records that were intact, up to the first that was not.
     ReadBack(Vec<RangeInclusive<Index>>, Option<ReadFault>),
+    Reread(Stream, Piece, Option<ReadFault>),
+    PackOpened(SegmentId, u64, Box<Opened>),
     Scrubbed {
         through: Index,
         bytes: u64,
@@ -126,7 +133,17 @@ impl BackgroundJob {
             Self::Compact(compaction) => BackgroundOutcome::Compacted(
                 compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
             ),
-            Self::Scrub(span) => scrub(&span, disk, scratch),
+            Self::Scrub(span) => {
+                let (through, bytes, fault) = scrub(&span, disk, scratch);
+                BackgroundOutcome::Scrubbed { through, bytes, fault }
+            }
+            Self::Reread(stream, piece, span) => {
+                BackgroundOutcome::Reread(stream, piece, scrub(&span, disk, scratch).2)
+            }
+            Self::OpenPack(id, file_bytes) => match open_pack(disk, id, file_bytes) {
+                Ok(opened) => BackgroundOutcome::PackOpened(id, file_bytes, Box::new(opened)),
+                Err(_) => BackgroundOutcome::Postponed,
+            },
             Self::ReadBack(spans) => read_back(&spans, disk, scratch),
             Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
                 Ok(true) => {
@@ -220,7 +237,8 @@ fn read_back(spans: &[Span], disk: &dyn Disk, scratch: &mut Scratch) -> Backgrou
 }
 
 /// Verifies the first records of a span, and after its last ones the extent's whole index.
-fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> BackgroundOutcome {
+/// Returns the last record that it came to, and the bytes that it read.
+fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> (Index, u64, Option<ReadFault>) {
     let (mut through, mut bytes) = (span.last, 0);
     let mut verify = || {
         let records = span.read_front(disk, scratch, SCRUB_BYTES, BLOCK_BYTES)?;
@@ -238,5 +256,5 @@ fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> BackgroundOutco
         Some(ReadFault::Records(_, (_, last), _)) => through = last.min(span.last),
         _ => {}
     }
-    BackgroundOutcome::Scrubbed { through, bytes, fault }
+    (through, bytes, fault)
 }

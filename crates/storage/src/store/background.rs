@@ -13,8 +13,6 @@ use crate::job::background::{BackgroundJob, BackgroundOutcome};
 const MEASURE_MS: u64 = 1000;
 /// The usual time between two calls of [`Store::maintain`].
 const USUAL_STEP_MS: u64 = 100;
-/// How often a segment that could not be read whole is scanned again.
-const RESCAN_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub struct BackgroundScheduler {
@@ -22,9 +20,6 @@ pub struct BackgroundScheduler {
     pub due: bool,
     in_flight: bool,
     measure_in_ms: u64,
-    rescan_in_ms: u64,
-    /// Those of the partly read segments that have yet to have their turn at being scanned again.
-    rescans: Vec<u64>,
     /// Drafts that have been filed, for the next job to free.
     filed: Vec<Extent>,
 }
@@ -36,7 +31,7 @@ impl Store {
         let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(USUAL_STEP_MS);
         (self.wall_ms, self.retention.shipped) = (wall_ms, *shipped);
         self.scrubber.wait_ms = self.scrubber.wait_ms.saturating_sub(elapsed_ms);
-        self.background.rescan_in_ms = self.background.rescan_in_ms.saturating_sub(elapsed_ms);
+        self.retries.wait_ms = self.retries.wait_ms.saturating_sub(elapsed_ms);
         self.read_back.pass(elapsed_ms);
         self.background.measure_in_ms = match self.space() {
             Space::Plenty => self.background.measure_in_ms.saturating_sub(elapsed_ms),
@@ -72,7 +67,7 @@ impl Store {
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
         let background_job =
             background_job.or_else(|| self.plan_read_back()).or_else(|| self.plan_compaction());
-        let background_job = background_job.or_else(|| self.plan_rescan()).or_else(|| self.plan_scrub())?;
+        let background_job = background_job.or_else(|| self.plan_retry()).or_else(|| self.plan_scrub())?;
         self.background.in_flight = true;
         Some(JobKind::Background(background_job, std::mem::take(&mut self.background.filed)))
     }
@@ -93,21 +88,7 @@ impl Store {
         })
     }
 
-    /// A read error may pass, so each segment that had one is tried again now and then.
-    fn plan_rescan(&mut self) -> Option<BackgroundJob> {
-        let (background, segments) = (&mut self.background, &self.catalog.segments);
-        if background.rescan_in_ms == 0 && background.rescans.is_empty() {
-            background.rescans =
-                segments.values().filter(|it| it.is_partly_read).map(|it| it.id.number).collect();
-            background.rescan_in_ms = RESCAN_MS;
-        }
-        let segment =
-            std::iter::from_fn(|| background.rescans.pop()).find_map(|number| segments.get(&number))?;
-        background.rescan_in_ms = RESCAN_MS;
-        Some(self.rescan_job(segment))
-    }
-
-    fn rescan_job(&self, segment: &Segment) -> BackgroundJob {
+    pub(super) fn rescan_job(&self, segment: &Segment) -> BackgroundJob {
         let (id, origin) = (segment.id, self.identity.origin);
         let local = self.catalog.pieces_in(id.number).filter(|(stream, _)| stream.origin == origin);
         let known = local.map(|(stream, piece)| (stream.lane, piece.bound.stream_state().position));
@@ -173,6 +154,10 @@ impl Store {
             BackgroundOutcome::ReadBack(intact, fault) => {
                 self.read_back.handle_read(intact, fault.is_some());
                 fault.into_iter().for_each(|fault| self.handle_fault(fault));
+            }
+            BackgroundOutcome::Reread(stream, piece, fault) => self.handle_reread(stream, &piece, fault),
+            BackgroundOutcome::PackOpened(id, file_bytes, opened) => {
+                self.handle_pack_opened(id, file_bytes, *opened)
             }
             BackgroundOutcome::Scrubbed { through, bytes, fault } => {
                 self.scrubber.handle_scrubbed(through, bytes);

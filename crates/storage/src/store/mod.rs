@@ -16,6 +16,7 @@ mod find;
 mod read_back;
 mod release;
 mod retention;
+mod retry;
 mod scrub;
 mod space;
 
@@ -39,6 +40,7 @@ use self::read_back::ReadBack;
 pub use self::release::HeldRange;
 use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
+use self::retry::Retries;
 use self::scrub::Scrubber;
 pub use self::space::Space;
 use self::space::SpaceTracker;
@@ -81,6 +83,7 @@ pub struct Store {
     space_tracker: SpaceTracker,
     scrubber: Scrubber,
     read_back: ReadBack,
+    retries: Retries,
     background: BackgroundScheduler,
     totals: DiskReport,
     /// When a read last failed.
@@ -121,6 +124,7 @@ impl Store {
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
             read_back: ReadBack::default(),
+            retries: Retries::default(),
             background: BackgroundScheduler::default(),
             read_error_ms: None,
             totals: DiskReport { damage_found: replay.damage, ..DiskReport::default() },

@@ -93,12 +93,17 @@ impl Store {
 
     /// Makes a gap of these records, as far as they lie between the trim and the tip, and frees their
     /// space in the background. They stay gone after a crash once [`Self::durable`] reaches what
-    /// [`Self::written`] now gives. This writes nothing if none of them is here.
+    /// [`Self::written`] now gives. This writes nothing if none of them is here, or may be in a file that is unread.
     pub fn release(&mut self, stream: Stream, range: RangeInclusive<Index>) {
         let log = self.log(stream);
         let (first, last) = ((log.trim.index() + 1).max(*range.start()), log.tip.index().min(*range.end()));
         let is_damaged = log.damaged.iter().any(|piece| piece.first <= last && first <= piece.last);
-        if first > last || !(is_damaged || log.extent_map.held().overlaps(first..=last)) {
+        let has_unread = || {
+            !self.catalog.unread_packs.is_empty()
+                || self.catalog.segments.values().any(|it| it.is_partly_read)
+        };
+        let may_turn_up = || has_unread() && log.released.gaps(first..=last).next().is_some();
+        if first > last || !(is_damaged || log.extent_map.held().overlaps(first..=last) || may_turn_up()) {
             return;
         }
         if stream.origin == self.identity.origin {

@@ -293,11 +293,59 @@ fn read_errors_at_random_lose_nothing() {
     }
 }
 
-/// On the last replica, its readers are told meanwhile that the record is lost.
+/// On the last replica, its readers are told until then that the record is lost.
 #[test]
-#[ignore = "open bug: BUG-320"]
-fn open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart() {
+fn a_record_that_once_failed_a_read_is_found_again_without_a_restart() {
     let mut rig = after_errors_in_the_first_segment();
     (0..24).for_each(|_| rig.pass(3_600_000));
     assert_eq!(rig.gaps(REMOTE), []);
+}
+
+#[test]
+fn a_record_stays_a_gap_for_as_long_as_it_cannot_be_read_or_if_it_was_released() {
+    let mut rig = after_errors_in_the_first_segment();
+    let gaps = rig.gaps(REMOTE);
+    rig.disk.fail_reads(rig.files(".log")[..1].to_vec());
+    (0..3).for_each(|_| rig.pass(61_000));
+    assert_eq!(rig.gaps(REMOTE), gaps);
+    rig.store.release(REMOTE, 1..=4);
+    rig.disk.fail_reads(Vec::new());
+    rig.pass(61_000);
+    assert_eq!(rig.gaps(REMOTE), [(1, 4)]);
+    assert_eq!(rig.read(REMOTE, 5), records(REMOTE, 5..=40));
+}
+
+#[test]
+fn a_pack_that_once_failed_a_read_is_found_again_without_a_restart() {
+    for fails_at_start_up in [false, true] {
+        let mut rig = Rig::open(Flaky::default(), compacting(), 0);
+        rig.fill(REMOTE, 1..=40);
+        (0..5).for_each(|_| rig.pass(61_000));
+        rig.disk.fail_reads(rig.files(".pack"));
+        if fails_at_start_up {
+            rig = rig.restart();
+        }
+        (1..=40).for_each(|index| drop(rig.read(REMOTE, index)));
+        (0..2).for_each(|_| rig.pass(61_000));
+        assert_ne!(rig.gaps(REMOTE), []);
+        rig.disk.fail_reads(Vec::new());
+        rig.pass(61_000);
+        assert_eq!(rig.gaps(REMOTE), [], "at start-up: {fails_at_start_up}");
+        assert_eq!(rig.read(REMOTE, 1).last().map(Record::index), Some(40));
+    }
+}
+
+/// A node releases a history that has been overruled, and must not find it again.
+#[test]
+fn what_was_released_while_its_pack_could_not_be_read_stays_released() {
+    let mut rig = Rig::open(Flaky::default(), compacting(), 0);
+    rig.fill(REMOTE, 1..=40);
+    (0..5).for_each(|_| rig.pass(61_000));
+    rig.disk.fail_reads(rig.files(".pack"));
+    let mut rig = rig.restart();
+    rig.store.release(REMOTE, 1..=20);
+    rig.disk.fail_reads(Vec::new());
+    rig.pass(61_000);
+    assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
+    assert_eq!(rig.restart().gaps(REMOTE), [(1, 20)]);
 }
