@@ -24,6 +24,4 @@ outlast an fsync or a complaint:
 **Cost.** None at the default. Above it, a head that is alive and cannot open its lane is passed over after five failure timeouts, and a silent lane can hold up the
 readers of an atomic append's other lanes for one.
 
-**What is left.** By reading, a node whose peers' syncs always take over 0.5 s may not get their word in time to release a surplus copy, and so keeps it.
-
-**Review.** An independent review ran contending atomic appends with a `failure_timeout` of 10 s, on disks that took up to 1.3 s to sync, and the fix held. It did not test the doubt about surplus copies.
+**Review.** An independent review ran contending atomic appends with a `failure_timeout` of 10 s, on disks that took up to 1.3 s to sync, and the fix held. A later one showed that such disks kept surplus copies ([BUG-591](bug-591-slow-syncs-kept-surplus-copies.md)).

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{HeldRange, Lsn};
-use sennit_wire::{HistoryReport, Index, InventoryVersion, NodeId, Stream, Time};
+use sennit_wire::{Generation, HistoryReport, Index, InventoryVersion, NodeId, Stream, Time};
 
 pub(crate) use self::inventory::doubtful_end;
 use self::plan::RepairPlan;
@@ -51,12 +51,31 @@ pub(crate) struct HistoryKeeper {
     vouch_requests: VecDeque<(Lsn, NodeId, VouchRequest)>,
     /// Those whose records are then being read back, and when their releasers will have given up.
     reading_back: Vec<(Time, NodeId, VouchRequest)>,
+    /// The last answer to each node about each stream.
+    vouched: BTreeMap<(NodeId, Stream), Vouched>,
+    /// New requests that may be repeats of those.
+    repeated: Vec<(NodeId, VouchRequest)>,
     loss_count: u64,
     /// The version of this node's inventory that first showed its latest damage.
     damaged_version: Option<InventoryVersion>,
     /// The version that first showed its latest damage or release. An older one claims copies that are gone.
     holds_since: InventoryVersion,
     has_released: bool,
+}
+
+/// If fsyncs are slow, each answer comes too late. The same one needs no other wait once the state that gave it is durable.
+struct Vouched {
+    verified: Generation,
+    /// Without the trimmed part, which rests on no write of this node's.
+    held: Vec<(Index, Index)>,
+    written: Lsn,
+}
+
+impl Vouched {
+    fn new(ctx: &NodeContext, request: &VouchRequest, vouch: &Vouch) -> Self {
+        let held = vouch.parts.iter().copied().filter(|(first, _)| *first > 0).collect();
+        Self { verified: request.verified, held, written: ctx.store.written() }
+    }
 }
 
 impl HistoryKeeper {
@@ -74,6 +93,8 @@ impl HistoryKeeper {
             releaser: Releaser::default(),
             vouch_requests: VecDeque::new(),
             reading_back: Vec::new(),
+            vouched: BTreeMap::new(),
+            repeated: Vec::new(),
             loss_count: 0,
             damaged_version: None,
             holds_since: (ctx.me.boot_id, 0),
@@ -111,7 +132,9 @@ impl HistoryKeeper {
         match message {
             HistoryMessage::Inventory(update) => self.handle_inventory(ctx, from, *update),
             HistoryMessage::VouchRequest(request) => {
-                self.vouch_requests.push_back((ctx.store.written(), from, request))
+                self.vouch_requests.push_back((ctx.store.written(), from, request));
+                self.repeated
+                    .extend(self.vouched.contains_key(&(from, request.stream)).then_some((from, request)));
             }
             HistoryMessage::Vouch(vouch) => {
                 if let Some(range) = self.releaser.handle_vouch(ctx.now, from, vouch, ctx.tuning.replicas) {
@@ -162,6 +185,20 @@ impl HistoryKeeper {
             |(.., it): &mut (Time, NodeId, VouchRequest)| !ctx.store.is_reading_back(it.stream, it.unseen());
         for (_, from, request) in self.reading_back.extract_if(.., is_read).collect::<Vec<_>>() {
             if let Some(vouch) = self.vouch(ctx, replicas, &request) {
+                let vouched = Vouched::new(ctx, &request, &vouch);
+                if self.earlier_mark(from, &request, &vouched).is_none() {
+                    self.vouched.insert((from, request.stream), vouched);
+                }
+                ctx.send(from, Message::History(HistoryMessage::Vouch(vouch)));
+            }
+        }
+        for (from, request) in std::mem::take(&mut self.repeated) {
+            if self.vouch_requests.iter().any(|(.., it)| *it == request)
+                && let Some(vouch) = self.vouch(ctx, replicas, &request)
+                && self
+                    .earlier_mark(from, &request, &Vouched::new(ctx, &request, &vouch))
+                    .is_some_and(|it| it <= durable)
+            {
                 ctx.send(from, Message::History(HistoryMessage::Vouch(vouch)));
             }
         }
@@ -298,6 +335,12 @@ impl HistoryKeeper {
             }
             return;
         }
+    }
+
+    /// What had been written when this node first gave the same answer.
+    fn earlier_mark(&self, to: NodeId, request: &VouchRequest, now: &Vouched) -> Option<Lsn> {
+        let earlier = self.vouched.get(&(to, request.stream))?;
+        (earlier.verified == now.verified && earlier.held == now.held).then_some(earlier.written)
     }
 
     fn vouch(&self, ctx: &NodeContext, replicas: &[Replica], request: &VouchRequest) -> Option<Vouch> {
