@@ -13,4 +13,5 @@ Allowing twice as long brought the repeats of BUG-395 back. Timing the first pul
 
 **Cost.** If a feed's first records are late, it may keep up to 1.5 s of records queued.
 
-**What is left.** By reading, a delay of over 1.5 s, or one of over a second that begins after the feed has, still shrinks the window.
+**Review.** An independent review delayed records by 1.2 s from partway through a catch-up, and the fix held (`a_delay_that_begins_during_a_catch_up_does_not_shrink_the_window`).
+With a delay of 2 s it did not ([BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md)).

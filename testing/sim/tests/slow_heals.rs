@@ -276,8 +276,7 @@ fn a_delay_that_only_records_have_does_not_slow_a_catch_up() {
 
 /// One node's link loses large messages, as a tunnel with the wrong MTU does. Its lanes' other members have whole links.
 #[test]
-#[ignore = "open bug: BUG-391"]
-fn open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions() {
+fn entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions() {
     let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
     let gateway = Party::Node(world.replicas(CENTRAL, Lane(0))[1]);
@@ -286,6 +285,49 @@ fn open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_region
     tail.sent.insert(world.append(session, &[0]), world.now());
     world.run_for(ms(30_000));
     assert_eq!(tail.lag(&world), Duration::ZERO, "the entry has not arrived");
+}
+
+/// BUG-391. Each node in turn loses all of its bulk to and from the other regions, under a steady load.
+#[test]
+fn entries_go_round_any_one_node_whose_links_carry_no_bulk() {
+    for (sizes, place) in (0..6).flat_map(|place| [(&[3, 3][..], place), (&[3, 3, 3], place)]) {
+        let mut world = World::healthy(Shape::of(sizes, 2, 2));
+        let node = world.all_nodes().nth(place).unwrap();
+        let abroad = world.all_nodes().filter(|it| world.region_of(*it) != world.region_of(node));
+        let (node, abroad) = (Party::Node(node), Vec::from_iter(abroad.map(Party::Node)));
+        world.drop_messages(move |it| {
+            matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk)
+                && (it.from == node && abroad.contains(&it.to) || it.to == node && abroad.contains(&it.from))
+        });
+        let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0, 1]));
+        let mut longest = Duration::ZERO;
+        for turn in 0..400 {
+            tail.sent.insert(world.append(session, &[turn % 2]), world.now());
+            world.run_for(ms(100));
+            longest = longest.max(tail.lag(&world));
+        }
+        println!("{sizes:?}, {node:?}: {longest:?} behind");
+        assert!(longest < ms(5000), "{sizes:?}, {node:?}: {longest:?} behind");
+    }
+}
+
+/// Records wait behind other traffic, which no smaller window can change.
+#[test]
+#[ignore = "open bug: BUG-592"]
+fn open_bug_a_delay_of_two_seconds_does_not_shrink_the_window() {
+    let fate = |bulk_bytes: Option<usize>, _| bulk_bytes.map_or(Fate::Deliver, |_| Fate::Delay(ms(2000)));
+    let took_s = drain_s(Shape::of(&[3, 3], 1, 16), fate);
+    assert!(took_s < 30.0, "it took {took_s:.1} s, on a link with no limit");
+}
+
+#[test]
+fn a_delay_that_begins_during_a_catch_up_does_not_shrink_the_window() {
+    let mut messages = 0;
+    let took_s = drain_s(Shape::of(&[3, 3], 1, 16), move |bulk_bytes, _| {
+        messages += usize::from(bulk_bytes.is_some());
+        if bulk_bytes.is_some() && messages > 20 { Fate::Delay(ms(1200)) } else { Fate::Deliver }
+    });
+    assert!(took_s < 20.0, "it took {took_s:.1} s, on a link with no limit");
 }
 
 /// The link carries 4 Mbit/s, so it has ample room for the first entry. That waits behind other lanes' backlogs.

@@ -173,7 +173,7 @@ impl Server {
                 records,
                 pacing,
             } => {
-                self.mirrors.handle_traffic(ctx.now, from, serial);
+                self.mirrors.handle_traffic(ctx.now, from, serial, &records);
                 self.mirrors.handle_records(
                     ctx,
                     region,

@@ -5,18 +5,24 @@
 //! End:    after [`SOURCE_RECONSIDER_INTERVAL`], or as soon as that proves no faster. The fault may be in this region's own
 //!         link, and each change sends some records twice, so it then waits before it tries again, twice as long each time.
 //!
+//! A link is *blocked* if next to nothing comes over it, for any stream. One of its two nodes is then a likelier fault than a
+//! region. So the gateway also tries the origin's other replicas, and if that fails, has a peer [stand in](super::stand_in).
+//!
 //! See journal/bug-391.
 
 use std::time::Duration;
 
-use sennit_wire::{Index, Origin, Stream, Time};
+use sennit_wire::{Index, NodeId, Origin, Stream, Time};
 
 use super::receiver::{MirrorReceiver, Source};
 use crate::context::NodeContext;
-use crate::timeouts::{DETOUR_WINDOW, SOURCE_RECONSIDER_INTERVAL};
+use crate::timeouts::{BLOCKED_LINK_DELAY, DETOUR_WINDOW, SOURCE_RECONSIDER_INTERVAL};
 
 /// A feed that takes this much in a window is left alone. A large backlog drains best from its origin, which has bundled it.
 const FAST_BYTES: u64 = 4 << 20;
+
+/// A link is blocked if it takes [`BLOCKED_LINK_DELAY`] to carry this much.
+const BLOCKED_BYTES: u64 = 64 << 10;
 
 /// The wait after a detour that failed is doubled at most this often.
 const MAX_DOUBLINGS: u32 = 3;
@@ -30,6 +36,23 @@ pub(super) struct Detour {
     /// How many have failed since the usual source last kept up.
     failures: u32,
     retry_at: Time,
+    link: Option<Link>,
+}
+
+/// Where a gateway should look for another source.
+pub(super) enum Way {
+    OtherRegions,
+    OtherReplicas,
+    Peers,
+}
+
+/// What has come from the usual source's node since it was behind.
+struct Link {
+    from: NodeId,
+    since: Time,
+    bytes: u64,
+    /// It is lengthened whenever the records turn out to have been queued, as behind other nodes' on a thin link.
+    patience: Duration,
 }
 
 /// The source in use instead of the usual one.
@@ -70,8 +93,28 @@ impl Detour {
         self.taken.as_ref().map(|it| it.source)
     }
 
-    pub fn is_wanted(&self, now: Time) -> bool {
-        self.usual.windows > 0 && self.taken.is_none() && now >= self.retry_at
+    pub fn wanted(&self, now: Time) -> Option<Way> {
+        match (self.is_blocked(now), now >= self.retry_at) {
+            _ if self.usual.windows == 0 || self.taken.is_some() => None,
+            (false, false) => None,
+            (false, true) => Some(Way::OtherRegions),
+            (true, true) => Some(Way::OtherReplicas),
+            (true, false) => Some(Way::Peers),
+        }
+    }
+
+    fn is_blocked(&self, now: Time) -> bool {
+        self.link.as_ref().is_some_and(|link| now - link.since >= link.patience)
+    }
+
+    /// For records of any stream.
+    pub fn handle_traffic(&mut self, now: Time, from: NodeId, bytes: u64) {
+        let Some(link) = self.link.as_mut().filter(|link| link.from == from) else { return };
+        link.bytes += bytes;
+        if link.bytes >= BLOCKED_BYTES {
+            link.patience = link.patience.max(4 * (now - link.since)).min(SOURCE_RECONSIDER_INTERVAL);
+            (link.since, link.bytes) = (now, 0);
+        }
     }
 
     pub fn begin(&mut self, now: Time, source: Source) {
@@ -81,7 +124,12 @@ impl Detour {
     pub fn tick(&mut self, ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) {
         let (now, region) = (ctx.now, receiver.source.0);
         let (tip, grown_bytes) = (ctx.store.tip(stream).position.index, ctx.store.grown_bytes(stream));
-        self.taken.take_if(|it| now - it.since >= SOURCE_RECONSIDER_INTERVAL);
+        // A link that was blocked has one window to show that it no longer is.
+        if self.taken.take_if(|it| now - it.since >= SOURCE_RECONSIDER_INTERVAL).is_some()
+            && self.is_blocked(now)
+        {
+            self.usual = Delivered::default();
+        }
         // The gateway has left it for silence. On a full link, that is only its answer queueing.
         if self.source().is_some_and(|source| source.0 != region) {
             self.fail(now, 2 * DETOUR_WINDOW);
@@ -109,6 +157,8 @@ impl Detour {
         let offered = receiver.offered.map_or(0, |it| it.position.index);
         if self.window.is_none() && offered > tip && region != ctx.origin {
             self.window = Some(Window { began: now, region, tip, offered, grown_bytes });
+            let from = receiver.source.1;
+            self.link.get_or_insert(Link { from, since: now, bytes: 0, patience: BLOCKED_LINK_DELAY });
         } else if self.window.is_none() && receiver.is_answered() {
             self.handle_kept_up();
         }
@@ -116,7 +166,7 @@ impl Detour {
 
     fn handle_kept_up(&mut self) {
         if self.taken.is_none() {
-            (self.usual, self.failures) = Default::default();
+            (self.usual, self.failures, self.link) = Default::default();
         }
     }
 

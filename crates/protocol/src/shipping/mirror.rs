@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
-use super::detour::Detour;
+use super::detour::{Detour, Way};
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::source_probe::{SourceProbe, pull_nothing};
@@ -37,7 +37,7 @@ pub(super) struct Mirror {
     is_best_lacking: bool,
     pub probe: SourceProbe,
     stand_in: StandIn,
-    detour: Detour,
+    pub detour: Detour,
     /// The newest closed epoch that will be on disk at each LSN.
     pub unsynced: VecDeque<(Lsn, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
@@ -162,16 +162,20 @@ impl Mirror {
         }
     }
 
-    /// Begins or ends a gateway's pulling from another region than the one whose link is slow.
+    /// Begins or ends a gateway's pulling from elsewhere than the source whose link is slow.
     fn tick_detour(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
         let is_gateway = gateway(ctx.origin, stream, placement) == ctx.me.node;
         let Some(receiver) = self.receiver.as_ref().filter(|_| is_gateway) else {
             return self.detour = Detour::default();
         };
         self.detour.tick(ctx, stream, receiver);
-        if self.detour.is_wanted(ctx.now) && !receiver.is_ready() {
+        if let Some(way) = self.detour.wanted(ctx.now).filter(|_| !receiver.is_ready()) {
             let mut others = remote_sources(ctx, stream);
-            others.retain(|(region, _)| *region != receiver.source.0);
+            match way {
+                Way::OtherRegions => others.retain(|(region, _)| *region != receiver.source.0),
+                Way::OtherReplicas => others.retain(|source| *source != receiver.source),
+                Way::Peers => others = peers(ctx, placement).collect(),
+            }
             let lead = self.probe.lead(&ctx.store, stream);
             if let Some(source) = others.iter().find(|(_, node)| Some(*node) == lead) {
                 self.detour.begin(ctx.now, *source);
@@ -203,7 +207,7 @@ impl Mirror {
         );
         // A gateway probes its peers, but turns to one only if that is ahead.
         let turns = sources.len();
-        let peers = placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node));
+        let peers = peers(ctx, placement);
         let is_living =
             ctx.map.region_uuids.is_known(stream.origin) && !ctx.map.retired.contains(&stream.origin);
         sources.extend(peers.filter(|peer| is_living && !sources.contains(peer)).collect::<Vec<_>>());
@@ -408,6 +412,11 @@ fn gateway(origin: Origin, stream: Stream, placement: &Placement) -> NodeId {
     members[Layout::gateway(origin, stream.origin, members.len())].node
 }
 
+/// The lane's other members.
+fn peers(ctx: &NodeContext, placement: &Placement) -> impl Iterator<Item = Source> {
+    placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node))
+}
+
 /// The member before this one, in a ring that begins at the gateway. So each passes a stream on once.
 fn upstream(ctx: &NodeContext, placement: &Placement, gateway: NodeId) -> NodeId {
     let ring = &placement.replica_set.members;
@@ -439,8 +448,7 @@ fn reachable_sources(ctx: &NodeContext, stream: Stream) -> Vec<Source> {
 fn sources(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<Source> {
     let gateway = gateway(ctx.origin, stream, placement);
     let is_gateway = gateway == ctx.me.node;
-    let mut sources: Vec<_> =
-        placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node)).collect();
+    let mut sources: Vec<_> = peers(ctx, placement).collect();
     let upstream = upstream(ctx, placement, gateway);
     sources.sort_by_key(|(_, node)| (*node != upstream, *node != gateway));
     // No local read may wait on a remote link, so what is admitted is fetched from local peers.

@@ -148,8 +148,11 @@ impl Mirrors {
         self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));
     }
 
-    pub fn handle_traffic(&mut self, now: Time, from: NodeId, serial: u64) {
+    pub fn handle_traffic(&mut self, now: Time, from: NodeId, serial: u64, records: &[Record]) {
         self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(now, serial));
+        let (mirrors, bytes) =
+            (self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut()), size(records));
+        mirrors.for_each(|mirror| mirror.detour.handle_traffic(now, from, bytes));
     }
 
     fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
