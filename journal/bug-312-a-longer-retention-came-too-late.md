@@ -23,8 +23,7 @@ We first waited only for the topics that a region had logged before it admitted 
 If every region is idle and one cannot be reached directly, the last entries stay until that changes. Version 5 adds fields to `Usage` and `Horizons`, and the messages `CatalogueQuery` and `Catalogued`.
 
 **What is left.** Lanes commit independently, so entries that had expired and reached every region before a change can still go in the 2 s after it is committed, so it is answered only then (BUG-500).
-A lane that has trimmed admissions also goes on to trim the remote entries that they placed. At version 4 the lease counts from the arrival of the horizons,
-and a change on the other side of a split can still come too late.
+A lane that has trimmed admissions also goes on to trim the remote entries that they placed. At version 4 the lease counts from the arrival of the horizons.
 
 **Review.** An independent review lost entries just after a change was answered ([BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md)), and found that the wait for other regions' topics
 could keep a disk full ([BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md)). The fix held when a split healed 50 ms after the change, with the lane's horizons lost.

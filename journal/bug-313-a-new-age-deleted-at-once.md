@@ -12,7 +12,7 @@
 
 **The cost.** Version 5 adds an epoch to each topic in the epoch lane's state.
 
-**What is left.** At version 4 that epoch is not in checkpoints or catch-ups, so a restart or a move of the epoch lane can forget it.
+**What is left.** At version 4 that epoch is not in checkpoints or catch-ups, so there the age begins again for every topic that has it.
 
 **Review.** An independent review made the change in another region, and restarted every node there. The fix held, and the entries went once the age had passed. At version 4 a failover
-does lose them ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
+did lose them ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).

@@ -1,19 +1,16 @@
-# BUG-502: retention could not free a full disk once another region had created a topic
+# BUG-502: retention could not free a full disk once another region had created or changed a topic
 
-2027-01-02. Severity: medium (outage). Status: fixed in part. It came with the fix of BUG-312, and was in no release. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: medium (outage). Status: fixed. It came with the fix of BUG-312, and was in no release. The tests are in `testing/sim/tests/retention_changes.rs`.
 
-**How it showed.** In a script, a region with no retention filled its disks with another's entries. The other then created a topic. Setting `retain_age`, which is the documented cure, trimmed nothing.
+**How it showed.** In a script, a region with no retention filled its disks with another's entries. The other then created a topic, or changed one's retention. Setting `retain_age`, which is the documented cure, trimmed nothing.
 
 **The cause.** Retention waited to read the other region's log as far as its newest topic, and a full disk copies nothing.
 
-**The fix.** A region that has yet to read so far asks for the other's retentions, every 4 s. It goes on if each topic that it knows is kept alike there, or `forever` here. An unknown topic has no entries here.
+**The fix.** A region that has yet to read so far asks for the other's retentions, every 4 s, and merges them into its own catalogue. A retention is a mergeable register, so reading the changes later does nothing more.
+An unknown topic has no entries here. The first fix only compared the two lists. That still waited after any change, and it caused [BUG-531](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
 
-**The tests.** `retention_frees_a_full_disk_though_another_region_has_since_created_a_topic`, `a_full_disk_keeps_a_topic_that_another_region_has_since_made_forever`, and mutant 702.
+**The tests.** `retention_frees_a_full_disk_though_another_region_has_…` for a topic that was created, changed, and changed twice, each of which failed before its fix. Also `a_full_disk_keeps_a_topic_that_another_region_has_since_made_forever`, and mutants 702 and 731.
 
-**The cost.** Version 5 adds the messages `RetentionsQuery` and `Retentions`, of up to 200 KB.
+**The cost.** Version 5 adds the messages `RetentionsQuery` and `Retentions`, of up to 200 KB. A change of retention can take effect in another region before the entries that preceded it arrive there.
 
-**What is left.** If the other region has changed the retention of a topic that the full one knows, all retention there waits, and `status` does not say why. Make the same change there, or trim, or grow the disk
-(`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
-A region's first retention also takes nothing while another region is cut off and not retired.
-
-**Review.** An independent review broke the fix with a retention that was shortened and put back, and mended it: see [BUG-531](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
+**What is left.** A region's first retention takes nothing while another region is cut off and not retired. Version 4 cannot ask ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).

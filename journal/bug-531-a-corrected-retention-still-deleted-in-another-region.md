@@ -6,8 +6,12 @@
 
 **The cause.** East asked for west's retentions, found them equal to its own, and so let retention go on without reading west's log. It then read the first change, and applied it before the second had arrived.
 
-**The fix.** The answer has each topic's whole setting, with its counts of changes. A region reads the log first if any topic that it knows has had two changes that it lacks.
+**The fix.** The answer has each topic's whole setting, with its counts of changes. The region merges those into its catalogue, so the first change is already replaced when it is read.
 
 **The test.** `a_retention_that_was_shortened_and_put_back_in_a_split_takes_nothing_after_the_heal` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 731.
 
-**The cost.** `Retentions`, which is new in version 5, is a few bytes longer for each topic and region. What is left of BUG-502 is a little wider: after two such changes, making the same change in the full region no longer lets its retention go on. Trim, or grow the disk.
+**The cost.** `Retentions`, which is new in version 5, is a few bytes longer for each topic and region.
+
+**Review.** An independent review went through unread changes in a third region, concurrent changes, unknown topics and a deposed head's answer, by reading, and found no loss. The first fix waited for the log after two unread changes, which
+left a full disk with no way out by retention. A test showed that, and the review replaced the comparison with the merge ([BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md)).
+The test used to prove its fault by east's reporting the mistaken retention, which east no longer does. It now looks at how much of west's log east has copied, and mutant 731 still fails it.

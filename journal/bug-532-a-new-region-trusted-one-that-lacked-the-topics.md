@@ -12,4 +12,4 @@
 
 **The cost.** The epoch lane, which is small, is not trimmed while a new region catches up. No format changed.
 
-**What is left.** From reading: a region that has never trimmed its epoch lane does not wait, though the new one may have missed another region's trim.
+**Review.** An independent review lost entries through a region's very first trim, which did not wait ([BUG-590](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md)).

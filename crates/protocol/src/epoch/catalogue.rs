@@ -15,12 +15,12 @@
 
 use sennit_wire::{
     Cluster, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response,
-    Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
+    Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing, TopicRetention,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::log::{OnCommit, RecordBuilder};
-use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit};
+use crate::state::{Ages, Catalogue, CatalogueChange, CatalogueEntry, Change, RetentionChange, age_ms, bit};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -122,6 +122,23 @@ pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) 
     definitions.into_iter().for_each(|definition| log(ctx, builder, definition));
 }
 
+/// Folds in another region's setting for a topic, if this one knows the topic.
+pub(super) fn merge_retention(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    topic: TopicId,
+    retention: TopicRetention,
+) {
+    let Some(CatalogueEntry { definition: ours, .. }) = builder.state.catalogue.topics.get(&topic) else {
+        return;
+    };
+    let merged = ours.merged(&TopicDefinition { retention, ..ours.clone() });
+    if merged != *ours {
+        tracing::info!(name = merged.name, retain = %merged.retain(), "taking a topic's retention ahead of another region's log");
+        log(ctx, builder, merged);
+    }
+}
+
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let Catalogue { topics, logged_for, .. } = &builder.state.catalogue;
@@ -143,6 +160,13 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit(OnCommit::SendHorizons);
+        // Version 4 does not store when a retention changed, so this age begins again for every topic that has it.
+        if let Retain::For(age) = definition.retain()
+            && ctx.version() < 5
+        {
+            let restart = RetentionChange::TopicAge(age_ms(age), Ages::default());
+            builder.change(ctx, Change::Retention(Box::new(restart)));
+        }
         if matches!(before, Retain::For(_))
             || before == Retain::Default && builder.state.settings.has_retention()
         {

@@ -9,7 +9,10 @@
 //!
 //! A region's log shows such a moment where it admits the epoch in which the check began. That needs no direct link. An
 //! idle region admits nothing, and a full disk copies nothing, so each is also asked how far its log must be read.
-//! If that is too far, it is asked for its topics' retentions, since those may matter to nothing that is here.
+//! If that is too far, it is asked for its topics' retentions, which are then merged ahead of its log.
+//!
+//! Version 4 has no such questions, so a check there writes an empty entry for the others to admit. Nor can it commit the
+//! result, so each head begins with nothing checked.
 //!
 //! A region that joined after a trim of an epoch lane has missed definitions. Every other region logs its topics again
 //! before it admits any epoch of the new one. So the new one deletes nothing until it has read as far as such an admission.
@@ -17,13 +20,14 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, EpochVector, Origin, Retain, TopicDefinition, TopicId, TopicRetention};
+use sennit_wire::{Epoch, EpochVector, Origin, TopicId, TopicRetention};
 
+use super::catalogue::merge_retention;
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{HeadMessage, HeadTime};
-use crate::state::{Catalogue, Change, LoggedAt, RetentionChange};
+use crate::state::{Change, LoggedAt, RetentionChange};
 use crate::timeouts::{RETENTION_RESEND_INTERVAL, RETENTIONS_QUERY_INTERVAL, TRIM_INTERVAL};
 
 #[derive(Debug, Default)]
@@ -33,6 +37,8 @@ pub(super) struct RemoteTopics {
     /// Once this head has every topic that was defined before the region joined, it always has.
     has_old_topics: bool,
     check: Option<Check>,
+    /// At version 4: what this head's checks have passed.
+    checked: EpochVector,
 }
 
 #[derive(Debug)]
@@ -45,14 +51,23 @@ struct Check {
     answers: BTreeMap<Origin, Epoch>,
 }
 
+impl Check {
+    fn begin(ctx: &NodeContext, builder: &RecordBuilder, shipped: EpochVector) -> Self {
+        let (began, epoch) = (ctx.head_time(builder.generation), builder.clock.epoch());
+        Self { shipped, began, epoch, answers: BTreeMap::new() }
+    }
+}
+
 impl RemoteTopics {
     /// For each origin, the newest epoch that retention may take. None if some topic may be unknown altogether.
+    /// `newest_entries` are those of the other lanes.
     pub fn shipped(
         &mut self,
         ctx: &mut NodeContext,
         log: &Log,
         builder: &mut RecordBuilder,
         remotes: &[RemoteAdmissions],
+        newest_entries: &EpochVector,
     ) -> Option<EpochVector> {
         let living: Vec<_> = remotes.iter().filter(|it| !ctx.map.retired.contains(&it.origin())).collect();
         let is_merged = remotes.iter().all(|it| it.definitions.is_empty());
@@ -87,14 +102,38 @@ impl RemoteTopics {
             return None;
         }
         let shipped = RemoteRegions::shipped(ctx);
-        // Version 4 can neither ask nor commit the result.
-        if living.is_empty() || ctx.version() < 5 {
+        if living.is_empty() || ctx.version() < 5 && builder.state.catalogue.topics.is_empty() {
             return Some(shipped);
+        } else if ctx.version() < 5 {
+            if is_committed {
+                self.advance_silent_check(ctx, builder, &living, shipped, newest_entries);
+            }
+            return Some(shipped.lowest(&self.checked));
         }
         if is_merged {
             self.advance_check(ctx, builder, &living, shipped);
         }
         Some(shipped.lowest(&log.state.retention.checked))
+    }
+
+    /// A check that asks nothing, for version 4. Its own entry must not call for another, or the regions would never rest.
+    fn advance_silent_check(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        living: &[&RemoteAdmissions],
+        shipped: EpochVector,
+        newest_entries: &EpochVector,
+    ) {
+        let is_read = |check: &mut Check| living.iter().all(|it| it.read_deps[ctx.origin] >= check.epoch);
+        if let Some(check) = self.check.take_if(is_read) {
+            self.checked.merge(&check.shipped);
+        }
+        let is_due = !self.checked.covers(&shipped.lowest(newest_entries));
+        if self.check.is_none() && is_due && ctx.is_period_start(TRIM_INTERVAL) {
+            builder.count_as_entry();
+            self.check = Some(Check::begin(ctx, builder, shipped));
+        }
     }
 
     fn advance_check(
@@ -109,8 +148,7 @@ impl RemoteTopics {
         {
             return;
         }
-        let (began, epoch) = (ctx.head_time(builder.generation), builder.clock.epoch());
-        let check = self.check.get_or_insert(Check { shipped, began, epoch, answers: BTreeMap::new() });
+        let check = self.check.get_or_insert(Check::begin(ctx, builder, shipped));
         let mut is_done = true;
         for remote in living.iter().filter(|it| it.read_deps[ctx.origin] < check.epoch).collect::<Vec<_>>() {
             let answer = check.answers.get(&remote.origin());
@@ -140,24 +178,17 @@ impl RemoteTopics {
         }
     }
 
-    /// The rest of that region's log need not be read if it can lengthen nothing. An unknown topic has no entries here.
+    /// Takes on the region's retentions, so that the rest of its log need not be read. They already include each change
+    /// that is there, and so reading those later changes nothing. An unknown topic has no entries here.
     pub fn handle_retentions(
         &mut self,
-        ours: &Catalogue,
-        region: Origin,
-        asked: HeadTime,
-        theirs: &[(TopicId, TopicRetention)],
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        (region, asked): (Origin, HeadTime),
+        theirs: Vec<(TopicId, TopicRetention)>,
     ) {
-        let is_kept = |(topic, retention): &(TopicId, TopicRetention)| {
-            let Some(ours) = ours.topics.get(topic).map(|it| &it.definition) else { return true };
-            let theirs = TopicDefinition { retention: retention.clone(), ..ours.clone() };
-            // Of two unread changes the first may be shorter, and would be in force here until the second was read.
-            let unread = ours.merged(&theirs).retention.revision() - ours.retention.revision();
-            unread <= 1 && [theirs.retain(), Retain::Forever].contains(&ours.retain())
-        };
-        if let Some(check) = self.check.as_mut().filter(|check| check.began == asked)
-            && theirs.iter().all(is_kept)
-        {
+        if let Some(check) = self.check.as_mut().filter(|check| check.began == asked) {
+            theirs.into_iter().for_each(|(topic, retention)| merge_retention(ctx, builder, topic, retention));
             check.answers.insert(region, Epoch(0));
         }
     }

@@ -250,6 +250,11 @@ impl RecordBuilder {
         self.count_entries(stamp, 0);
     }
 
+    /// The newest epoch with an entry, committed or not.
+    pub fn newest_entry(&self) -> Epoch {
+        self.stream_state.newest_entry
+    }
+
     /// Has the present epoch closed and uploaded, as an entry would.
     pub fn count_as_entry(&mut self) {
         self.count_entries(self.clock.newest(), 0);

@@ -21,7 +21,7 @@ use super::size::place_at;
 use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange};
+use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.
@@ -45,6 +45,11 @@ impl TopicHorizons {
         }
         let lowest = lowest?;
         Some(lanes.into_iter().map(|lane| Self { lowest, ..lane }).collect())
+    }
+
+    pub fn limit_to(&mut self, limit: &OrderPlace) {
+        self.lowest = self.lowest.lowest(limit);
+        self.topics.iter_mut().for_each(|(_, place)| *place = place.lowest(limit));
     }
 
     /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as is `shipped`.
@@ -81,10 +86,6 @@ impl TopicHorizons {
 pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
     let age = |(_, _, retain)| if let Retain::For(age) = retain { Some(age) } else { None };
     state.catalogue.own_retentions().filter_map(age).collect()
-}
-
-pub(super) fn age_ms(age: Duration) -> u64 {
-    age.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// Stops counting the ages that no topic has any more.

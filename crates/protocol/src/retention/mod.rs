@@ -25,8 +25,8 @@ use sennit_wire::{
     Time,
 };
 
-use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
+use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::old_leases::OldLeases;
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::size::measure;
@@ -38,7 +38,7 @@ use crate::messages::{
     HeadMessage, HeadTime, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
     TrimScanRequest, Usage,
 };
-use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint};
+use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms};
 use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
 
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
@@ -81,6 +81,8 @@ pub(crate) struct Trimmer {
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
     aged_at: BTreeMap<Option<Duration>, Time>,
+    /// At the epoch lane: an epoch by which every topic had been logged for every region. It may be uncommitted.
+    topics_logged_by: Option<Epoch>,
     elsewhere: SizesElsewhere,
 }
 
@@ -101,6 +103,7 @@ impl Trimmer {
             usages: BTreeMap::new(),
             has_new_usage: false,
             size_horizon: SizeHorizon::new(ctx.origin),
+            topics_logged_by: None,
             elsewhere: SizesElsewhere::default(),
         }
     }
@@ -227,7 +230,7 @@ impl Trimmer {
     }
 
     fn handle_trim_scanned(
-        &self,
+        &mut self,
         ctx: &NodeContext,
         builder: &mut RecordBuilder,
         origin: Origin,
@@ -249,10 +252,23 @@ impl Trimmer {
             return;
         }
         let regions = ctx.cluster.regions.len() as u8;
-        if self.lane == ctx.layout.epoch_lane() && may_name_false_witness(ctx, builder, regions) {
+        if self.lane == ctx.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
             return;
         }
         self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions });
+    }
+
+    /// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new
+    /// one waits until that has admitted the topics that were logged again for it. Any may be new to the very first trim.
+    fn may_name_false_witness(&mut self, ctx: &NodeContext, builder: &RecordBuilder, regions: u8) -> bool {
+        let (retention, catalogue) = (&builder.state.retention, &builder.state.catalogue);
+        let counted = retention.trims.values().map(|point| point.regions).max();
+        if counted.is_some_and(|counted| counted >= regions) || catalogue.topics.is_empty() {
+            return false;
+        }
+        catalogue.logged_for < regions
+            || RemoteRegions::shipped(ctx)[ctx.origin]
+                < *self.topics_logged_by.get_or_insert(builder.newest_entry())
     }
 
     fn commit_trim(&self, ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, point: TrimPoint) {
@@ -374,7 +390,20 @@ impl Trimmer {
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         (self.sent, self.sent_shipped) = ((age, size), shipped);
         let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
-        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
+        let is_unfinalized = ctx.version() < 5;
+        let limit = place_at(ctx.origin, Stamp::end_of(shipped[ctx.origin]), &shipped);
+        let origin = ctx.origin;
+        let horizons = |asked, topics| {
+            let mut horizons = Horizons { revision, age, size, topics, as_of, asked, shipped };
+            // That version leaves out `shipped`, so the horizons themselves must stop there.
+            if is_unfinalized {
+                horizons.age =
+                    Horizon { stamp: age.stamp.min(limit[origin]), deps: age.deps.lowest(&shipped) };
+                horizons.size = size.lowest(&limit);
+                horizons.topics.iter_mut().for_each(|it| it.limit_to(&limit));
+            }
+            horizons
+        };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
@@ -424,14 +453,4 @@ fn trim_of_lost_records(ctx: &NodeContext, stream: Stream) -> Option<Trim> {
     }
     let archive = ctx.store.archive(stream).filter(|archive| archive.index() == *lost.end())?;
     Some(archive.trim_all(present.clone()))
-}
-
-/// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new
-/// one waits until that has admitted the topics that were logged again for it.
-fn may_name_false_witness(ctx: &NodeContext, builder: &RecordBuilder, regions: u8) -> bool {
-    let (retention, catalogue) = (&builder.state.retention, &builder.state.catalogue);
-    let has_topics = catalogue.logged_for >= regions
-        && RemoteRegions::shipped(ctx)[ctx.origin] >= ctx.tip(builder.stream.lane).newest_entry;
-    let counted = retention.trims.values().map(|point| point.regions).max();
-    counted.is_some_and(|counted| counted < regions) && !catalogue.topics.is_empty() && !has_topics
 }

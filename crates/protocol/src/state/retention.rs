@@ -1,6 +1,7 @@
 //! What a lane has trimmed, and how old its entries are. [`crate::retention`] decides the trims.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sennit_storage::Trim;
 use sennit_wire::{
@@ -83,6 +84,11 @@ impl RetentionState {
     pub fn missed_by(&self, region: Origin, origin: Origin, index: Index) -> Option<&TrimPoint> {
         self.trims.get(&origin).filter(|point| region.0 >= point.regions && index <= point.trim.index())
     }
+}
+
+/// The key of an age in [`RetentionState::topic_ages`].
+pub(crate) fn age_ms(age: Duration) -> u64 {
+    age.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 #[derive(Clone, Debug, Wire)]
