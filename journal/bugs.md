@@ -810,7 +810,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-501, medium.** [A new region deleted a `forever` topic once the old regions were retired](bug-501-a-new-region-outlived-those-that-knew-its-topics.md).
 - **BUG-502, medium.** [Retention could not free a full disk once another region had created a topic](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md).
 - **BUG-503, low.** [A test of `retain_bytes` assumed records of 16 entries at most](bug-503-a-test-of-retain-bytes-assumed-small-records.md).
-- **BUG-504, medium, open.** [Two changes of retention can still lose entries until an upgrade is finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
+- **BUG-504, medium.** [Two changes of retention lost entries until an upgrade was finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
 - **BUG-510, medium.** [Detours filled a region's own thin link with repeats](bug-510-detours-filled-a-thin-link-with-repeats.md).
 - **BUG-511, low**. [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
 - **BUG-512, low.** [`admin exclude` took a stopped node for one whose disk hangs](bug-512-a-stopped-node-passed-for-a-hung-one.md).
@@ -827,3 +827,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
 - **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).
 - **BUG-550, high** (open). [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
+- **BUG-590, medium**. [A region's first trim counted one that still lacked the topics](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md).
+- **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
+- **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).

@@ -7,7 +7,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
-- [BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md): until an upgrade from 0.3.0 is finalized, a topic can lose entries that the other side of a split made `forever`, or at once when it is given an age (`open_bug_before_an_upgrade_is_finalized_…` in `retention_changes.rs`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back. It has no test.
@@ -25,10 +24,10 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
 - BUG-522: if a node needs more of the lanes' states than its link carries in 8 s, the transfer begins again for ever, and those lanes may take no appends ([details](bug-522-a-long-catch-up-never-ends.md), `open_bug_a_member_is_waited_for_while_its_parts_arrive`).
 - BUG-363: if no member of a lane can reach another region, remote entries wait, though other nodes can. With `replicas = 1` that takes one node (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
-- BUG-391, in part: with two regions, remote entries stop if a gateway's link carries small messages and loses large ones (`open_bug_entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
-- BUG-320, in part: a record that has failed a read is not tried again until its node restarts, so its last replica calls it lost (`open_bug_a_record_that_once_failed_a_read_is_found_again_without_a_restart`).
+- BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does. With two regions, one that is merely slow is not left. Where a region's own link is the limit, trying detours makes a catch-up a third longer.
+- [BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md): a catch-up crawls on a link that delays records by 2 s (`open_bug_a_delay_of_two_seconds_does_not_shrink_the_window`).
+- Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
-- [BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md), in part: a region that is too full to copy another's change of a topic's retention trims nothing by retention until the same change is made there (`open_bug_retention_frees_a_full_disk_though_another_region_has_changed_one_topic`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
 - [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md), with the next two lines: the balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
@@ -66,7 +65,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Doubts
 
-- A new region may take the word of one that was still catching up on topics, if an older region's first trim of its epoch lane came in between, and every older region is then lost ([BUG-532](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md)). That is from reading.
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
@@ -96,7 +94,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Not checked
 
 - The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4.
-- Nobody but their authors has attacked the fixes of BUG-460, 511 (its second half) and 530 to 532. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
+- Nobody but their authors has attacked the fixes of BUG-460 and 530. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
