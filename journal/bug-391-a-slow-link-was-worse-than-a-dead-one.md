@@ -12,6 +12,9 @@ records (`shipping/detour.rs`). It goes back after 10 s, or at once if that is n
 
 If next to nothing has come over a link for 2 s, for any stream, the fault is more likely one node's. The gateway then tries the origin's other replicas too, and if that fails, asks its own peers, one of which
 stands in for it (BUG-363). Records that turn out to have been queued lengthen those 2 s. Without that, a catch-up on a region's own thin link took 113 s instead of 46.
+While it seeks a way, a source is logged only once it delivers, and only the gateway reports the stall.
+
+`strand_a_copy` in `histories.rs` had relied on only the gateway pulling after a long loss of records. It now lets the records through to one member, and asserts that.
 
 **Tests.** `entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`, `entries_go_round_any_one_node_whose_links_carry_no_bulk`,
 `a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/slow_heals.rs`, and mutants 591.
@@ -20,7 +23,8 @@ stands in for it (BUG-363). Records that turn out to have been queued lengthen t
 If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. `Copied` between epoch lanes is no longer sent, and is ignored.
 
 **What is left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
-A link that carries no bulk delays entries by up to 4.2 s in the test, and a dead one by under 2. With two regions there is no way round a link that is slow and still carries over 32 KiB a second.
+A link that carries no bulk delays entries by up to 4.2 s in the test, and a dead one by under 2. With two regions there is no way round a link that is slow and still carries over 32 KiB a second
+(`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`).
 
 **Review.** An independent review drained backlogs over six kinds of link. Where a region's own link was the limit, detours made a catch-up up to three times as long ([BUG-510](bug-510-detours-filled-a-thin-link-with-repeats.md)).
 One node's link that loses its records, with two regions, stopped all entries, and that has since been mended.

@@ -194,14 +194,18 @@ fn strand_a_copy(world: &mut World) -> NodeId {
     let entries = |world: &World, node| world.server(node).unwrap().store().tip(STREAM).entries;
     let before = entries(world, members[0]);
     append_and_die(world, EAST, 3);
+    // Several members may be pulling from east, since nothing has come for a while. Only the first gets the records.
+    let first = std::cell::OnceCell::new();
     world.drop_messages(move |it| {
         let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
-        it.shipment().is_some_and(|it| it.stream.origin == EAST && !(is_from_east && it.stream == STREAM))
+        let passes = |stream| is_from_east && stream == STREAM && *first.get_or_init(|| it.to) == it.to;
+        it.shipment().is_some_and(|it| it.stream.origin == EAST && !passes(it.stream))
     });
     let holder = |world: &World| members.iter().copied().find(|it| entries(world, *it) == before + 3);
     world.run_until("a copy", |world| holder(world).is_some());
     world.run_for(SECOND / 20);
     let holder = holder(world).unwrap();
+    assert_eq!(members.iter().filter(|it| entries(world, **it) > before).count(), 1);
     world.crash(holder);
     world.drop_messages(|it| it.shipment().is_some());
     holder

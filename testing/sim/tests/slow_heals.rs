@@ -311,6 +311,34 @@ fn entries_go_round_any_one_node_whose_links_carry_no_bulk() {
     }
 }
 
+/// One node's link carries 200 KB/s, and its peers' have no limit. Were it cut, they would take over.
+#[test]
+#[ignore = "open bug: BUG-391"]
+fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    let gateway = Party::Node(world.replicas(CENTRAL, Lane(0))[1]);
+    let now = Rc::new(Cell::new(world.now()));
+    let (clock, mut free_at) = (now.clone(), world.now());
+    world.filter(move |envelope| match &envelope.message {
+        Message::Peer(it)
+            if it.channel() == Channel::Bulk && envelope.to == gateway && east.contains(&envelope.from) =>
+        {
+            free_at = free_at.max(clock.get()) + Duration::from_secs_f64(it.to_bytes().len() as f64 / 200e3);
+            Fate::Delay(free_at - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+    for _ in 0..2000 {
+        tail.sent.insert(world.append_sized(session, &[0], 6000), world.now());
+        world.run_for(ms(10));
+        now.set(world.now());
+    }
+    let lag = tail.lag(&world);
+    assert!(lag < ms(5000), "{lag:?} behind");
+}
+
 /// Records wait behind other traffic, which no smaller window can change.
 #[test]
 #[ignore = "open bug: BUG-592"]

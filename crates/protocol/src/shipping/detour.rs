@@ -16,7 +16,7 @@ use sennit_wire::{Index, NodeId, Origin, Stream, Time};
 
 use super::receiver::{MirrorReceiver, Source};
 use crate::context::NodeContext;
-use crate::timeouts::{BLOCKED_LINK_DELAY, DETOUR_WINDOW, SOURCE_RECONSIDER_INTERVAL};
+use crate::timeouts::{BLOCKED_LINK_DELAY, DETOUR_WINDOW, SOURCE_PROBE_DELAY, SOURCE_RECONSIDER_INTERVAL};
 
 /// A feed that takes this much in a window is left alone. A large backlog drains best from its origin, which has bundled it.
 const FAST_BYTES: u64 = 4 << 20;
@@ -103,7 +103,7 @@ impl Detour {
         }
     }
 
-    fn is_blocked(&self, now: Time) -> bool {
+    pub fn is_blocked(&self, now: Time) -> bool {
         self.link.as_ref().is_some_and(|link| now - link.since >= link.patience)
     }
 
@@ -130,6 +130,8 @@ impl Detour {
         {
             self.usual = Delivered::default();
         }
+        // A link that carries nothing at all is cut, and at a heal the usual source is the best.
+        self.link.take_if(|_| receiver.silence(now) >= SOURCE_PROBE_DELAY);
         // The gateway has left it for silence. On a full link, that is only its answer queueing.
         if self.source().is_some_and(|source| source.0 != region) {
             self.fail(now, 2 * DETOUR_WINDOW);
@@ -159,7 +161,10 @@ impl Detour {
             self.window = Some(Window { began: now, region, tip, offered, grown_bytes });
             let from = receiver.source.1;
             self.link.get_or_insert(Link { from, since: now, bytes: 0, patience: BLOCKED_LINK_DELAY });
-        } else if self.window.is_none() && receiver.is_answered() {
+        } else if self.window.is_none()
+            && receiver.is_answered()
+            && !(region == ctx.origin && self.is_blocked(now))
+        {
             self.handle_kept_up();
         }
     }

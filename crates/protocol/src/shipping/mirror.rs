@@ -196,7 +196,12 @@ impl Mirror {
         if self.diverged.is_some_and(|at| ctx.now - at < SOURCE_RECONSIDER_INTERVAL) {
             return;
         }
-        self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
+        if let Some(receiver) = &self.receiver {
+            if receiver.loss.is_flowing {
+                self.source_log.record(receiver.source, "it is a way round a link");
+            }
+            self.source_log.log_if_due(ctx, receiver);
+        }
         self.follow_redirect(ctx, stream, placement);
         self.tick_stand_in(ctx, stream, placement);
         self.tick_detour(ctx, stream, placement);
@@ -281,7 +286,10 @@ impl Mirror {
             }
         }
         self.choose(ctx, stream, &sources);
-        self.receiver.iter().for_each(|receiver| self.source_log.record(receiver.source, reason));
+        // While a way round a link is sought, a source is news only once it delivers.
+        if !self.detour.is_blocked(ctx.now) && self.stand_in.source.is_none() {
+            self.receiver.iter().for_each(|receiver| self.source_log.record(receiver.source, reason));
+        }
     }
 
     /// Why the copy is not growing, if it should be. It is only for the log.
@@ -294,12 +302,15 @@ impl Mirror {
             Some(format!("the region of {source} has yet to be compared with this one"))
         } else if !receiver.is_answered() || receiver.fault.is_some() {
             Some(format!("{source} does not answer, or cannot serve it"))
+        } else if self.detour.is_blocked(ctx.now) && receiver.source.0 != ctx.origin {
+            Some(format!("{source} has more, and none arrives"))
         } else if ctx.now - receiver.advanced < SOURCE_STALE_TIMEOUT {
             None
         } else if receiver.is_ready() {
             Some("the disk has no room for it".into())
         } else if receiver.is_offered() {
-            Some(format!("{source} has more, and none arrives"))
+            // A member that stands in leaves it to the gateway to say so.
+            self.stand_in.source.is_none().then(|| format!("{source} has more, and none arrives"))
         } else if lacks_admitted(ctx, stream) {
             Some(format!("{source} lacks records that are admitted"))
         } else {

@@ -470,7 +470,7 @@ pub(super) struct LossDetector {
     awaited: Option<Awaited>,
     caution: Duration,
     /// Records have come, and the source has not been cut off since.
-    is_flowing: bool,
+    pub is_flowing: bool,
     /// Records were given up for lost, and have not arrived after all.
     is_suspected: bool,
 }
