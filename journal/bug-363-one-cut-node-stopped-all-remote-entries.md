@@ -1,6 +1,6 @@
 # BUG-363: one node that could not reach the other regions stopped every remote entry into its own
 
-2027-01-02. Severity: high (outage). Status: fixed for lanes with more than one replica.
+2027-01-02. Severity: high (outage). Status: fixed.
 
 **How it showed.** With one node's links to the other regions cut, as by a wrong firewall rule, its region got no remote entry for as long as the cut lasted. `status` did not name the node.
 Seeds had such cuts, but the simulator excused a pair of regions if any link between them was cut.
@@ -16,13 +16,16 @@ happens while it pulls from the same lane's head. It now goes back once that sou
 
 Seed 50551168 leaves only two whole links between two regions, and finding them took too long. A node now pings four of a silent region's nodes at once.
 
-We did not have the controller move the lane, since a region of three nodes has nowhere to move it to, and since a cut can be of one link and not of a whole node.
+Moving the lane would not do instead, since a region of three nodes has nowhere to move it to, and since a cut can be of one link and not of a whole node. But standing in needs one member that has a link.
+So if none of a lane's members has reached a region for a second, while another node reaches every region, the controller takes lanes from them until they reach it again (`controller/reach.rs`).
+The new member copies the backlog that only they hold, and ships it. That was added later, for `replicas = 1`, where one cut node was still enough.
 
-**Tests.** `testing/sim/tests/cut_nodes.rs`, and mutant 563. Seeds now hold two regions to promise 8 whenever each lane has a whole link between a replica in one and a replica in the other.
+**Tests.** `testing/sim/tests/cut_nodes.rs`, and mutants 563. Seeds now hold two regions to promise 8 whenever each lane has a whole link between a replica in one and a replica in the other.
 
 **Cost.** In a split, each gateway also probes its peers, and they each other, about seven times a second, and there are up to four times as many pings. While a member stands in, entries pause briefly every 10 s, when the gateway tries the origin again.
+Version 5 adds the regions that a node reaches to its heartbeat, and the nodes that are cut off to the map.
 
-**What is left.** Only a lane's members pull for it. If none of them can reach a replica of that lane in any region that has the records, entries wait, though another node has a link.
-With `replicas = 1` one cut node is enough for that (`open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region`).
+**What is left.** Lanes move only once an upgrade is finalized. Entries still wait if a lane's members reach some of the other region's nodes, but none of that lane's replicas there
+(`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`).
 
 **Review.** An independent review reran the case on real processes, where it no longer shows, and compared the simulator's new excuse with the old: it excuses a subset of the same cuts.

@@ -129,13 +129,52 @@ fn entries_flow_though_two_nodes_of_three_cannot_reach_the_other_region() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-363"]
-fn open_bug_entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region() {
+fn entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region() {
     let mut shape = Shape::of(&[3, 3], 2, 2);
     (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
     let mut world = World::healthy(shape);
     let node = world.replicas(CENTRAL, Lane(0))[0];
     cut_from_abroad(&mut world, node);
+    let lag = longest_lag(&mut world);
+    assert!(lag < ms(5000), "{lag:?} behind\n{}", world.status());
+}
+
+/// BUG-363. Every member of a lane is cut off in both directions, with a backlog that only they hold. Lanes then stay put.
+#[test]
+fn a_lane_moves_if_none_of_its_members_can_reach_the_other_region() {
+    for (replicas, lane) in [(1, Lane(0)), (1, Lane(2)), (3, Lane(0)), (3, Lane(2))] {
+        let mut shape = Shape::of(&[5, 5], 2, 2);
+        (shape.tuning.replicas, shape.tuning.min_replicas) = (replicas, replicas.min(2));
+        let mut world = World::healthy(shape);
+        for node in world.replicas(CENTRAL, lane) {
+            cut_from_abroad(&mut world, node);
+            world
+                .nodes_of(EAST)
+                .into_iter()
+                .for_each(|other| world.cut(Party::Node(other), Party::Node(node)));
+        }
+        let session = world.new_session(CENTRAL);
+        world.append_in_turn(session, 0, 100);
+        let lag = longest_lag(&mut world);
+        println!("{replicas} of lane {lane}: {lag:?} behind");
+        assert!(lag < ms(5000), "{replicas} of lane {lane}: {lag:?} behind\n{}", world.status());
+        let placed = world.replicas(CENTRAL, lane);
+        assert!(longest_lag(&mut world) < ms(2500));
+        assert_eq!(world.replicas(CENTRAL, lane), placed);
+        world.mend_all();
+        world.await_health();
+    }
+}
+
+/// Each of the two still reaches the other's region, so neither lane moves.
+#[test]
+#[ignore = "open bug: BUG-363"]
+fn open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
+    let mut world = World::healthy(shape);
+    let [east, central] = [EAST, CENTRAL].map(|region| Party::Node(world.replicas(region, Lane(0))[0]));
+    world.cut(central, east);
     let lag = longest_lag(&mut world);
     assert!(lag < ms(5000), "{lag:?} behind\n{}", world.status());
 }

@@ -312,10 +312,11 @@ fn entries_go_round_any_one_node_whose_links_carry_no_bulk() {
 }
 
 /// One node's link carries 200 KB/s, and its peers' have no limit. Were it cut, they would take over.
+/// The load is even, so that the balancer does not happen to mend it.
 #[test]
 #[ignore = "open bug: BUG-391"]
 fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
-    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let mut world = World::healthy(Shape::of(&[3, 3], 3, 3));
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
     let gateway = Party::Node(world.replicas(CENTRAL, Lane(0))[1]);
     let now = Rc::new(Cell::new(world.now()));
@@ -329,9 +330,9 @@ fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
         }
         _ => Fate::Deliver,
     });
-    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
-    for _ in 0..2000 {
-        tail.sent.insert(world.append_sized(session, &[0], 6000), world.now());
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0, 1, 2]));
+    for turn in 0..2000 {
+        tail.sent.insert(world.append_sized(session, &[turn % 3], 15_000), world.now());
         world.run_for(ms(10));
         now.set(world.now());
     }

@@ -10,6 +10,7 @@ mod divergence;
 mod failure_detector;
 mod load;
 mod planner;
+mod reach;
 mod slow;
 mod view;
 

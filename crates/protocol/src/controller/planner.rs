@@ -11,6 +11,7 @@ use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Ti
 use super::balance::Balance;
 use super::divergence::Divergence;
 use super::failure_detector::FailureDetector;
+use super::reach::CutOffLanes;
 use super::slow::{SlowNode, is_overloaded_without, is_usual, slow_nodes};
 use super::view::{ClusterView, min_members};
 use crate::context::{NodeContext, RemoteRegions};
@@ -41,6 +42,7 @@ pub(super) struct Planner {
     probations: BTreeMap<NodeId, (Time, u32)>,
     /// When each node last said that its disk was full.
     full_at: BTreeMap<NodeId, Time>,
+    cut_off_lanes: CutOffLanes,
     balance: Balance,
 }
 
@@ -56,6 +58,7 @@ impl Planner {
         Self {
             began: now,
             full_at: BTreeMap::new(),
+            cut_off_lanes: CutOffLanes::default(),
             commands,
             changed,
             complaints,
@@ -97,6 +100,9 @@ impl Planner {
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);
         self.update_set_aside(&mut view, &mut map);
+        if ctx.version() >= 5 {
+            self.cut_off_lanes.update(&mut view, &mut map);
+        }
         Self::compare_with_other_regions(&view, &mut map);
         self.balance.loads.sample(&view, &map);
         if map.lanes.is_empty() {
@@ -517,6 +523,7 @@ impl Planner {
             Some(heartbeat) if heartbeat.health.leaving => "is stopping, or has diverged",
             Some(_) if !map.is_serving(member.node) => "is draining",
             Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
+            Some(_) if map.cut_off.contains(&member.node) => "cannot reach another region",
             Some(_) => "is set aside as slow",
         }
     }

@@ -65,6 +65,9 @@ pub(crate) struct NodeHealth {
     pub passing_ms: Vec<(NodeId, u64)>,
     /// Every lane of which it has any records, in order.
     pub lanes: Vec<ReplicaStatus>,
+    /// The other regions that answer it.
+    #[wire(since = 5)]
+    pub reaches: Vec<Origin>,
 }
 
 #[derive(Clone, Debug, Wire)]

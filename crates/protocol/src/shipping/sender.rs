@@ -399,6 +399,7 @@ impl MirrorSender {
                 true
             }
             Answer::Missing if !feed.is_backfill && self.request_nearby(ctx, feed.stream) => true,
+            Answer::Missing if !feed.is_backfill && self.request_from_cut_off(ctx, feed.stream) => true,
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
@@ -457,6 +458,21 @@ impl MirrorSender {
         let gap = ctx.store.gaps(stream).find(|gap| gap.contains(&first));
         let Some(gap) = gap.filter(|gap| gap.end() - first < FETCH_NEARBY_RECORDS) else { return false };
         reached!("a new member fetched the records that another region wanted next");
+        ctx.ranges.request(ctx.now, stream, first..=*gap.end());
+        true
+    }
+
+    /// Asks for records whose only holders may be out of the receiver's reach. Returns whether to wait for them.
+    fn request_from_cut_off(&self, ctx: &mut NodeContext, stream: Stream) -> bool {
+        if ctx.map.cut_off.is_empty() || self.region == ctx.origin || !self.is_member {
+            return false;
+        }
+        let first = RangeMap::first_lacking(ctx, stream, self.seek);
+        let holders: Vec<_> = RangeMap::holders_within(ctx, stream, first..=first).into_iter().collect();
+        let is_cut_off = !holders.is_empty() && holders.iter().all(|node| ctx.map.cut_off.contains(node));
+        let Some(gap) = ctx.store.gaps(stream).find(|gap| is_cut_off && gap.contains(&first)) else {
+            return false;
+        };
         ctx.ranges.request(ctx.now, stream, first..=*gap.end());
         true
     }

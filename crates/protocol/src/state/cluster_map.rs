@@ -211,6 +211,9 @@ pub(crate) struct ClusterMap {
     pub verified_regions: BTreeSet<Origin>,
     /// The regions that hold records of ours which we have lost.
     pub regions_ahead: BTreeSet<Origin>,
+    /// Nodes that kept a lane from a region which others can reach. They get no lanes until they reach it too.
+    #[wire(since = 5)]
+    pub cut_off: BTreeSet<NodeId>,
     /// The regions that have been heard to have retired this one, and are believed.
     #[wire(since = 5)]
     pub retired_by: BTreeSet<Origin>,
