@@ -26,12 +26,19 @@ makes its other checks of the new bucket.
 - Each head lists its manifests every 5 s, before it commits an object, and before it writes a manifest. Each follower does after its lane commits one, at most once a second.
 - Inventories and reports have a new field at version 5. A manifest's name is longer, and 0.3.0 still reads it.
 
+**Two later fixes.**
+
+- Until an upgrade was finalized, only an overruled lane's own nodes knew, and the other lanes' retention could destroy the backup. Its head now tells them, in a field that version 4 has. A node that has just started waits until each
+  lane that it is not in has served for 5 s. The tests are `an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized` and `a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalized`, with mutant 752.
+- A copy of an idle region's disks accounted for the bucket however old it was. The epoch lane now commits a record each minute, and writes its manifest as of that. So a region that is started from disk snapshots over a minute old needs a new bucket, even if it was idle.
+  The test is `a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone`, with mutant 753.
+
 **What is left.**
 
-- Until an upgrade is finalized, only the nodes that lead the lane know, so other lanes may go on.
-- A copy of a data folder whose log accounts for all of an idle region's bucket cannot be told from that region after a power cut. It takes the bucket, and the live region then stops using it and says so.
-  The runbook therefore gives such a copy read-only access.
+- Until an upgrade is finalized, nodes that still run 0.3.0 heed none of this. Nor do the others hear of it if the overruled lane's head cannot reach the bucket.
+- A copy that is started within a minute of being made, or of the region's stopping, has the same disks and sees the same bucket as that region after a power cut. Nothing can tell the two apart, and the region must go on uploading.
+  So the copy takes the bucket, and the live region then stops using it and says so. The runbook therefore gives a copy read-only access.
 
 **Review.** An independent review ran the reproductions again, and upgraded a cluster of 0.3.0 node by node, with one step back. Nothing tripped the rule. It broke the fix in two ways, both now mended:
 [BUG-492](bug-492-a-good-verdict-outlived-an-overrule.md) and [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md). The changed test did not check that the old backup stayed the same, and nothing took the place of the mutant for
-abandoned cutoffs. The test now checks both (mutant 694). What is left is shown by `open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized` and `open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`.
+abandoned cutoffs. The test now checks both (mutant 694). What is left is shown by `open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`.

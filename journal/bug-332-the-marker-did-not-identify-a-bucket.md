@@ -25,6 +25,7 @@
 A failed restore must be run again with the same `--dir`, or with a new prefix. There are two new kinds of file in a bucket, which 0.3.0 ignores. Each job on a folder reads one more file.
 
 **What is left.** A block-level snapshot or an S3 replica that lacks nothing is the same as the original in every way that a node can see. If a lane's head sees it, the region uses it, and the original becomes the old copy.
+No fix is possible while nodes evict. A node knows a bucket only by its answers, and the copy gives the same answers as the original would, to reads and to writes. Writing to the original more often does not help, since the copy can be made after any write.
 Any node that sees the original then says so. A folder of 0.3.0 has no record of its inode until this version has written a manifest there.
 
 **Review.** An independent review ran the reproductions again, and they passed. A copy from before an upgrade got through, which is [BUG-491](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).

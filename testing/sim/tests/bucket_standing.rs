@@ -453,11 +453,48 @@ fn an_overruled_lane_whose_head_has_no_bucket_stops_the_other_lanes_too() {
     assert_eq!(restored(&mut world, &backup), appends);
 }
 
+/// BUG-331.
 #[test]
-#[ignore = "open bug: BUG-331"]
-fn open_bug_an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized() {
+fn an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized() {
     let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
     overrule_lane_0(&mut world, true);
+    assert_retention_spares_the_backup(&mut world);
+}
+
+/// BUG-331. The region runs on for a minute after its disks are copied, and takes no append.
+#[test]
+fn a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone() {
+    let mut world = world_with(Shape::plain(1), None);
+    append(&mut world, 0, 20);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    let disks = world.back_up_region(EAST);
+    world.run_for(62 * SECOND);
+    let backup = world.bucket().clone();
+    world.roll_back(&disks);
+    append(&mut world, 0, 20);
+    world.run_for(10 * SECOND);
+    assert_same(world.bucket(), &backup);
+}
+
+/// BUG-331. Nodes that have just started have yet to hear from the overruled lane.
+#[test]
+fn a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalized() {
+    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+    overrule_lane_0(&mut world, true);
+    assert_retention_spares_the_backup(&mut world);
+    let backup = world.bucket().clone();
+    world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    world.run_for(20 * SECOND);
+    assert_same(world.bucket(), &backup);
+}
+
+#[test]
+#[ignore = "open bug: BUG-331"]
+fn open_bug_an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized() {
+    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+    overrule_lane_0(&mut world, false);
     assert_retention_spares_the_backup(&mut world);
 }
 

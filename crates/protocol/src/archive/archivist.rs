@@ -161,7 +161,11 @@ impl Archivist {
             self.publisher.forget(ctx.now);
             return;
         }
-        if revisions(&builder.state) == revisions(&log.state) {
+        // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
+        let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
+        if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
+            builder.prove_leadership();
+        } else if revisions(&builder.state) == revisions(&log.state) {
             self.publisher.tick(ctx, log);
         }
     }

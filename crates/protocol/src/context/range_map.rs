@@ -136,13 +136,10 @@ impl RangeMap {
         holdings.any(|holding| !holding.lost_in_bucket.is_empty())
     }
 
-    /// O8: whether the lane accounts for the bucket, and no lane is known not to. Before version 5 nodes do not tell
-    /// each other, so each goes by its own lanes.
+    /// O8: whether the lane accounts for the bucket, and no lane is known not to.
     fn is_accounted(ctx: &NodeContext, lane: Lane) -> bool {
         let verdicts = &ctx.ranges.verdicts;
-        verdicts.marker == ctx.store.marker()
-            && verdicts.mismatch().is_none()
-            && (verdicts.is_accounted(lane) || ctx.version() < 5)
+        verdicts.marker == ctx.store.marker() && verdicts.mismatch().is_none() && verdicts.is_accounted(lane)
     }
 
     /// O8: whether every lane accounts for the bucket. A restore needs all lanes, so one lane's retention could destroy

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Archive, HeldRange, Store};
-use sennit_wire::{Index, Stamp, Stream, StreamState};
+use sennit_wire::{BucketMismatch, Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::replica::Replica;
@@ -17,7 +17,14 @@ impl Inventory {
         for replica in replicas {
             for origin in ctx.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
-                let holding = holding(ctx, replica, stream, leaving);
+                let mut holding = holding(ctx, replica, stream, leaving);
+                let verdict = ctx.ranges.own_verdicts.lanes.get(&stream.lane);
+                if ctx.version() < 5
+                    && origin == ctx.origin
+                    && verdict == Some(&Some(BucketMismatch::Foreign))
+                {
+                    holding.lost_in_bucket.insert(0, Holding::FOREIGN_BUCKET);
+                }
                 if !holding.ranges.is_empty() || !holding.evicted.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
                 }
