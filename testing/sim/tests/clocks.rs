@@ -33,7 +33,11 @@ fn assert_nothing_is_skipped(skew_ms: i64) {
 fn assert_nothing_is_skipped_in(shape: Shape, skew_ms: i64) -> Vec<SystemTime> {
     let mut world = World::healthy(shape);
     let replicas = world.replicas(EAST, Lane(0));
-    replicas.iter().for_each(|node| world.jump_wall_clock(*node, i64::MIN));
+    // They are made equal by steps forward. A step back would leave a peak, and no search would bisect at all.
+    let walls_ms = Vec::from_iter(replicas.iter().map(|node| world.server(*node).unwrap().report().wall_ms));
+    for (node, wall_ms) in replicas.iter().zip(&walls_ms) {
+        world.jump_wall_clock(*node, (walls_ms.iter().max().unwrap() - wall_ms) as i64);
+    }
     world.jump_wall_clock(replicas[0], skew_ms);
     world.run_for(SECOND);
     let wall_ms = |node| world.server(node).unwrap().report().wall_ms as i64;
