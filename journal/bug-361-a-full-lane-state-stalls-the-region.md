@@ -65,4 +65,4 @@ Each new container is also tested against the plain one that it replaced, down t
 An independent review found two faults of the fix, both now mended: [repeated parts multiplied](bug-520-repeated-parts-multiplied.md), and [large rows were opened and closed for each append](bug-521-each-append-decoded-thousands-of-receipts.md).
 It found no wrong answer. Three real nodes with `remembered = 256` were taken from 0.3.0 to this version, with a step back, then finalized, through 12 kills and 3 wipes.
 Of 99,137 atomic appends none was lost or doubled, and all 96,351 answers of `was_committed` were right. With 80,000 writers, no lane was taken from a node, and the longest wait was 0.36 s.
-Of 337 more seeds with tiny pages and parts, one failed, because [a long catch-up never ends](bug-522-a-long-catch-up-never-ends.md). That is open.
+Of 337 more seeds with tiny pages and parts, one failed, because [a long catch-up never ends](bug-522-a-long-catch-up-never-ends.md). That is now fixed.

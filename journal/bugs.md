@@ -818,7 +818,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
 - **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).
 - **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).
-- **BUG-522, high** (open). [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
+- **BUG-522, high**. [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
 - **BUG-532, medium.** [A new region trusted one that still lacked the topics](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).
 - **BUG-306, test** (open). The audit times an HTTP read that chases the writers as one wait, which may explain its local reads of 7 to 10 s ([open.md](open.md#not-checked)).
 - **BUG-307, test** (open). Some checks were loosened after a failure, and still are ([open.md](open.md#not-checked)).
@@ -830,3 +830,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-590, medium**. [A region's first trim counted one that still lacked the topics](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md).
 - **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
 - **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
+- **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).

@@ -22,7 +22,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
 - Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
-- BUG-522: if a node needs more of the lanes' states than its link carries in 8 s, the transfer begins again for ever, and those lanes may take no appends ([details](bug-522-a-long-catch-up-never-ends.md), `open_bug_a_member_is_waited_for_while_its_parts_arrive`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - [BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md): a catch-up crawls on a link that delays records by 2 s (`open_bug_a_delay_of_two_seconds_does_not_shrink_the_window`).

@@ -216,9 +216,15 @@ impl RangeMap {
 
     /// Whether some node outside the lane has room to take a seat in it.
     pub fn has_spare_node(ctx: &NodeContext, lane: Lane) -> bool {
-        let is_outside = |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
-        Self::live(ctx)
-            .any(|(node, holder)| holder.room_bytes > 0 && ctx.map.is_serving(node) && is_outside(node))
+        Self::spare_nodes(ctx, lane).next().is_some()
+    }
+
+    /// The nodes outside the lane that are running, and have room.
+    pub fn spare_nodes(ctx: &NodeContext, lane: Lane) -> impl Iterator<Item = NodeId> {
+        let is_outside =
+            move |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
+        let with_room = Self::live(ctx).filter(|(_, holder)| holder.room_bytes > 0).map(|(node, _)| node);
+        with_room.filter(move |node| ctx.map.is_serving(*node) && is_outside(*node))
     }
 
     /// Moves a seek past every range that is known to fall short of it. Without this, a node could not

@@ -8,7 +8,7 @@
 //! Also:     a large message, even a client's, makes its node late for everyone. So a small record's delay is no
 //!           sign of a slow node, if its head's link or its follower's was busy with one.
 //! Limits:   a link that moves less than a part in `failure_timeout` is as good as silent, and no wait is extended by
-//!           more than [`MAX_TRANSFER_WAIT`].
+//!           more than [`MAX_TRANSFER_WAIT`]. But a lane's state may be of any size, so its limit counts from its last MiB.
 //! See:      journal/186.
 
 use std::collections::BTreeMap;
@@ -35,6 +35,8 @@ pub(crate) struct Transfers {
     busy_at: Option<Time>,
     /// When a part of a slow message last arrived from each node, or at it.
     progressed: BTreeMap<NodeId, Time>,
+    /// When a whole part of some lane's [state](crate::log::CatchUpParts) last did.
+    moved_state: BTreeMap<NodeId, Time>,
 }
 
 impl Transfers {
@@ -59,6 +61,27 @@ impl Transfers {
     pub fn record_progress(&mut self, now: Time, node: NodeId) {
         self.progressed.insert(node, now);
         self.busy_at = Some(now);
+    }
+
+    pub fn record_state_part(&mut self, now: Time, node: NodeId) {
+        self.moved_state.insert(node, now);
+        self.record_progress(now, node);
+    }
+
+    /// When a part of some lane's state last went to the node or came from it, unless that was before `since`.
+    pub fn last_state_part(&self, node: NodeId, since: Time) -> Time {
+        self.moved_state.get(&node).map_or(since, |at| since.max(*at))
+    }
+
+    /// Whether a record that was sent to the node at this time may have waited behind parts of other lanes' states.
+    pub fn has_moved_state(&self, node: NodeId, since: Time) -> bool {
+        // The last parts are still queued when they are counted.
+        self.moved_state.get(&node).is_some_and(|at| *at + MAX_TRANSFER_WAIT > since)
+    }
+
+    /// The same as [`Self::silent_since`], for a part of a state, which waits behind those of all other lanes.
+    pub fn stalled_since(&self, node: NodeId, since: Time) -> Time {
+        self.silent_since(node, self.last_state_part(node, since))
     }
 
     /// Whether such a message has been using this node's link since then.

@@ -377,12 +377,16 @@ impl Planner {
     }
 
     /// A generation cannot open until its members have the last one's uncommitted records, and the next would send
-    /// those again. So it gets longer while they are arriving.
+    /// those again. So it gets longer while they are arriving, and as long as it takes to move and write the state.
     fn is_opening_overdue(&self, view: &ClusterView, lane: Lane, placement: &Placement) -> bool {
         let age = view.ctx.now - self.changed.get(&lane).copied().unwrap_or(self.began);
         let is_transferring =
             view.heartbeat(placement.head().node).is_some_and(|it| it.health.is_transferring);
+        let is_moving_state =
+            view.detector.status(placement.head().node, lane).is_some_and(|it| it.is_moving_state);
         age >= view.ctx.tuning.scaled(GENERATION_OPEN_TIMEOUT)
+            && !is_moving_state
+            && !placement.nodes().any(|node| view.is_writing_state(node))
             && (!is_transferring || age >= MAX_TRANSFER_WAIT)
     }
 
@@ -398,6 +402,7 @@ impl Planner {
         let is_current = |heartbeat: &&Heartbeat| heartbeat.version == view.ctx.map.version;
         let status = view.heartbeat(head).filter(is_current).and(view.detector.status(head, lane));
         let mut blamed = status.map_or_else(Vec::new, |status| status.laggards.clone());
+        blamed.retain(|node| !view.is_writing_state(*node));
         let is_stalled_everywhere =
             2 * view.alive.keys().filter(|node| view.is_disk_slow(**node)).count() > view.alive.len();
         // A member that has fallen silent is about to be dropped for that, and others may be behind

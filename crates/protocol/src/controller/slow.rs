@@ -96,6 +96,7 @@ pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Ve
             on_time.len() / 2
         });
         late.len() < on_time.len()
+            && !view.is_writing_state(*node)
             && !is_overloaded_without(view, *node)
             && proven
                 .is_some_and(|it| work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64)

@@ -37,6 +37,10 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
     }
 
+    pub fn is_writing_state(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_writing_state)
+    }
+
     /// The member's status, if it is of the lane's present generation.
     pub fn status(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&ReplicaStatus> {
         self.detector.status(node, lane).filter(|status| status.tip.generation == placement.generation())

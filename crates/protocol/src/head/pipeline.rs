@@ -18,7 +18,7 @@ use crate::messages::{Ack, AckProbe, LogStatus, ReplicaMessage, Replicate, Repli
 use crate::state::Placement;
 use crate::timeouts::{
     ACK_PROBE_DELAY, FOLLOWER_KEEP_ALIVE_INTERVAL, FULL_DISK_HOLD_DOWN, FULL_DISK_RECORD_INTERVAL,
-    LANE_STALL_TIMEOUT,
+    LANE_STALL_TIMEOUT, SLOW_CATCH_UP_PART_TIMEOUT,
 };
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
@@ -299,7 +299,8 @@ impl Pipeline {
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
         // Nor does a small record's wait behind a large message at either end, which might be as long on any link.
         let is_own_delay = |it: &&InFlight| {
-            Transfers::is_large(it.bytes) || !(ack.is_link_busy || ctx.transfers.was_link_busy(it.began))
+            (Transfers::is_large(it.bytes) && !ctx.transfers.has_moved_state(from, it.began))
+                || !(ack.is_link_busy || ctx.transfers.was_link_busy(it.began))
         };
         let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
@@ -452,15 +453,33 @@ impl Pipeline {
         Transfers::is_large(record.bytes) && (is_long_acked || record.bytes <= self.quick_bytes)
     }
 
+    /// Whether a follower is waited for however long it has taken, because it is getting the lane's state. In another
+    /// generation it would begin again from nothing. One whose link is very slow still gives way to a spare node.
+    fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
+        !self.is_active(ctx)
+            && log.parts.is_sending(node, self.generation)
+            && (ctx.now - ctx.transfers.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
+                || RangeMap::spare_nodes(ctx, self.lane).all(|spare| ctx.map.set_aside.contains(&spare)))
+    }
+
     /// The members that have held the lane up for a failure timeout.
-    pub fn laggards(&self, ctx: &NodeContext) -> Vec<NodeId> {
+    pub fn laggards(&self, ctx: &NodeContext, log: &Log) -> Vec<NodeId> {
+        let mut laggards = self.late_members(ctx);
+        laggards.retain(|node| !self.awaits_state(ctx, log, *node));
+        laggards
+    }
+
+    fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
         let is_silent = |node, since| ctx.now - ctx.transfers.silent_since(node, since) >= timeout;
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)
         {
-            let is_late = |node: &NodeId| self.should_have_crossed(ctx, oldest) || is_silent(*node, synced);
+            let is_late = |node: &NodeId| {
+                (self.should_have_crossed(ctx, oldest) && !ctx.transfers.has_moved_state(*node, oldest.began))
+                    || is_silent(*node, synced)
+            };
             return self.awaited(ctx, oldest).filter(is_late).collect();
         }
         let is_lagging = |peer: &&FollowerProgress| {

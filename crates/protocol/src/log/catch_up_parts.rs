@@ -90,7 +90,7 @@ impl CatchUpParts {
     ) -> Option<ReplicationMessage> {
         let outgoing = self.outgoing.get_mut(&from).filter(|it| it.id == id)?;
         outgoing.asked = ctx.now;
-        ctx.transfers.record_progress(ctx.now, from);
+        ctx.transfers.record_state_part(ctx.now, from);
         Some(outgoing.part(offset, CATCH_UP_PART_BYTES))
     }
 
@@ -114,9 +114,9 @@ impl CatchUpParts {
         };
         let received = incoming.received.as_mut()?;
         if !bytes.is_empty() {
-            ctx.transfers.record_progress(ctx.now, from);
+            ctx.transfers.record_state_part(ctx.now, from);
         }
-        let silence = ctx.now - ctx.transfers.silent_since(from, incoming.asked);
+        let silence = ctx.now - ctx.transfers.stalled_since(from, incoming.asked);
         if !bytes.is_empty() && offset == received.len() as u64 {
             bytes.pieces().iter().for_each(|piece| received.extend_from_slice(piece));
         } else if !bytes.is_empty() || silence < CATCH_UP_PART_RESEND_DELAY {
@@ -130,9 +130,19 @@ impl CatchUpParts {
         Some(ReplicationMessage::CatchUp(Box::new(catch_up)))
     }
 
+    /// Whether the node is being sent the state that it needs in order to join this generation.
+    pub fn is_sending(&self, to: NodeId, generation: Generation) -> bool {
+        self.outgoing.get(&to).is_some_and(|it| it.generation == generation)
+    }
+
+    /// Whether a state is arriving, or just has.
+    pub fn is_receiving(&self) -> bool {
+        !self.incoming.is_empty()
+    }
+
     /// Forgets the transfers that have ended or stopped.
     pub fn tick(&mut self, ctx: &NodeContext) {
-        let idle = |node: &NodeId, asked| ctx.now - ctx.transfers.silent_since(*node, asked);
+        let idle = |node: &NodeId, asked| ctx.now - ctx.transfers.stalled_since(*node, asked);
         self.outgoing.retain(|node, it| idle(node, it.asked) < CATCH_UP_PART_IDLE_TIMEOUT);
         // The receiver waits longer, since its sender offers the same for as long as it has it.
         self.incoming.retain(|node, it| idle(node, it.asked) < 2 * CATCH_UP_PART_IDLE_TIMEOUT);

@@ -369,10 +369,12 @@ impl Log {
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;
             self.store_key_runs(&mut ctx.store);
+            let given_bytes = ctx.store.given_bytes();
             ctx.store.install(self.lane, tip, state);
             ctx.ranges.is_stale = true;
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
             self.apply_trims(ctx);
+            ctx.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
         }
         for record in tail {
             ctx.store.stage(record);

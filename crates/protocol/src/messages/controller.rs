@@ -68,6 +68,9 @@ pub(crate) struct NodeHealth {
     /// The other regions that answer it.
     #[wire(since = 5)]
     pub reaches: Vec<Origin>,
+    /// Its disk is busy with [large states](crate::context::StateWrites), or just was, and is fast enough.
+    #[wire(since = 5)]
+    pub is_writing_state: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -86,6 +89,9 @@ pub(crate) struct ReplicaStatus {
     pub is_crowded: bool,
     /// From a serving member: how each other region's copy of the lane compares with its log.
     pub remote_copies: Vec<(Origin, Comparison)>,
+    /// It is fetching the lane's state in parts, or is sending it so to a member.
+    #[wire(since = 5)]
+    pub is_moving_state: bool,
 }
 
 /// What a head reports of one member, which may be itself.

@@ -400,7 +400,7 @@ impl Replica {
         let lane = self.log.lane;
         let is_named_head = ctx.map.placement(lane).is_some_and(|placement| placement.head() == ctx.me);
         let laggards = match &self.role {
-            Role::Head(head) => head.laggards(ctx),
+            Role::Head(head) => head.laggards(ctx, &self.log),
             // If the map of the generation that sealed it was lost, nothing else would move the lane on.
             Role::Idle if is_named_head => vec![ctx.me.node],
             _ => Vec::new(),
@@ -410,7 +410,23 @@ impl Replica {
         let sent_bytes = ctx.sent_bytes[usize::from(lane.0)];
         let (tip, remote_copies) = (ctx.tip(lane).position, self.compare_remote_copies(ctx).collect());
         let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(ctx.now));
-        ReplicaStatus { lane, tip, received_bytes, sent_bytes, whole, laggards, is_crowded, remote_copies }
+        let is_moving_state = self.is_moving_state(ctx);
+        ReplicaStatus {
+            lane,
+            tip,
+            received_bytes,
+            sent_bytes,
+            whole,
+            laggards,
+            is_crowded,
+            remote_copies,
+            is_moving_state,
+        }
+    }
+
+    fn is_moving_state(&self, ctx: &NodeContext) -> bool {
+        let mut members = ctx.map.placement(self.log.lane).into_iter().flat_map(Placement::nodes);
+        self.log.parts.is_receiving() || members.any(|node| self.log.parts.is_sending(node, self.generation))
     }
 
     /// Only a serving member compares. Another's log may be one that the lane went on without.

@@ -347,6 +347,7 @@ impl Server {
             None
         });
         let has_synced = ctx.store.durable() > durable;
+        ctx.state_writes.handle_synced(ctx.now, ctx.store.durable());
         if let Some(since) = self.writing_since.take_if(|_| has_synced || !ctx.store.is_writing()) {
             ctx.scheduler.record_sync(ctx.now - since);
             ctx.commit_delays.record(ctx.now, ctx.me.node, ctx.now - since);

@@ -107,6 +107,7 @@ impl Server {
             layout: cluster.layout().of(origin),
             commit_delays: Default::default(),
             transfers: Default::default(),
+            state_writes: Default::default(),
             clients_heard: Default::default(),
             sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
@@ -397,9 +398,11 @@ impl Server {
     }
 
     fn checkpoint(&mut self) {
-        let states = self.states();
-        self.ctx.store.checkpoint_ropes(states);
-        self.ctx.update_disk_quota();
+        let (states, ctx) = (self.states(), &mut self.ctx);
+        let before = ctx.store.given_bytes() + ctx.store.tail_bytes();
+        ctx.store.checkpoint_ropes(states);
+        ctx.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes().saturating_sub(before));
+        ctx.update_disk_quota();
     }
 
     fn tick(&mut self) {

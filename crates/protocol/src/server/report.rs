@@ -19,10 +19,9 @@ impl Server {
 
     pub(super) fn health(&self) -> NodeHealth {
         let ctx = &self.ctx;
-        let known = self
-            .replicas
-            .iter()
-            .filter(|it| ctx.store.last(it.log().lane).index > 0 || it.as_head().is_some());
+        let known = self.replicas.iter().filter(|it| {
+            ctx.store.last(it.log().lane).index > 0 || it.as_head().is_some() || it.log().parts.is_receiving()
+        });
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
@@ -30,6 +29,7 @@ impl Server {
             disk_full: ctx.is_disk_full(),
             is_transferring: ctx.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
             delays_us: ctx.commit_delays.report(ctx.now),
+            is_writing_state: ctx.state_writes.is_excused(ctx.now),
             passing_ms: Vec::new(),
             reaches: ctx.remote_origins().filter(|it| ctx.regions.is_reachable(ctx.now, *it)).collect(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),

@@ -24,14 +24,14 @@ const ME: Principal = Principal(0x1234_5678_9abc_def0);
 /// Sixteen lanes then take a few tens of milliseconds.
 const MAX_WORK_BYTES: usize = 1 << 20;
 
-struct Filler {
-    state: LaneState,
+pub struct Filler {
+    pub state: LaneState,
     ticks: u64,
     random: fastrand::Rng,
 }
 
 impl Filler {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { state: LaneState::default(), ticks: 0, random: fastrand::Rng::with_seed(1) }
     }
 
@@ -60,7 +60,7 @@ impl Filler {
     }
 
     /// Each makes so many atomic appends. Their numbers begin at a time in nanoseconds, and rise by up to `gap`.
-    fn names(mut self, count: usize, atomics: u64, gap: u64) -> Self {
+    pub fn names(mut self, count: usize, atomics: u64, gap: u64) -> Self {
         for _ in 0..count {
             let (writer, mut number) = (WriterId { key: self.random.u64(..), incarnation: 1 }, 1 << 60);
             self.apply(Change::Fence { name: (ME, writer.key), incarnation: 1 });
@@ -300,10 +300,9 @@ fn lanes_that_catch_up_together_get_each_part_once() {
     assert!(!assert_no_part_is_sent_twice(8, 2, false).was_blamed);
 }
 
-/// After `MAX_TRANSFER_WAIT` the member is blamed, and the next generation's transfers begin from nothing.
+/// BUG-522. After `MAX_TRANSFER_WAIT` the member was blamed, and the next generation's transfers began from nothing.
 #[test]
-#[ignore = "open bug: BUG-522"]
-fn open_bug_a_member_is_waited_for_while_its_parts_arrive() {
+fn a_member_is_waited_for_while_its_parts_arrive() {
     assert!(!assert_no_part_is_sent_twice(8, 6, false).was_blamed, "it was blamed while parts arrived");
 }
 

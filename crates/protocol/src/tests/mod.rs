@@ -6,6 +6,7 @@ mod bad_input;
 mod conditional;
 mod control;
 mod fairness;
+mod full_region;
 mod full_state;
 mod model;
 pub mod process;

@@ -116,7 +116,7 @@ impl Store {
     }
 
     /// What the tails would take in a checkpoint.
-    pub(super) fn tail_bytes(&self) -> u64 {
+    pub fn tail_bytes(&self) -> u64 {
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
         tails.map(|placed| placed.row.location.end() - placed.row.location.offset).sum()
     }
