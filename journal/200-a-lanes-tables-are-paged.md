@@ -24,7 +24,7 @@ Large rows are closed [only gradually](bug-521-each-append-decoded-thousands-of-
 A clone shares the pages. An encoding is a `Rope` that points to them, and only the disk's job or the socket copies it. Decoding slices them out of the message. So each costs one reference count for a page.
 
 The queue of tags is kept in the same way, with only its two ends decoded.
-Trims, cutoffs and archives look shards up all the time, so `ShardStamps` keeps its pages decoded, and each with its encoding until it changes.
+Trims, cutoffs and archives look shards up all the time, so the rows of `ShardStamps` have a fixed width. A page is searched and changed in the form in which it is stored and sent.
 
 A catch-up whose state is over 1 MiB is offered, and then pulled 1 MiB at a time. The receiver handles the whole as a message that was delayed, so replication has no new state to reason about.
 

@@ -1,6 +1,6 @@
 # BUG-361: a region that had seen many writers failed over again and again
 
-2027-01-02. Severity: high (outage). Status: fixed for writers, receipts, names, their numbers and tags. [Some costs](#what-is-left) still grow with the state.
+2027-01-02. Severity: high (outage). Status: fixed for writers, receipts, names, their numbers, tags, shards and cutoffs. [Some costs](#what-is-left) still grow with the state.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Each checkpoint, catch-up and new head sorted, encoded, decoded or cloned a lane
 
 ## The fix
 
-The large tables stay encoded, in pages that are shared. A name's numbers are packed. A state of over 1 MiB is sent in parts. [Entry 200](200-a-lanes-tables-are-paged.md) has the design. No limit, window or timeout changed.
+The large tables stay encoded, in pages that are shared. A name's numbers are packed. A state of over 1 MiB is sent in parts, and so are a `CommitInfo` and a holder's trim. [Entry 200](200-a-lanes-tables-are-paged.md) has the design. No limit, window or timeout changed.
 
 These are three real nodes, built at optimisation level 1, on five cores that were also compiling:
 
@@ -38,24 +38,26 @@ We also filled the tables in folders of 0.3.0 directly, upgraded and finalized, 
 `crates/protocol/src/tests/full_state.rs` fills each table, and bounds the bytes that a clone, an encoding or a decoding must make afresh.
 `a_new_head_and_a_new_follower_get_a_large_state_in_small_messages` bounds the messages, and loses and repeats parts. All of these failed without the fix. Mutant 561 puts the bug back.
 `lanes_that_fill_together_do_not_forget_in_one_step` covers the passes over a table. The simulator also passed 300 seeds with pages and parts of a few hundred bytes or less, which its ordinary seeds never reach.
+`tables_with_a_row_for_each_shard_are_little_work` and `a_former_member_learns_of_many_shards_cutoffs_in_small_messages` do the same for shards (mutants 781 and 782).
+`a_region_whose_states_outgrew_a_message_in_0_3_0_recovers_once_it_is_finalized` runs a real controller at version 4, with messages limited to 2 MiB. It passed before, too.
 Each new container is also tested against the plain one that it replaced, down to its bytes at version 4.
 
 ## The cost
 
 - A lane's state has a new form at version 5, and there are two new messages. Folders of 0.3.0 open, and an upgrade can be rolled back until it is finalized.
 - An append from a writer that is not among its lane's last 4,096, or fewer if they have many receipts, rewrites two pages on each replica. That has not been measured.
+- A shard's row takes 24 bytes in a checkpoint or a manifest, where it took about 19.
 - A lane now cuts its table back to `remembered` writers when it has an eighth to a quarter more, and not always a quarter.
 
 ## What is left
 
 1. **The state's bytes are still written in each checkpoint, and sent to each new member.** The protocol thread no longer copies them, but appends wait for the disk, and a lane for its new member. That is the 0.9 and 1.07 s above, and a slow disk or link
-   would take longer, and could cost a node its lanes. Writers and receipts come to 18 MB a lane at most. Uneven numbers can come to 270 MB a lane or more, if all 65,536 names have 4,096. We did not run that, and expect that no member could join.
+   takes longer. It no longer costs a node its lanes ([BUG-522](bug-522-a-long-catch-up-never-ends.md), [BUG-580](bug-580-a-node-was-blamed-for-writing-states.md)). Writers and receipts come to 18 MB a lane at most. Uneven numbers can come to 270 MB a lane or more, if all 65,536 names have 4,096. We did not run that.
    Tests: `open_bug_a_checkpoint_does_not_grow_with_…`. There are two steps:
    - Write the states' pages to a file beside the next segment, in the background, and have its checkpoint refer to them. Only pages that changed meanwhile are then in the checkpoint. If the file is damaged, so is the checkpoint.
    - Move the packed numbers into runs beside the state, as keys are. Only the opening of a name reads them, so only that need wait for a new member's fetch. Keep each name's highest number in the state, so that a lost run can count as `forgotten_through`.
-2. **The tables with a row for each shard are only partly paged:** a trim's newest entries, explicit cutoffs, an archive's newest entries, and evicted tags. A full catalogue gives a lane 640,000 rows in each, and we did not run that on real nodes.
-   A clone is cheap, and so is a checkpoint of those that have not changed. But a new member decodes every row, a checkpoint encodes every page that has changed, and all but the last table are in `CommitInfo`, which is one message.
-   Test: `open_bug_tables_with_a_row_for_each_shard_are_little_work`. Give `ShardStamps` an encoding that lists its pages, decode each when it is first used, encode changed pages a few in each tick, and send `CommitInfo` in parts.
+2. **A few paths still handle a row for each shard.** A full catalogue gives a lane 640,000 rows in each such table, and we did not run that on real nodes. A region that joins after a trim is sent that trim as one message, of up to 15 MB,
+   and logs it as one record. A trim's or an upload's record has a row for each shard that it changed. A node that is told of a newer trim compares it with its own, page by page, and row by row where the pages differ. None of these has a test.
 3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. But with 7,600 names on one lane, or 300 on each of 16, the restarted node
    could not rejoin, and nodes were taken for silent, until `sennit admin finalize`. The region was then healthy within 3 and 35 s. Version 4 has no message that could do better, though a node could convert a state over several steps.
 4. **Some passes are bounded only by a constant or a setting,** for each lane: forgetting writers (`remembered`), shedding receipts, a new head's index of tags (`remembered_tags`), the 65,536 keys that are not yet in a run, and encoding the receipts of busy writers that have thousands each ([BUG-521](bug-521-each-append-decoded-thousands-of-receipts.md)).

@@ -6,14 +6,14 @@
 
 **The cause.** A trim has a stamp for each shard that has ever lost an entry. Each trim logged all of them, in a record that counts towards `retain_bytes`, and each store wrote them once more.
 
-**The fix.** A lane logs only the shards that changed (`ExtendTrim`). So does a store, once a trim has over 256.
+**The fix.** A lane logs only the shards that changed (`ExtendTrim`). So does a store, once a trim has over 256. The file that is written when a segment is deleted has only what has changed since the last whole one, until that is half of it.
 
-**The tests.** `a_trim_logs_no_more_for_the_shards_that_lost_their_entries_long_ago`, `a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart`, and mutant 586.
+**The tests.** `a_trim_logs_no_more_for_the_shards_that_lost_their_entries_long_ago`, `a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart`, `deleting_a_segment_writes_no_more_for_many_shards`, `files_of_trims_that_have_only_changes_survive_a_restart`, and mutants 586 and 783.
 
-**The cost.** Two variants, in records and in the store's log. They are written from version 5 on, so the fix needs a finalized upgrade.
+**The cost.** Two variants, in records and in the store's log, and a last field in the file of trims. They are written from version 5 on, so the fix needs a finalized upgrade.
 
-**What is left.** With a million shards the region now kept 247 MiB of 256. But a node wrote 469 MB for 49 MB of appends, against 220 MB with 16 shards. The whole map is still in each checkpoint, and in
-the file that is written when a segment is deleted (`open_bug_deleting_a_segment_writes_no_more_for_many_shards`). Any token's flood of entries still expires others' through
+**What is left.** With a million shards the region now kept 247 MiB of 256. But a node wrote 469 MB for 49 MB of appends, against 220 MB with 16 shards. That was before the file of trims was mended. The whole map is still in each checkpoint
+(`open_bug_a_checkpoint_writes_no_more_for_many_shards`), though checkpoints never take over half of the log. Any token's flood of entries still expires others' through
 `retain_bytes`, as SECURITY.md says.
 
 **Review.** An independent review saw the test fail under mutant 586. It tried nothing else.

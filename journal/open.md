@@ -20,8 +20,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
 - [BUG-461](bug-461-heals-over-thin-links-are-late.md): heals over thin links miss their second.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
-- Each checkpoint, and each deletion of a segment, writes a stamp for every shard that has ever lost an entry. A million shards doubled a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md)).
-- BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and its tables of shards are still decoded whole on the protocol thread. States of 300 MB made appends wait for a second. Millions of shards, or tens of thousands of busy named writers, can cost nodes their lanes. So can hundreds of those writers, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_…` in `full_state.rs`).
+- Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
+- BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - [BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md): a catch-up crawls on a link that delays records by 2 s (`open_bug_a_delay_of_two_seconds_does_not_shrink_the_window`).

@@ -20,7 +20,8 @@ use crate::format::{MAX_NUMBER, VERSION, blob};
 use crate::packed::{Opened, open_pack};
 use crate::replay::LogReplay;
 use crate::rescan::{proofs_in_opening, rescan};
-use crate::{Disk, Identity, OpenError, Options, Trim};
+use crate::trim::TrimsFile;
+use crate::{Disk, Identity, OpenError, Options};
 
 /// What the protocol needs to take up where it left off.
 #[derive(Clone, Debug, Default)]
@@ -141,8 +142,9 @@ pub fn recover(
     let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
     for name in trims_files.iter().copied().map(names::trims_name) {
         disk.sync(&name)?;
-        let trims = read_blob(disk, &name, files[&name])?.map(Vec::<(Stream, Trim)>::from_bytes);
-        replay.trims.extend(trims.into_iter().flatten().flatten());
+        if let Some(Ok(file)) = read_blob(disk, &name, files[&name])?.map(TrimsFile::from_bytes) {
+            file.add_to(&mut replay.trims);
+        }
     }
     replay.damage += u64::from(version.is_none() && label_bytes.is_some());
     let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;

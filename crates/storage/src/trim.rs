@@ -3,7 +3,12 @@
 //! A trim remembers each shard's newest dropped entry. So a bookmark on a quiet shard stays valid
 //! however much is dropped around it, and a reader that did miss an entry is always told.
 
-use sennit_wire::{Index, OpenReservation, Selection, Shard, ShardStamps, Stamp, StreamState, Wire};
+use sennit_wire::{
+    Index, OpenReservation, Selection, Shard, ShardStamps, Stamp, Stream, StreamState, Trailing, Wire,
+};
+
+/// A trim of up to this many shards is written whole, so that it can be read though the one before is damaged.
+pub(crate) const MAX_REPEATED_SHARDS: usize = 256;
 
 /// Each trim accounts for the whole stream up to `through`, so of two the further one says it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -32,12 +37,11 @@ impl Trim {
     /// The newest entry on a selected real shard that may have been dropped, or zero.
     pub fn newest_dropped(&self, selection: &Selection) -> Stamp {
         match selection {
-            Selection::All => {
-                self.newest.range(..Shard::CATALOGUE).map(|(_, stamp)| *stamp).fold(self.blanket, Stamp::max)
-            }
+            Selection::All => self.newest.highest_before(Shard::CATALOGUE).max(self.blanket),
             Selection::Only(shards) => {
                 let real = shards.iter().filter(|shard| **shard != Shard::ADMISSIONS);
-                let newest = |shard| self.newest.get(shard).map_or(self.blanket, |it| self.blanket.max(*it));
+                let newest =
+                    |shard: &Shard| self.newest.get(*shard).map_or(self.blanket, |it| self.blanket.max(it));
                 real.map(newest).max().unwrap_or_default()
             }
         }
@@ -45,13 +49,18 @@ impl Trim {
 
     /// Each shard that has lost entries, and the newest of them.
     pub fn shards(&self) -> impl Iterator<Item = (Shard, Stamp)> {
-        self.newest.iter().map(|(shard, stamp)| (*shard, *stamp))
+        self.newest.iter()
+    }
+
+    pub(crate) fn shard_count(&self) -> usize {
+        self.newest.len()
     }
 
     /// Leaves out the shards that have lost nothing since `before`. [`Self::extend`] undoes that.
     pub fn since(&self, before: &Self) -> Self {
-        let unshared = self.newest.not_shared_with(&before.newest).map(|(shard, stamp)| (*shard, *stamp));
-        let changed = unshared.filter(|(shard, stamp)| before.newest.get(shard) < Some(stamp));
+        let differences = self.newest.differences(&before.newest);
+        let changed =
+            differences.filter_map(|(shard, stamp, was)| (was < Some(stamp)).then_some((shard, stamp)));
         let (newest, open_reservations) = (changed.collect(), self.open_reservations.clone());
         Self { through: self.through, newest, blanket: self.blanket, open_reservations }
     }
@@ -72,5 +81,29 @@ impl Trim {
 
     pub(crate) fn cover_all_shards(&mut self) {
         self.blanket = self.through.clock;
+    }
+}
+
+/// What is written before a segment is deleted.
+#[derive(Default, Wire)]
+pub(crate) struct TrimsFile {
+    pub whole: Vec<(Stream, Trim)>,
+    /// From version 5: what has changed since the stream's trim of this index, which is in an earlier file.
+    pub changes: Trailing<Vec<(Stream, (Index, Trim))>>,
+}
+
+impl TrimsFile {
+    /// Adds its trims to those that were found before it. A change is lost with what it changes, and the lane then tells
+    /// the store of both again.
+    pub fn add_to(self, trims: &mut Vec<(Stream, Trim)>) {
+        trims.extend(self.whole);
+        for (stream, (before, change)) in self.changes.0 {
+            if let Some(mut found) =
+                trims.iter().rfind(|it| it.0 == stream && it.1.index() == before).cloned()
+            {
+                found.1.extend(change);
+                trims.push(found);
+            }
+        }
     }
 }

@@ -455,6 +455,13 @@ impl Rope {
         &self.0
     }
 
+    /// Whether they are equal, and are divided alike. It does not read the pieces that they share.
+    pub fn has_same_pieces(&self, other: &Self) -> bool {
+        let is_same =
+            |(mine, theirs): (&Bytes, &Bytes)| std::ptr::eq(&mine[..], &theirs[..]) || mine == theirs;
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(is_same)
+    }
+
     /// Up to `max_bytes` from `offset` on.
     pub fn part(&self, mut offset: usize, mut max_bytes: usize) -> Self {
         let slices = self.0.iter().filter_map(|piece| {

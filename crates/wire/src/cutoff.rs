@@ -52,7 +52,7 @@ impl Cutoffs {
     /// The stamp at or below which the shard's entries are gone.
     pub fn of(&self, shard: Shard) -> Stamp {
         let retained = self.of_retention(shard);
-        self.shards.get(&shard).map_or(retained, |trimmed| retained.max(*trimmed))
+        self.shards.get(shard).map_or(retained, |trimmed| retained.max(trimmed))
     }
 
     /// The same, but for explicit trims.
@@ -72,9 +72,7 @@ impl Cutoffs {
     pub fn is_any_above(&self, selection: &Selection, after: Stamp) -> bool {
         match selection {
             _ if self.version == 0 => false,
-            Selection::All => {
-                self.default > after || self.shards.range(..Shard::CATALOGUE).any(|(_, it)| *it > after)
-            }
+            Selection::All => self.default > after || self.shards.highest_before(Shard::CATALOGUE) > after,
             Selection::Only(shards) => shards.iter().any(|shard| self.of(*shard) > after),
         }
     }

@@ -1,19 +1,47 @@
 //! A stamp for each of many shards, as trims, cutoffs and archives keep. Clients can make millions of shards.
 //!
-//! The rows are sorted, in copy-on-write pages, and each page keeps its encoding until it changes. So a clone costs a
-//! reference count for each page, and an encoding costs that and the pages that have changed. The bytes are those of a
-//! plain map. See journal/200.
+//! The rows are sorted, in copy-on-write pages. Each row has the same width, so a page is searched and changed in the
+//! form in which it is stored and sent. A clone, an encoding and a decoding thus cost a reference count for each page.
+//!
+//! ```text
+//! paged    PAGED  (highest stamp  page)…         page   (shard:u64  stamp:u128)…
+//! plain    count  (shard  stamp)…
+//! ```
+//!
+//! Version 4, a record's changes and a table of one page have the plain form, which is that of a plain map.
+//! See journal/200.
 
 use std::fmt;
-use std::ops::RangeTo;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
-use crate::{Decoder, Encoder, Malformed, Schema, Shard, Stamp, Wire, take_number};
+use crate::{Decoder, Encoder, Malformed, Schema, Shard, Stamp, Wire, take_varint};
 
 /// A page is halved when it has twice as many.
-const PAGE_ROWS: usize = 512;
+const PAGE_ROWS: usize = 256;
+
+const ROW_BYTES: usize = 24;
+
+/// Takes the place of the plain form's count, so that a reader need not know the version.
+const PAGED: u64 = u64::MAX;
+const PAGED_SINCE: u32 = 5;
+
+type Row = [u8; ROW_BYTES];
+
+fn pack(shard: Shard, stamp: Stamp) -> Row {
+    let mut row = [0; ROW_BYTES];
+    row[..8].copy_from_slice(&shard.0.to_le_bytes());
+    row[8..].copy_from_slice(&stamp.wide().to_le_bytes());
+    row
+}
+
+#[inline]
+fn unpack(row: &Row) -> (Shard, Stamp) {
+    let shard = u64::from_le_bytes(*row.first_chunk().expect("a row begins with its shard"));
+    let stamp = u128::from_le_bytes(*row.last_chunk().expect("a row ends with its stamp"));
+    (Shard(shard), Stamp::from_wide(stamp))
+}
 
 #[derive(Clone, Default)]
 pub struct ShardStamps {
@@ -23,27 +51,59 @@ pub struct ShardStamps {
 
 #[derive(Clone)]
 struct Page {
-    rows: Vec<(Shard, Stamp)>,
-    encoded: OnceLock<Bytes>,
+    bytes: Bytes,
+    highest: Stamp,
+    /// Its rows in the plain form, if that has been asked for since it last changed.
+    plain: OnceLock<Bytes>,
 }
 
 impl Page {
-    fn of(rows: Vec<(Shard, Stamp)>) -> Arc<Self> {
-        Arc::new(Self { rows, encoded: OnceLock::new() })
+    fn of(rows: &[Row]) -> Self {
+        let highest = rows.iter().map(|row| unpack(row).1).max().unwrap_or_default();
+        Self { bytes: Bytes::copy_from_slice(rows.as_flattened()), highest, plain: OnceLock::new() }
+    }
+
+    fn rows(&self) -> &[Row] {
+        self.bytes.as_chunks().0
+    }
+
+    fn first(&self) -> Shard {
+        unpack(&self.rows()[0]).0
+    }
+
+    fn last(&self) -> Shard {
+        unpack(&self.rows()[self.rows().len() - 1]).0
     }
 
     fn find(&self, shard: Shard) -> Result<usize, usize> {
-        self.rows.binary_search_by_key(&shard, |(shard, _)| *shard)
+        self.rows().binary_search_by_key(&shard, |row| unpack(row).0)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (&Shard, &Stamp)> {
-        self.rows.iter().map(|(shard, stamp)| (shard, stamp))
+    fn iter(&self) -> impl Iterator<Item = (Shard, Stamp)> {
+        self.rows().iter().map(unpack)
     }
 
-    fn encoded(&self) -> &Bytes {
-        self.encoded.get_or_init(|| {
+    fn insert(&mut self, shard: Shard, stamp: Stamp) {
+        let (place, row) = (self.find(shard), pack(shard, stamp));
+        let is_lowered = place.is_ok_and(|place| unpack(&self.rows()[place]).1 > stamp);
+        // This copies nothing unless the bytes are shared.
+        let mut bytes = Vec::from(std::mem::take(&mut self.bytes));
+        match place {
+            Ok(place) => bytes.as_chunks_mut().0[place] = row,
+            Err(place) => drop(bytes.splice(place * ROW_BYTES..place * ROW_BYTES, row)),
+        }
+        // They may have been the last part in use of a large message.
+        bytes.shrink_to(4 * PAGE_ROWS * ROW_BYTES);
+        *self = Self { bytes: bytes.into(), highest: self.highest.max(stamp), plain: OnceLock::new() };
+        if is_lowered {
+            *self = Self::of(self.rows());
+        }
+    }
+
+    fn plain(&self) -> &Bytes {
+        self.plain.get_or_init(|| {
             let mut out = Encoder::default();
-            self.rows.iter().for_each(|row| row.encode(&mut out));
+            self.iter().for_each(|row| row.encode(&mut out));
             out.into_bytes()
         })
     }
@@ -51,41 +111,49 @@ impl Page {
 
 impl ShardStamps {
     pub fn len(&self) -> usize {
-        self.pages.iter().map(|page| page.rows.len()).sum()
+        self.pages.iter().map(|page| page.rows().len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }
 
-    pub fn get(&self, shard: &Shard) -> Option<&Stamp> {
-        let page = self.pages.get(self.page_for(*shard))?;
-        page.find(*shard).ok().map(|place| &page.rows[place].1)
+    pub fn get(&self, shard: Shard) -> Option<Stamp> {
+        let page = self.pages.get(self.page_for(shard))?;
+        page.find(shard).ok().map(|place| unpack(&page.rows()[place]).1)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Shard, &Stamp)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Shard, Stamp)> {
         self.pages.iter().flat_map(|page| page.iter())
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &Stamp> {
-        self.iter().map(|(_, stamp)| stamp)
+    /// The highest stamp of the shards before `end`, or zero.
+    pub fn highest_before(&self, end: Shard) -> Stamp {
+        let (whole, rest) = self.pages.split_at(self.page_for(end));
+        let rest = rest.iter().flat_map(|page| page.iter()).take_while(|(shard, _)| *shard < end);
+        whole.iter().map(|page| page.highest).chain(rest.map(|(_, stamp)| stamp)).max().unwrap_or_default()
     }
 
-    pub fn range(&self, range: RangeTo<Shard>) -> impl Iterator<Item = (&Shard, &Stamp)> {
-        self.iter().take_while(move |(shard, _)| **shard < range.end)
-    }
-
-    /// Every row that `other` lacks or has otherwise, and some more. It skips the pages that they share.
-    pub fn not_shared_with(&self, other: &Self) -> impl Iterator<Item = (&Shard, &Stamp)> {
-        let is_shared = |page: &Arc<Page>| {
-            other.pages.get(other.page_for(page.rows[0].0)).is_some_and(|theirs| Arc::ptr_eq(page, theirs))
-        };
-        self.pages.iter().filter(move |page| !is_shared(page)).flat_map(|page| page.iter())
+    /// Each row that `other` lacks or has otherwise, with the stamp that it has. It skips the pages that they share.
+    pub fn differences(&self, other: &Self) -> impl Iterator<Item = (Shard, Stamp, Option<Stamp>)> {
+        let unshared = self.pages.iter().filter_map(|page| {
+            let theirs = &other.pages[other.page_for(page.first())..];
+            let is_same = |it: &Arc<Page>| std::ptr::eq(it.rows(), page.rows()) || it.bytes == page.bytes;
+            (!theirs.first().is_some_and(is_same)).then_some((page, theirs))
+        });
+        unshared.flat_map(|(page, theirs)| {
+            let mut theirs = theirs.iter().flat_map(|page| page.iter()).peekable();
+            page.iter().filter_map(move |(shard, stamp)| {
+                while theirs.next_if(|row| row.0 < shard).is_some() {}
+                let theirs = theirs.next_if(|row| row.0 == shard).map(|row| row.1);
+                (theirs != Some(stamp)).then_some((shard, stamp, theirs))
+            })
+        })
     }
 
     /// Gives the shard this stamp, unless it has a higher one.
     pub fn raise(&mut self, shard: Shard, stamp: Stamp) {
-        if self.get(&shard) < Some(&stamp) {
+        if self.get(shard) < Some(stamp) {
             self.insert(shard, stamp);
         }
     }
@@ -93,22 +161,18 @@ impl ShardStamps {
     pub fn insert(&mut self, shard: Shard, stamp: Stamp) {
         let number = self.page_for(shard);
         let Some(page) = self.pages.get_mut(number).map(Arc::make_mut) else {
-            return self.pages.push(Page::of(vec![(shard, stamp)]));
+            return self.pages.push(Page::of(&[pack(shard, stamp)]).into());
         };
-        page.encoded.take();
-        match page.find(shard) {
-            Ok(place) => page.rows[place].1 = stamp,
-            Err(place) => page.rows.insert(place, (shard, stamp)),
-        }
-        if page.rows.len() >= 2 * PAGE_ROWS {
-            let half = page.rows.split_off(PAGE_ROWS);
-            page.rows.shrink_to_fit();
-            self.pages.insert(number + 1, Page::of(half));
+        page.insert(shard, stamp);
+        if page.rows().len() >= 2 * PAGE_ROWS {
+            let (low, high) = page.rows().split_at(PAGE_ROWS);
+            let halves = [low, high].map(|rows| Arc::new(Page::of(rows)));
+            self.pages.splice(number..=number, halves);
         }
     }
 
-    pub fn retain(&mut self, mut keep: impl FnMut(&Shard, &Stamp) -> bool) {
-        *self = std::mem::take(self).into_iter().filter(|(shard, stamp)| keep(shard, stamp)).collect();
+    pub fn retain(&mut self, mut keep: impl FnMut(Shard, Stamp) -> bool) {
+        *self = self.iter().filter(|(shard, stamp)| keep(*shard, *stamp)).collect();
     }
 
     pub fn clear(&mut self) {
@@ -117,7 +181,23 @@ impl ShardStamps {
 
     /// The number of the page that has the shard, or would be given it.
     fn page_for(&self, shard: Shard) -> usize {
-        self.pages.partition_point(|page| page.rows[0].0 <= shard).saturating_sub(1)
+        self.pages.partition_point(|page| page.first() <= shard).saturating_sub(1)
+    }
+
+    /// Only a checksum vouches for the order of a page's rows.
+    fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed> {
+        let mut all = Self::default();
+        for (highest, bytes) in Vec::<(Stamp, Bytes)>::decode(input)? {
+            let page = Page { bytes, highest, plain: OnceLock::new() };
+            if page.bytes.is_empty()
+                || !page.bytes.len().is_multiple_of(ROW_BYTES)
+                || all.pages.last().is_some_and(|before| before.last() >= page.first())
+            {
+                return Err(Malformed("a page of shards is cut short or out of order"));
+            }
+            all.pages.push(page.into());
+        }
+        Ok(all)
     }
 }
 
@@ -130,7 +210,10 @@ impl Extend<(Shard, Stamp)> for ShardStamps {
 
 impl FromIterator<(Shard, Stamp)> for ShardStamps {
     fn from_iter<I: IntoIterator<Item = (Shard, Stamp)>>(rows: I) -> Self {
-        let mut all = Self::default();
+        let (mut rows, mut last) = (rows.into_iter().peekable(), None);
+        let ascending = std::iter::from_fn(|| rows.next_if(|(shard, _)| last.replace(*shard) < Some(*shard)));
+        let packed: Vec<_> = ascending.map(|(shard, stamp)| pack(shard, stamp)).collect();
+        let mut all = Self { pages: packed.chunks(PAGE_ROWS).map(|rows| Page::of(rows).into()).collect() };
         all.extend(rows);
         all
     }
@@ -141,13 +224,13 @@ impl IntoIterator for ShardStamps {
     type IntoIter = std::vec::IntoIter<Self::Item>;
 
     fn into_iter(self) -> Self::IntoIter {
-        Vec::from_iter(self.iter().map(|(shard, stamp)| (*shard, *stamp))).into_iter()
+        Vec::from_iter(self.iter()).into_iter()
     }
 }
 
 impl PartialEq for ShardStamps {
     fn eq(&self, other: &Self) -> bool {
-        self.len() == other.len() && self.not_shared_with(other).eq(other.not_shared_with(self))
+        self.len() == other.len() && self.differences(other).next().is_none()
     }
 }
 
@@ -162,28 +245,27 @@ impl fmt::Debug for ShardStamps {
 impl Wire for ShardStamps {
     fn describe(schema: &mut Schema) {
         Vec::<(Shard, Stamp)>::describe(schema);
+        schema.variant_since(PAGED_SINCE, Vec::<(Stamp, Bytes)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        out.varint(self.len() as u64);
-        self.pages.iter().for_each(|page| out.raw(page.encoded()));
+        if out.version() < PAGED_SINCE || self.pages.len() <= 1 {
+            out.varint(self.len() as u64);
+            return self.pages.iter().for_each(|page| out.raw(page.plain()));
+        }
+        out.varint(PAGED);
+        out.varint(self.pages.len() as u64);
+        for page in &self.pages {
+            page.highest.encode(out);
+            page.bytes.encode(out);
+        }
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let (mut all, mut left) = (Self::default(), input.take(take_number::<usize>)?);
-        while left > 0 {
-            let count = left.min(PAGE_ROWS);
-            let (rows, bytes): (Vec<(Shard, Stamp)>, _) =
-                input.with_bytes(|input| (0..count).map(|_| Wire::decode(input)).collect())?;
-            let before = all.pages.last().and_then(|page| page.rows.last());
-            if before.into_iter().chain(&rows).is_sorted_by(|one, next| one.0 < next.0) {
-                all.pages.push(Arc::new(Page { rows, encoded: Bytes::copy_from_slice(bytes).into() }));
-            } else {
-                all.extend(rows);
-            }
-            left -= count;
+        match input.take(take_varint)? {
+            PAGED => Self::decode_pages(input),
+            count => (0..count).map(|_| <(Shard, Stamp)>::decode(input)).collect(),
         }
-        Ok(all)
     }
 }
 
@@ -204,17 +286,45 @@ mod tests {
                 paged.raise(shard, stamp);
                 plain.entry(shard).and_modify(|it: &mut Stamp| *it = stamp.max(*it)).or_insert(stamp);
             }
-            assert!(before.iter().eq(&plain_before) && paged.iter().eq(&plain));
-            assert!((0..9000).step_by(7).map(Shard).all(|shard| paged.get(&shard) == plain.get(&shard)));
-            assert!(paged.range(..Shard(round * 40)).eq(plain.range(..Shard(round * 40))));
-            let has_changed = |(shard, stamp): &(&Shard, &Stamp)| plain_before.get(shard) != Some(stamp);
-            assert!(paged.not_shared_with(&before).filter(has_changed).eq(plain.iter().filter(has_changed)));
-            assert_eq!((paged == before, paged.to_bytes()), (plain == plain_before, plain.to_bytes()));
+            // One shard has the highest stamp for a round, and then the lowest.
+            let (shard, stamp) = (Shard(round / 2 * 70), Stamp::ZERO.plus([99, 0][round as usize % 2]));
+            paged.insert(shard, stamp);
+            plain.insert(shard, stamp);
+
+            assert!(before.iter().eq(plain_before.clone()) && paged.iter().eq(plain.clone()));
+            assert!(
+                (0..9000).step_by(7).map(Shard).all(|shard| paged.get(shard) == plain.get(&shard).copied())
+            );
+            for end in [0, shard.0, shard.0 + 1, round * 40, 9000].map(Shard) {
+                let highest = plain.range(..end).map(|(_, stamp)| *stamp).max();
+                assert_eq!(paged.highest_before(end), highest.unwrap_or_default());
+            }
+            let rows = plain.iter().map(|(shard, stamp)| (*shard, *stamp, plain_before.get(shard).copied()));
+            let changed: Vec<_> = rows.filter(|(_, stamp, before)| Some(*stamp) != *before).collect();
+            for before in [&before, &before.iter().collect()] {
+                assert_eq!(Vec::from_iter(paged.differences(before)), changed);
+                assert_eq!(paged == *before, plain == plain_before);
+            }
+            assert_eq!(paged.to_bytes(), plain.to_bytes());
             if round % 30 == 0 {
                 let backwards = Vec::from_iter(plain.clone().into_iter().rev());
                 assert_eq!(ShardStamps::from_bytes(backwards.to_bytes()).as_ref(), Ok(&paged));
                 paged = Wire::from_bytes(paged.to_bytes()).unwrap();
+            } else if round % 7 == 0 {
+                paged = Wire::from_versioned_bytes(paged.to_versioned_bytes(PAGED_SINCE)).unwrap();
             }
+        }
+    }
+
+    #[test]
+    fn pages_that_are_cut_short_or_out_of_order_are_refused() {
+        let page =
+            |shard, bytes| (Stamp::ZERO, Bytes::copy_from_slice(&pack(Shard(shard), Stamp::ZERO)[..bytes]));
+        let decode =
+            |pages: Vec<_>| ShardStamps::from_bytes((PAGED, pages).to_bytes()).map(|it| it.len()).ok();
+        assert_eq!(decode(vec![page(1, ROW_BYTES), page(2, ROW_BYTES)]), Some(2));
+        for second in [page(1, ROW_BYTES), page(2, ROW_BYTES - 1), page(2, 0)] {
+            assert_eq!(decode(vec![page(1, ROW_BYTES), second]), None);
         }
     }
 }

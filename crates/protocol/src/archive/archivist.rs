@@ -9,12 +9,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::Bytes;
 use sennit_storage::{
     Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Standing, Store, Ticket, Upload,
 };
 use sennit_wire::{
-    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Stream, StreamState, Time, Wire,
+    Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
 };
 
 use super::marker::is_marker_shared;
@@ -88,7 +87,7 @@ struct Publisher {
 
 #[derive(Default)]
 struct Published {
-    manifest: Bytes,
+    manifest: Rope,
     cutoffs: ExplicitCutoffs,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
@@ -390,8 +389,8 @@ impl Publisher {
         let lane = log.lane;
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
 
-        let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
-        if manifest == self.published.manifest && ctx.now < self.rewrite_at {
+        let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.version());
+        if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at {
             return;
         }
         self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL;
@@ -409,7 +408,7 @@ impl Publisher {
             id: ctx.random.u64(..),
             manifest: manifest.clone(),
             cutoffs: (cutoffs != self.published.cutoffs)
-                .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_bytes(ctx.version()))),
+                .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_rope(ctx.version()))),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
             records_original: lane == ctx.layout.epoch_lane(),

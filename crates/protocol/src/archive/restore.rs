@@ -333,9 +333,10 @@ impl Backup {
         let generation = ControllerEpoch::of(newest).next(random.u16(..)).generation_after(newest);
         // A cutoff can be newer than all that was uploaded, and must not take new entries.
         let cutoffs = self.manifests.iter().flat_map(|manifest| manifest.retention.cutoffs.values());
-        let cutoffs =
-            cutoffs.flat_map(|it| it.topics.values().chain(it.shards.values()).chain([&it.default]));
-        let highest = ends().map(|end| end.clock).chain(cutoffs.copied()).max().unwrap_or_default();
+        let cutoffs = cutoffs.flat_map(|it| {
+            it.topics.values().copied().chain(it.shards.iter().map(|row| row.1)).chain([it.default])
+        });
+        let highest = ends().map(|end| end.clock).chain(cutoffs).max().unwrap_or_default();
         let epoch = Epoch(highest.epoch().0 + 2);
         Ok(Restore {
             cut,

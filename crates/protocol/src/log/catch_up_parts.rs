@@ -1,4 +1,5 @@
-//! Sends a catch-up that has a large state in parts, so that no message grows with the state.
+//! Sends a catch-up that has a large state in parts, so that no message grows with the state. So too the other messages
+//! between replicas that have a row for each shard.
 //!
 //! ```text
 //! sender                                 receiver
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use sennit_wire::{Generation, NodeId, Rope, Time, Wire};
 
 use crate::context::NodeContext;
-use crate::messages::{CatchUp, CatchUpPart, ReplicationMessage};
+use crate::messages::{CatchUpPart, ReplicationMessage, Subject};
 use crate::timeouts::{CATCH_UP_PART_IDLE_TIMEOUT, CATCH_UP_PART_RESEND_DELAY};
 
 pub(crate) const CATCH_UP_PART_BYTES: usize = 1 << 20;
@@ -30,12 +31,13 @@ pub(crate) const CATCH_UP_PART_BYTES: usize = 1 << 20;
 /// One lane's transfers, by the node at the other end.
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpParts {
-    outgoing: BTreeMap<NodeId, Outgoing>,
-    incoming: BTreeMap<NodeId, Incoming>,
+    outgoing: BTreeMap<(NodeId, Subject), Outgoing>,
+    incoming: BTreeMap<(NodeId, Subject), Incoming>,
 }
 
 #[derive(Debug)]
 struct Outgoing {
+    subject: Subject,
     id: u64,
     generation: Generation,
     whole: Rope,
@@ -53,31 +55,47 @@ struct Incoming {
 impl Outgoing {
     fn part(&self, offset: u64, max_bytes: usize) -> ReplicationMessage {
         let (total_bytes, bytes) = (self.whole.len() as u64, self.whole.part(offset as usize, max_bytes));
-        ReplicationMessage::CatchUpPart(CatchUpPart { id: self.id, total_bytes, offset, bytes })
+        ReplicationMessage::CatchUpPart(CatchUpPart {
+            subject: self.subject,
+            id: self.id,
+            total_bytes,
+            offset,
+            bytes,
+        })
     }
 }
 
 impl CatchUpParts {
     /// The offer of a transfer that has already begun. A fresh catch-up would have to start from nothing.
-    pub fn repeat_offer(&self, to: NodeId, generation: Generation) -> Option<ReplicationMessage> {
-        self.outgoing.get(&to).filter(|it| it.generation == generation).map(|it| it.part(0, 0))
+    pub fn repeat_offer(
+        &self,
+        to: NodeId,
+        subject: Subject,
+        generation: Generation,
+    ) -> Option<ReplicationMessage> {
+        self.outgoing.get(&(to, subject)).filter(|it| it.generation == generation).map(|it| it.part(0, 0))
     }
 
-    /// The catch-up itself if its state is small, and otherwise an offer of it.
+    /// The message itself if it has little of the state, and otherwise an offer of it.
     pub fn begin(
         &mut self,
         ctx: &mut NodeContext,
         to: NodeId,
+        subject: Subject,
         generation: Generation,
-        catch_up: CatchUp,
+        message: ReplicationMessage,
     ) -> ReplicationMessage {
-        if ctx.version() < 5 || catch_up.state.as_ref().is_none_or(|it| it.len() <= CATCH_UP_PART_BYTES) {
-            return ReplicationMessage::CatchUp(Box::new(catch_up));
+        let state_bytes = || match &message {
+            ReplicationMessage::CatchUp(catch_up) => catch_up.state.as_ref().map_or(0, Rope::len),
+            _ => message.to_versioned_rope(ctx.version()).len(),
+        };
+        if ctx.version() < 5 || state_bytes() <= CATCH_UP_PART_BYTES {
+            return message;
         }
-        let whole = catch_up.to_versioned_rope(ctx.version());
-        let outgoing = Outgoing { id: ctx.random.u64(..), generation, whole, asked: ctx.now };
+        let whole = message.to_versioned_rope(ctx.version());
+        let outgoing = Outgoing { subject, id: ctx.random.u64(..), generation, whole, asked: ctx.now };
         let offer = outgoing.part(0, 0);
-        self.outgoing.insert(to, outgoing);
+        self.outgoing.insert((to, subject), outgoing);
         offer
     }
 
@@ -88,28 +106,28 @@ impl CatchUpParts {
         id: u64,
         offset: u64,
     ) -> Option<ReplicationMessage> {
-        let outgoing = self.outgoing.get_mut(&from).filter(|it| it.id == id)?;
+        let (_, outgoing) = self.outgoing.iter_mut().find(|((to, _), it)| *to == from && it.id == id)?;
         outgoing.asked = ctx.now;
         ctx.transfers.record_state_part(ctx.now, from);
         Some(outgoing.part(offset, CATCH_UP_PART_BYTES))
     }
 
-    /// Returns a request to send, or the catch-up once it is whole.
+    /// Returns a request to send, or the message once it is whole.
     pub fn handle_part(
         &mut self,
         ctx: &mut NodeContext,
         from: NodeId,
-        CatchUpPart { id, total_bytes, offset, bytes }: CatchUpPart,
+        CatchUpPart { subject, id, total_bytes, offset, bytes }: CatchUpPart,
     ) -> Option<ReplicationMessage> {
         let request =
             |offset: usize| Some(ReplicationMessage::CatchUpPartRequest { id, offset: offset as u64 });
-        let Some(incoming) = self.incoming.get_mut(&from).filter(|it| it.id == id) else {
+        let Some(incoming) = self.incoming.get_mut(&(from, subject)).filter(|it| it.id == id) else {
             // Only an offer begins a transfer. This keeps a late part of an earlier one from ending the present one.
             let mut received = Vec::new();
             if !bytes.is_empty() || received.try_reserve_exact(total_bytes as usize).is_err() {
                 return None;
             }
-            self.incoming.insert(from, Incoming { id, received: Some(received), asked: ctx.now });
+            self.incoming.insert((from, subject), Incoming { id, received: Some(received), asked: ctx.now });
             return request(0);
         };
         let received = incoming.received.as_mut()?;
@@ -126,25 +144,24 @@ impl CatchUpParts {
         if (received.len() as u64) < total_bytes {
             return request(received.len());
         }
-        let catch_up = CatchUp::from_versioned_bytes(Bytes::from(incoming.received.take()?)).ok()?;
-        Some(ReplicationMessage::CatchUp(Box::new(catch_up)))
+        ReplicationMessage::from_versioned_bytes(Bytes::from(incoming.received.take()?)).ok()
     }
 
     /// Whether the node is being sent the state that it needs in order to join this generation.
     pub fn is_sending(&self, to: NodeId, generation: Generation) -> bool {
-        self.outgoing.get(&to).is_some_and(|it| it.generation == generation)
+        self.outgoing.get(&(to, Subject::CatchUp)).is_some_and(|it| it.generation == generation)
     }
 
     /// Whether a state is arriving, or just has.
     pub fn is_receiving(&self) -> bool {
-        !self.incoming.is_empty()
+        self.incoming.keys().any(|(_, subject)| *subject == Subject::CatchUp)
     }
 
     /// Forgets the transfers that have ended or stopped.
     pub fn tick(&mut self, ctx: &NodeContext) {
         let idle = |node: &NodeId, asked| ctx.now - ctx.transfers.stalled_since(*node, asked);
-        self.outgoing.retain(|node, it| idle(node, it.asked) < CATCH_UP_PART_IDLE_TIMEOUT);
+        self.outgoing.retain(|(node, _), it| idle(node, it.asked) < CATCH_UP_PART_IDLE_TIMEOUT);
         // The receiver waits longer, since its sender offers the same for as long as it has it.
-        self.incoming.retain(|node, it| idle(node, it.asked) < 2 * CATCH_UP_PART_IDLE_TIMEOUT);
+        self.incoming.retain(|(node, _), it| idle(node, it.asked) < 2 * CATCH_UP_PART_IDLE_TIMEOUT);
     }
 }

@@ -24,7 +24,9 @@ pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
 pub(crate) use self::trims::{has_uncommitted_trim, undo_uncommitted_trim};
 use crate::context::NodeContext;
-use crate::messages::{CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage};
+use crate::messages::{
+    CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage, Subject,
+};
 use crate::state::{
     Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState,
     Placement, RunName,
@@ -142,7 +144,15 @@ impl Log {
         self.state.retention.trimmed_through(origin).max(self.heard_trims[origin])
     }
 
-    pub fn commit_info(&self, ctx: &NodeContext) -> CommitInfo {
+    pub fn send_commit_info(&mut self, ctx: &mut NodeContext, to: NodeId, generation: Generation) {
+        let message = self.parts.repeat_offer(to, Subject::CommitInfo, generation).unwrap_or_else(|| {
+            let info = ReplicationMessage::CommitInfo(Box::new(self.commit_info(ctx)));
+            self.parts.begin(ctx, to, Subject::CommitInfo, generation, info)
+        });
+        self.send(ctx, to, generation, message);
+    }
+
+    fn commit_info(&self, ctx: &NodeContext) -> CommitInfo {
         let (generation_history, trims) =
             (self.state.generation_history.clone(), self.state.retention.trims.clone());
         let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.clone());
@@ -319,7 +329,7 @@ impl Log {
         let has_tip = shared.is_some()
             || theirs.committed >= tip.position.index
             || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
-        if !has_tip && let Some(offer) = self.parts.repeat_offer(to, generation) {
+        if !has_tip && let Some(offer) = self.parts.repeat_offer(to, Subject::CatchUp, generation) {
             return self.send(ctx, to, generation, offer);
         }
         let catch_up = CatchUp {
@@ -329,7 +339,13 @@ impl Log {
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
             admitted: self.admitted_histories(ctx),
         };
-        let message = self.parts.begin(ctx, to, generation, catch_up);
+        let message = self.parts.begin(
+            ctx,
+            to,
+            Subject::CatchUp,
+            generation,
+            ReplicationMessage::CatchUp(Box::new(catch_up)),
+        );
         self.send(ctx, to, generation, message);
     }
 

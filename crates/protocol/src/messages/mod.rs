@@ -28,7 +28,9 @@ pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, Now, Output, PART_BYTES};
-pub(crate) use self::replication::{Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate};
+pub(crate) use self::replication::{
+    Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate, Subject,
+};
 pub use self::replication::{ReplicaMessage, ReplicationMessage};
 pub use self::retention::RetentionMessage;
 pub(crate) use self::retention::{

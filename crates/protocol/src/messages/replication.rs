@@ -49,7 +49,7 @@ pub enum ReplicationMessage {
         body: Option<Bytes>,
     },
     Retention(RetentionMessage),
-    /// Takes the place of a `CatchUp` whose state is large.
+    /// Takes the place of a `CatchUp`, a `CommitInfo` or a `TrimScanned` that has much of the lane's state in it.
     #[wire(since = 5)]
     CatchUpPart(CatchUpPart),
     #[wire(since = 5)]
@@ -59,10 +59,19 @@ pub enum ReplicationMessage {
     },
 }
 
-/// Some of an encoded [`CatchUp`]. One with no bytes offers it.
+/// Which message is being sent in parts. Two replicas have one transfer of each at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) enum Subject {
+    CatchUp,
+    CommitInfo,
+    TrimScanned(Origin),
+}
+
+/// Some of an encoded [`ReplicationMessage`]. One with no bytes offers it.
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct CatchUpPart {
-    /// Drawn at random for each catch-up.
+    pub subject: Subject,
+    /// Drawn at random for each transfer.
     pub id: u64,
     pub total_bytes: u64,
     pub offset: u64,

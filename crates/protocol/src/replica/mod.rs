@@ -22,7 +22,7 @@ use crate::context::{NodeContext, RangeMap};
 use crate::diagnostics::{DIAGNOSTICS, QueueSize};
 use crate::head::Head;
 use crate::log::{Log, undo_uncommitted_trim};
-use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage};
+use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage, Subject};
 use crate::retention::measure;
 use crate::state::{Comparison, GenerationHistory, Placement};
 use crate::timeouts::COMMIT_QUERY_INTERVAL;
@@ -222,12 +222,9 @@ impl Replica {
                 head.handle_copied(ctx.now, from, &closed)
             }
             (ReplicationMessage::CatchUp(catch_up), Role::Idle) => log.accept_for_repair(ctx, *catch_up),
-            (ReplicationMessage::CommitQuery, _) if is_verified => log.send(
-                ctx,
-                from,
-                generation,
-                ReplicationMessage::CommitInfo(Box::new(log.commit_info(ctx))),
-            ),
+            (ReplicationMessage::CommitQuery, _) if is_verified => {
+                log.send_commit_info(ctx, from, generation)
+            }
             (ReplicationMessage::CommitInfo(info), Role::Idle) => log.handle_commit_info(ctx, *info),
             (ReplicationMessage::CatchUpPartRequest { id, offset }, _) => {
                 if let Some(part) = log.parts.handle_request(ctx, from, id, offset) {
@@ -235,10 +232,10 @@ impl Replica {
                 }
             }
             (ReplicationMessage::CatchUpPart(part), _) => match log.parts.handle_part(ctx, from, part) {
-                Some(body @ ReplicationMessage::CatchUp(_)) => {
-                    self.handle(ctx, from, ReplicaMessage { generation, body })
+                Some(request @ ReplicationMessage::CatchUpPartRequest { .. }) => {
+                    log.send(ctx, from, generation, request)
                 }
-                Some(request) => log.send(ctx, from, generation, request),
+                Some(body) => self.handle(ctx, from, ReplicaMessage { generation, body }),
                 None => {}
             },
             (ReplicationMessage::KeyRunRequest(name), _) => log.send_key_run(ctx, from, generation, name),
@@ -249,7 +246,7 @@ impl Replica {
     }
 
     fn handle_retention(&mut self, ctx: &mut NodeContext, from: NodeId, message: RetentionMessage) {
-        let (log, generation, is_verified) = (&self.log, self.generation, self.is_verified(ctx));
+        let (is_verified, log, generation) = (self.is_verified(ctx), &mut self.log, self.generation);
         let reply = match (message, &mut self.role) {
             (RetentionMessage::TrimScan(request), Role::Idle)
                 if request.trimmed > log.trimmed_through(request.origin) =>
@@ -259,12 +256,21 @@ impl Replica {
             // The head asks again and again, so each request is answered with the result of the one before.
             (RetentionMessage::TrimScan(request), Role::Idle | Role::Follower(_)) if is_verified => {
                 request.begin(&mut ctx.store, log);
+                let subject = Subject::TrimScanned(request.origin);
+                if let Some(offer) = log.parts.repeat_offer(from, subject, generation) {
+                    return log.send(ctx, from, generation, offer);
+                }
                 let Some(trim) = ctx.store.take_trim_scan(Stream { lane: log.lane, origin: request.origin })
                 else {
                     return;
                 };
                 reached!("a holder worked out a trim for a head that lacked history");
-                RetentionMessage::TrimScanned(request.origin, Box::new(trim))
+                let reply = ReplicationMessage::Retention(RetentionMessage::TrimScanned(
+                    request.origin,
+                    Box::new(trim),
+                ));
+                let message = log.parts.begin(ctx, from, subject, generation, reply);
+                return log.send(ctx, from, generation, message);
             }
             (RetentionMessage::QuerySizes { origin, first, last }, _) if is_verified => {
                 RetentionMessage::Sizes(

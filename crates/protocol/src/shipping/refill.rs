@@ -115,7 +115,7 @@ impl Refill {
         tombstones.iter().for_each(|it| known.raise(it.shard, it.cutoff));
         let has_no_more = |region: &Origin| {
             let cutoffs = self.cutoffs.get(&(stream, *region));
-            tombstones.iter().all(|it| cutoffs.and_then(|all| all.get(&it.shard)) >= Some(&it.newest))
+            tombstones.iter().all(|it| cutoffs.and_then(|all| all.get(it.shard)) >= Some(it.newest))
         };
         let is_best = self.trimmed.iter().any(|((of, gap), regions)| {
             *of == stream

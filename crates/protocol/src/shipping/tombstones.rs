@@ -41,7 +41,7 @@ impl MissedCutoffs {
 
     /// Forgets those that the lane has committed, and tells its head of the rest.
     pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream) {
-        self.0.shards.retain(|shard, cutoff| *cutoff > ctx.store.cutoffs(stream).of(*shard));
+        self.0.shards.retain(|shard, cutoff| cutoff > ctx.store.cutoffs(stream).of(shard));
         if let Some(placement) = ctx.map.placement(stream.lane).filter(|_| !self.0.shards.is_empty()) {
             let body = ReplicationMessage::Retention(RetentionMessage::MissedCutoffs(
                 stream.origin,

@@ -123,13 +123,14 @@ impl TagIndex {
     /// Rule 3: checks guards against the entries that are already in the log. Stamps only rise, so a
     /// guard that fails once fails for good.
     pub fn check(&self, log: &TagLog, guards: &[Guard]) -> Result<(), Refusal> {
-        let above = |stamp: Option<&Stamp>, guard: &Guard| stamp.copied().filter(|it| *it > guard.since);
-        if let Some(stamp) = guards.iter().filter_map(|it| above(self.newest.get(&it.tag), it)).max() {
+        let above = |stamp: Option<Stamp>, guard: &Guard| stamp.filter(|it| *it > guard.since);
+        if let Some(stamp) = guards.iter().filter_map(|it| above(self.newest.get(&it.tag).copied(), it)).max()
+        {
             reached!("a guard met a conflict");
             return Err(Refusal::Conflict(stamp));
         }
         // A tag that is in the index may have been evicted too, under a higher stamp that was logged earlier.
-        let evicted = guards.iter().filter_map(|it| above(log.evicted.get(&it.tag.shard), it)).max();
+        let evicted = guards.iter().filter_map(|it| above(log.evicted.get(it.tag.shard), it)).max();
         if let Some(stamp) = evicted {
             reached!("a guard was older than the lane's memory of tags");
             return Err(Refusal::StaleGuard(stamp));

@@ -14,7 +14,7 @@ use sennit_wire::{
 use super::process::{Effect, Event, Process, announcement, cluster, member, open, place};
 use super::requests::batch;
 use crate::config::Tuning;
-use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest};
+use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest, CommitQuery};
 use crate::messages::{Message, ReplicaMessage};
 use crate::state::{AppendOutcome, Change, ClusterMap, LaneState, Member, TagChange, TagLog};
 use crate::timeouts::TICK;
@@ -191,7 +191,8 @@ impl FullLane {
         store.checkpoint((0..lanes).map(|it| (Lane(it), Bytes::new())).collect());
         let (ctx, replicas) = lane.nodes[0].server.parts();
         for log in replicas.iter().take(lanes.into()).map(|replica| replica.log()) {
-            let state = LaneState { dedup: filler.state.dedup.clone(), ..log.state.clone() };
+            let LaneState { dedup, retention, .. } = filler.state.clone();
+            let state = LaneState { dedup, retention, ..log.state.clone() };
             store.install(log.lane, *ctx.tip(log.lane), state.to_bytes());
         }
         while let Some(job) = store.poll_job() {
@@ -353,9 +354,33 @@ fn shards_that_have_not_changed_are_little_work_for_a_checkpoint() {
     assert!(work <= MAX_WORK_BYTES, "it takes {work} bytes of work");
 }
 
-/// A new member decodes every row.
+/// A new member used to decode every row.
 #[test]
-#[ignore = "open bug: BUG-361"]
-fn open_bug_tables_with_a_row_for_each_shard_are_little_work() {
+fn tables_with_a_row_for_each_shard_are_little_work() {
     assert_is_little_work(&state_of_many_shards());
+}
+
+#[test]
+fn a_former_member_learns_of_many_shards_cutoffs_in_small_messages() {
+    for faults in [0, 30] {
+        let filler = Filler { state: state_of_many_shards(), ..Filler::new() };
+        let mut lane = FullLane::new(filler, faults);
+        lane.place(vec![member(1, 0), member(2, 0)]);
+        // The controller says that the new generation is active.
+        lane.map.version.number += 1;
+        lane.queue.extend((0..3).map(|node| (node, announcement(&lane.map))));
+        lane.settle();
+        assert!(!lane.nodes[0].server.is_verified(Lane(0)));
+        // It holds none of the lane's records, so it would not ask by itself.
+        let query = ReplicaMessage { generation: lane.map.lanes[0].generation(), body: CommitQuery };
+        for _ in 0..500 {
+            if !lane.nodes[0].server.is_verified(Lane(0)) {
+                lane.queue.push_back((1, Event::Peer(NodeId(0), Message::Replica(Lane(0), query.clone()))));
+            }
+            lane.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+            lane.settle();
+        }
+        assert!(lane.nodes[0].server.is_verified(Lane(0)));
+        assert!(lane.largest_message_bytes <= 2 << 20, "a message had {} bytes", lane.largest_message_bytes);
+    }
 }

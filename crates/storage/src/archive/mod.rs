@@ -179,7 +179,7 @@ impl Archive {
 
     /// Each shard's newest entry.
     pub fn newest_entries(&self) -> impl Iterator<Item = (Shard, Stamp)> {
-        self.newest.0.iter().map(|(shard, stamp)| (*shard, *stamp))
+        self.newest.0.iter()
     }
 
     /// The object that it took last.
@@ -250,9 +250,9 @@ fn children_among(roots: &[Object]) -> &[Object] {
 impl NewestEntries {
     fn is_any_above(&self, selection: &Selection, after: Stamp) -> bool {
         match selection {
-            Selection::All => self.0.range(..Shard::CATALOGUE).any(|(_, stamp)| *stamp > after),
+            Selection::All => self.0.highest_before(Shard::CATALOGUE) > after,
             Selection::Only(shards) => {
-                shards.iter().any(|shard| self.0.get(shard).is_some_and(|it| *it > after))
+                shards.iter().any(|shard| self.0.get(*shard).is_some_and(|it| it > after))
             }
         }
     }

@@ -486,7 +486,7 @@ impl ArchiveReader {
             let end = object.end;
             if is_within(&end) {
                 (trim.through, trim.open_reservations) = (end, Some(directory.open_reservations.clone()));
-                directory.newest.0.iter().for_each(|(shard, stamp)| trim.account_for(*shard, *stamp));
+                directory.newest.0.iter().for_each(|(shard, stamp)| trim.account_for(shard, stamp));
                 continue;
             }
             // An idle stream's last object ends in records that no other region has admitted.

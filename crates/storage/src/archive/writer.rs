@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
+use sennit_wire::{Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum};
 
 use super::reader::unless_lost;
 use super::standing::exists;
@@ -132,9 +132,9 @@ pub struct Publication {
     pub as_of: Position,
     /// Random. Each file has a name of its own, so that a deposed head's cannot replace a newer one.
     pub id: u64,
-    pub manifest: Bytes,
+    pub manifest: Rope,
     /// The lane's explicit trims if they have changed, and the epoch of the last.
-    pub cutoffs: Option<(Epoch, Bytes)>,
+    pub cutoffs: Option<(Epoch, Rope)>,
     /// Retention has taken this epoch, so no restore can go back before it.
     pub expired: Epoch,
     /// The streams with objects to delete, and each one's last trimmed record.
@@ -199,12 +199,12 @@ impl Publication {
         let (lane, name) = (self.expected.lane, self.expected.name_file(self.as_of, self.id, marker));
         let (manifests, cutoffs) = (folder.of_manifests(lane), folder.of_cutoffs(lane));
         if let Some((epoch, body)) = self.cutoffs.clone() {
-            put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body)?;
+            put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body.into_bytes())?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
                 delete_before(bucket, &cutoffs, oldest_needed.trim_end_matches(SECOND_COPY))?;
             }
         }
-        put_twice(bucket, &format!("{manifests}/{name}"), self.manifest.clone())?;
+        put_twice(bucket, &format!("{manifests}/{name}"), self.manifest.clone().into_bytes())?;
         // Of two histories that both passed the survey, at least one now sees the other's manifest.
         let names = bucket.list(&manifests, "~")?;
         if let Some(as_of) = self.expected.first_foreign(&names) {

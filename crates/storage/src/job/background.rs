@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Encoder, Index, Origin, Record, Stream, Wire};
+use sennit_wire::{Index, Origin, Record, Stream, Wire};
 
 use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
 use super::trim_scan::TrimScan;
@@ -19,6 +19,7 @@ use crate::packed::{Opened, PackedSpan, open_pack};
 use crate::rescan::{CommitProof, rescan};
 use crate::span::{ReadFault, Span};
 use crate::store::DropRules;
+use crate::trim::{MAX_REPEATED_SHARDS, TrimsFile};
 use crate::{Disk, Failure, Scratch, Trim};
 
 /// How much one step of the scrubber reads.
@@ -66,7 +67,8 @@ pub enum BackgroundOutcome {
     },
     Rescanned(Box<Segment>),
     TrimScanned(Stream, Result<Box<Trim>, ReadFault>),
-    Deleted,
+    /// With the file that the newest trims are now in, or are changes to.
+    Deleted(WholeTrims),
     Sampled(u64, Result<CompressionSample, ReadFault>),
     Compacted(CompactionStep),
     /// The records that were intact, up to the first that was not.
@@ -87,8 +89,16 @@ pub struct Deletion {
     /// Whether the next segment should have this one's blocks.
     pub recycle: bool,
     pub trims: Vec<(Stream, Arc<Trim>)>,
+    pub whole_trims: Option<WholeTrims>,
     pub new_trims_file: u64,
     pub old_trims_files: Vec<u64>,
+}
+
+/// What one file of trims has, if it refers to no other.
+#[derive(Clone, Debug)]
+pub struct WholeTrims {
+    pub file: u64,
+    trims: Vec<(Stream, Arc<Trim>)>,
 }
 
 /// Files that hold space in reserve: one to let the log finish its writes, and one for retention.
@@ -162,14 +172,35 @@ impl BackgroundJob {
 }
 
 impl Deletion {
-    fn run(&self, disk: &dyn Disk) -> io::Result<BackgroundOutcome> {
-        let mut encoder = Encoder::default();
-        encoder.varint(self.trims.len() as u64);
+    /// A file with only what the large trims have gained since the last whole one, if that is under half as long.
+    fn as_changes(&self) -> Option<(TrimsFile, WholeTrims)> {
+        let (base, mut file) = (self.whole_trims.clone()?, TrimsFile::default());
+        let (mut shards, mut saved_shards) = (0, 0);
         for (stream, trim) in &self.trims {
-            stream.encode(&mut encoder);
-            trim.encode(&mut encoder);
+            shards += trim.shard_count();
+            match base.trims.iter().find(|it| it.0 == *stream && it.1.shard_count() > MAX_REPEATED_SHARDS) {
+                Some((_, before)) => {
+                    let change = trim.since(before);
+                    saved_shards += trim.shard_count() - change.shard_count();
+                    file.changes.0.push((*stream, (before.index(), change)));
+                }
+                None => file.whole.push((*stream, Trim::clone(trim))),
+            }
         }
-        let (name, trims) = (names::trims_name(self.new_trims_file), encoder.into_bytes());
+        (2 * saved_shards > shards).then_some((file, base))
+    }
+
+    fn as_whole(&self) -> (TrimsFile, WholeTrims) {
+        let whole = self.trims.iter().map(|(stream, trim)| (*stream, Trim::clone(trim))).collect();
+        (
+            TrimsFile { whole, ..TrimsFile::default() },
+            WholeTrims { file: self.new_trims_file, trims: self.trims.clone() },
+        )
+    }
+
+    fn run(&self, disk: &dyn Disk) -> io::Result<BackgroundOutcome> {
+        let (file, whole_trims) = self.as_changes().unwrap_or_else(|| self.as_whole());
+        let (name, trims) = (names::trims_name(self.new_trims_file), file.to_bytes());
         if !blob::write_file(disk, &name, &trims)? {
             disk.remove(names::TRIMS_BALLAST)?;
             disk.remove(&self.id.index_name())?;
@@ -186,8 +217,9 @@ impl Deletion {
             disk.remove(names::SPARE)?;
         }
         disk.remove(&self.id.index_name())?;
-        self.old_trims_files.iter().try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
-        Ok(BackgroundOutcome::Deleted)
+        let mut unused = self.old_trims_files.iter().filter(|number| **number != whole_trims.file);
+        unused.try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
+        Ok(BackgroundOutcome::Deleted(whole_trims))
     }
 }
 

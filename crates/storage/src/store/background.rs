@@ -135,8 +135,8 @@ impl Store {
                 self.reads.rebuilds += 1;
             }
             BackgroundOutcome::TrimScanned(stream, Ok(trim)) => self.handle_trim_scanned(stream, *trim),
-            BackgroundOutcome::Deleted => {
-                self.handle_deleted();
+            BackgroundOutcome::Deleted(whole_trims) => {
+                self.handle_deleted(whole_trims);
                 self.count_rolled_bytes();
             }
             BackgroundOutcome::Sampled(number, Ok(sample)) => self.handle_sampled(number, sample),

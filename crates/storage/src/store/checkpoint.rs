@@ -165,7 +165,7 @@ impl Store {
                 );
             }
             if log.trim.index() > 0 {
-                self.writer.put_meta(&MetaRecord::Trim(*stream, (*log.trim).clone()));
+                self.writer.put_meta_at(self.version, &MetaRecord::Trim(*stream, (*log.trim).clone()));
             }
             for range in log.released.within(0..=Index::MAX) {
                 self.writer.put_meta(&MetaRecord::Release(*stream, *range.start(), *range.end()));

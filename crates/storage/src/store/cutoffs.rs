@@ -17,6 +17,9 @@ use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Shard, Stamp, Stream};
 use super::Store;
 use crate::catalog::Segment;
 
+/// If more cutoffs than this move at once, as they do for a new member, any segment may have been cut.
+const MAX_EXAMINED_SHARDS: usize = 4096;
+
 /// What a compaction may drop, as of when it was planned.
 #[derive(Clone, Debug, Default)]
 pub struct DropRules {
@@ -62,9 +65,16 @@ impl Store {
         let log = self.catalog.stream(stream);
         let before = std::mem::replace(&mut log.cutoffs, Arc::new(cutoffs.clone()));
         let topics = cutoffs.topics.iter().map(|(topic, stamp)| (before.of_topic(*topic), *stamp));
-        let shards =
-            cutoffs.shards.not_shared_with(&before.shards).map(|(shard, stamp)| (before.of(*shard), *stamp));
-        let (has_bucket, shards) = (self.options.has_bucket, span(shards));
+        let mut differences = cutoffs.shards.differences(&before.shards);
+        let mut shards: Vec<_> = differences
+            .by_ref()
+            .take(MAX_EXAMINED_SHARDS)
+            .map(|(shard, stamp, _)| (before.of(shard), stamp))
+            .collect();
+        shards.extend(
+            differences.next().map(|_| (Stamp::ZERO, cutoffs.shards.highest_before(Shard(u64::MAX)))),
+        );
+        let (has_bucket, shards) = (self.options.has_bucket, span(shards.into_iter()));
         let (waiting, free) = if has_bucket { (shards, None) } else { (None, shards) };
         log.newly_cut =
             span(topics.chain(free).chain([(before.default, cutoffs.default)]).chain(log.newly_cut));

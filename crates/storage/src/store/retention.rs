@@ -15,16 +15,14 @@ use super::{HeldRange, Space, Store};
 use crate::catalog::{Segment, StreamLog};
 use crate::format::item::MetaRecord;
 use crate::format::names::SegmentId;
-use crate::job::background::{BackgroundJob, Deletion};
+use crate::job::background::{BackgroundJob, Deletion, WholeTrims};
 use crate::job::trim_scan::TrimScan;
 use crate::tail::Placed;
+use crate::trim::MAX_REPEATED_SHARDS;
 use crate::{Lsn, Trim};
 
 /// Bounds the time that one trim scan or one measurement takes from the protocol's thread.
 const MAX_PIECES: usize = 4096;
-
-/// A trim of up to this many shards is written whole, so that it can be read though the one before is damaged.
-const MAX_REPEATED_SHARDS: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Retention {
@@ -38,6 +36,10 @@ pub struct Retention {
     deletable: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
+    /// The last of them that this process wrote with every trim whole. The next may have only what has changed since.
+    whole_trims: Option<WholeTrims>,
+    /// A trim has been lowered since then, which a change cannot express.
+    was_lowered: bool,
     /// Rolled segments whose records have been written again. Each has the only copy until the LSN is durable.
     replaced: Vec<(Lsn, u64)>,
 }
@@ -119,6 +121,7 @@ impl Store {
         assert!(trim.index() < log.trim.index(), "only a trim that is beyond the lane's is lowered");
         log.trim = trim.clone().into();
         self.retention.trim_scanned.remove(&stream);
+        self.retention.was_lowered = true;
     }
 
     /// Asks what the furthest trim within `limit` would be. This drops nothing.
@@ -311,8 +314,12 @@ impl Store {
         let is_busy = self.space_tracker.rolled_when_full && self.space() == Space::Plenty;
         // A file never shrinks, so one that a burst has stretched would stay large for ever.
         let is_stretched = log_bytes > self.options.full_segment_bytes() / 4 * 5;
+        if std::mem::take(&mut self.retention.was_lowered) {
+            self.retention.whole_trims = None;
+        }
         Some(BackgroundJob::Delete(Deletion {
             id,
+            whole_trims: self.retention.whole_trims.clone().filter(|_| self.version >= 5),
             recycle: is_busy && !is_stretched,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),
@@ -320,8 +327,10 @@ impl Store {
         }))
     }
 
-    pub(super) fn handle_deleted(&mut self) {
-        self.retention.trims_files = vec![self.retention.next_trims_file()];
+    pub(super) fn handle_deleted(&mut self, whole_trims: WholeTrims) {
+        self.retention.trims_files = vec![whole_trims.file, self.retention.next_trims_file()];
+        self.retention.trims_files.dedup();
+        self.retention.whole_trims = Some(whole_trims);
         self.retention.deletable = None;
         // The deletion may have had to use its ballast.
         self.space_tracker.has_ballast = false;

@@ -229,9 +229,35 @@ fn a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart() {
     assert!(*rig.restart().store.trim(REMOTE) == trims[2]);
 }
 
+/// The log has none of these trims, as if it had been stuck.
 #[test]
-#[ignore = "open bug: BUG-386"]
-fn open_bug_deleting_a_segment_writes_no_more_for_many_shards() {
+fn files_of_trims_that_have_only_changes_survive_a_restart() {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
+    rig.store.raise_version(5);
+    // The fourth record changes most shards, so its trim is written whole again.
+    for (index, shards) in [(1, 0..5000), (2, 0..10), (3, 4990..5010), (4, 0..4000), (5, 0..10), (6, 0..1)] {
+        rig.store.add(build(header(REMOTE, index), &Vec::from_iter(shards), 1));
+        rig.roll();
+    }
+    rig.settle();
+    let logs = rig.files(".log");
+    let open_segment = logs.last().unwrap();
+    let before = rig.contents(open_segment);
+    for (index, files) in [(1, 1), (2, 2), (3, 2), (4, 1), (5, 2)] {
+        rig.trim(REMOTE, index);
+        rig.pass(100);
+        assert_eq!(rig.files(".trims").len(), files, "after trim {index}");
+        let disk = rig.disk.clone();
+        disk.remove(open_segment).unwrap();
+        disk.create(open_segment).unwrap();
+        disk.write_at(open_segment, 0, &before).unwrap();
+        let (store, _) = Store::open(&disk, IDENTITY, small(), 0, 0).unwrap();
+        assert!(store.trim(REMOTE) == rig.store.trim(REMOTE) && store.trim(REMOTE).index() == index);
+    }
+}
+
+#[test]
+fn deleting_a_segment_writes_no_more_for_many_shards() {
     let written_bytes = |shards: u32| {
         let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
         rig.store.raise_version(5);
@@ -244,6 +270,25 @@ fn open_bug_deleting_a_segment_writes_no_more_for_many_shards() {
         rig.trim(REMOTE, 2);
         rig.pass(100);
         rig.contents(&rig.files(".trims").pop().expect("a segment was deleted")).len()
+    };
+    let (few, many) = (written_bytes(3), written_bytes(5000));
+    assert!(many < 4 * few, "it wrote {many} bytes, and {few} with three shards");
+}
+
+#[test]
+#[ignore = "open bug: BUG-386"]
+fn open_bug_a_checkpoint_writes_no_more_for_many_shards() {
+    let written_bytes = |shards: u32| {
+        let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
+        rig.store.raise_version(5);
+        rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..shards), 1));
+        rig.roll();
+        rig.settle();
+        rig.trim(REMOTE, 1);
+        assert_eq!(rig.store.trim(REMOTE).shards().count(), shards as usize);
+        let before = rig.store.given_bytes();
+        rig.roll();
+        rig.store.given_bytes() - before
     };
     let (few, many) = (written_bytes(3), written_bytes(5000));
     assert!(many < 4 * few, "it wrote {many} bytes, and {few} with three shards");
