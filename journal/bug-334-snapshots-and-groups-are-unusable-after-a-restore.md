@@ -19,6 +19,7 @@ I considered having clients drop the anchors of places that they find in the log
 **Tests.** `testing/sim/tests/restores.rs` has each cause, a place beyond the cut, two restores in a row and a region that joins later. One random seed in sixteen takes state machines and a group through two restores (`testing/sim/src/restores.rs`). Planted bugs 534 put each cause back.
 
 On real processes, three regions of three nodes ran a group, and state machines in two regions that saved and trimmed every second. Their buckets were copied 100 times in mid-work, and each copy was restored. All 100 groups billed each order once, and all 300 states were exact.
+In the audit's `restores`, at a rate of 50 with a debug build, all six restores were consistent and their applications went on. Its times were late, on a machine with a load of 60 to 100.
 
 **Cost.** Version 5 has new fields in a lane's state, a manifest, `Verify` and `Pull`, and two new messages. A lookup of a snapshot asks for cutoffs just after a split. A token that may not read the shards cannot trim at such a time.
 With a bucket that is down, a trim frees no disk. Retention still does. An operator must set the other regions' retention after a restore.

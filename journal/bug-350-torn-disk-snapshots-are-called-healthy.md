@@ -1,11 +1,25 @@
 # BUG-350: disk snapshots of different moments give a torn region that calls itself healthy
 
-2027-01-02. Severity: critical. Status: **open**. No fix has been tried.
+2027-01-02. Severity: critical. Status: **partly fixed**.
 
-**How it showed.** After such a restore, a client that had seen a lost entry went on appending, and was not told.
+**How it showed.** After such a restore, a region had a spend without its deposit, and was healthy. A client that had seen the lost entry went on appending, and was not told.
 
-**Cause.** A client keeps only its newest anchor (`machine/history.rs`), which is one lane's. Two histories are also told apart by only 16 random bits.
+**Cause.** Each lane judged only its own disks, and an old copy looks whole. A client kept only its newest anchor, which is one lane's.
 
-**Test.** `open_bug_a_client_that_has_seen_a_lost_entry_is_told_though_its_newest_entry_survived`.
+**The client: fixed.** It keeps the furthest record of each lane, and verifies them all when the controller epoch changes (`machine/history.rs`).
 
-**What to try.** Keep an anchor for each lane that a client has seen.
+**The region: fixed for snapshots that are over a second apart.** Every node already hears how far each lane has committed, in inventories. It now saves that twice a second, and gives it with its promise.
+A new controller puts the furthest in the map, and a head whose log is shorter waits, as if no disk were intact (C10). An operator finds better disks, or overrules the lane. A lane with an excluded or forgotten member is exempt, since that loss was accepted.
+
+**Tests.** `testing/sim/tests/torn_snapshots.rs`, and planted bugs 550.
+
+**Cost.** A node makes two more small writes a second while the region commits, unless its disk is full. After a cold start, a client waits for every lane that it has seen, so one that cannot serve holds up its appends to the others. A new client does not wait.
+Version 5 has a new field in the hard state, a promise and a placement. A cluster at version 4 has only the client's check.
+
+**What is left.**
+
+- *Snapshots under a second apart* (`open_bug_snapshots_that_are_milliseconds_apart_are_not_called_healthy`). No scheme can find every tear. If nothing that survives came after the lost entry, the disks are those of a run in which it was never sent.
+  But a tear that breaks a session's order could be found, if each append carried its client's anchors of all lanes, and lanes logged them. That changes every append and record, and was not tried. Contexts and bookmarks still have one anchor for each origin.
+- *16 random bits* (`open_bug_two_children_of_one_controller_epoch_never_share_a_number`). A region on old disks knows nothing of the other history, so only chance or a clock can make their numbers differ. A generation has 36 bits for that and for the count of controllers, and records of 0.3.0 fix that layout.
+  Taking the count from the clock would part histories that began an hour apart or more. But it puts every generation above 2^53, where metrics and JSON readers round it, and a wrong clock would spend the count for good. Taking random bits from the count would leave a region a few thousand cold starts.
+  So neither was built. It needs a wider generation, in a new format of records.

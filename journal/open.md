@@ -6,7 +6,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Losses and wrong answers
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
-- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots of different moments give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
+- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back. It has no test.

@@ -5,39 +5,10 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Limits, Shape, World};
-use sennit_wire::{Lane, Origin};
+use sennit_wire::Origin;
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
-
-/// Snapshots of a region's disks are taken a moment apart, as real ones are, and all are restored.
-#[test]
-#[ignore = "open bug: BUG-350"]
-fn open_bug_a_client_that_has_seen_a_lost_entry_is_told_though_its_newest_entry_survived() {
-    let mut world = World::healthy(Shape::of(&[9], 3, 3));
-    world.run_for(30 * SECOND);
-    let session = world.new_session(EAST);
-    let (earlier, of_lane_0) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
-    let deposit = world.append_in_turn(session, 0, 1)[0];
-    let transfer = world.append(session, &[0, 1]);
-    world.await_append(transfer).unwrap();
-    let spend = world.append_in_turn(session, 1, 1)[0];
-    world.run_for(SECOND);
-    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
-    let snapshots =
-        snapshots.map(|(earlier, later)| if of_lane_0.contains(&earlier.0) { earlier } else { later });
-    world.roll_back(&Vec::from_iter(snapshots));
-    world.run_for(10 * SECOND);
-
-    let next = world.append(session, &[1]);
-    let next = world.await_append(next);
-    let (on_0, on_1) = (world.replay(EAST, &[0]), world.replay(EAST, &[1]));
-    println!(
-        "{}\n{next:?}; {deposit:?} {transfer:?} {spend:?}; shard 0 has {on_0:?}, shard 1 {on_1:?}",
-        world.status()
-    );
-    assert!(next.is_err() || on_0.contains(&deposit), "the client went on, though its deposit is gone");
-}
 
 /// A reader that has waited long in one replica's queue asks the next, and the first still sends its page.
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! A region that is restored from a backup forms a new controller. So whenever the routes come from
 //! another controller epoch, the client sends no append and opens no reader until a replica has confirmed
-//! the newest record that it had seen. That takes one round trip.
+//! the newest record that it had seen, in each lane: disks of different moments lose more of one lane than of another.
+//! That takes one round trip.
 //!
 //! A guard's bookmark from another controller epoch is confirmed in the same way, and holds up only conditional
 //! appends. A stamp of a lost history may lie above entries of the new one, which the guard would then pass over.
@@ -60,7 +61,10 @@ impl VerifyCall {
 pub struct HistoryCheck {
     /// The newest local stamp that has an anchor, and that anchor.
     newest: (Stamp, Anchor),
-    state: CheckState,
+    /// The furthest record that a node has shown it in each lane, with a stamp from that.
+    lanes: BTreeMap<Lane, (Stamp, Position)>,
+    /// Of those anchors, for as long as they are not verified.
+    checks: Vec<CheckState>,
     /// For each other origin, the newest epoch that has an anchor, and that anchor.
     remote: PerOrigin<(Epoch, Anchor)>,
     /// The places and anchors of guards' bookmarks that have been asked about under this controller epoch.
@@ -69,9 +73,8 @@ pub struct HistoryCheck {
     unasked: Vec<(Stamp, Anchor)>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 enum CheckState {
-    #[default]
     Verified,
     Verifying(Mailbox, VerifyCall),
     RolledBack,
@@ -93,15 +96,29 @@ impl HistoryCheck {
     }
 
     pub fn is_verified(&self) -> bool {
-        matches!(self.state, CheckState::Verified)
+        self.checks.is_empty()
     }
 
     pub fn outage(&self) -> Option<Outage> {
-        matches!(self.state, CheckState::RolledBack).then_some(Outage::RolledBack)
+        self.checks.iter().any(|it| matches!(it, CheckState::RolledBack)).then_some(Outage::RolledBack)
     }
 }
 
 impl View {
+    /// A node has answered with this local record. One of a later controller epoch than the routes' must not take the
+    /// place of an anchor that has yet to be verified.
+    #[inline]
+    pub(super) fn see_record(&mut self, stamp: Stamp, Anchor { lane, position }: Anchor) {
+        self.history.see(stamp, Anchor { lane, position });
+        let is_checked = position.generation.controller_epoch() <= self.routes.version.0;
+        if is_checked && position.index > 0 && self.history.is_verified() {
+            let furthest = self.history.lanes.entry(lane).or_default();
+            if position > furthest.1 {
+                *furthest = (stamp, position);
+            }
+        }
+    }
+
     /// The furthest record of the origin that the client has heard of.
     pub(super) fn newest_anchor(&self, origin: Origin) -> Anchor {
         if origin == self.origin { self.history.newest.1 } else { self.history.remote[origin].1 }
@@ -159,27 +176,37 @@ impl ClientCore {
                 self.close(mailbox);
             }
         }
-        let HistoryCheck { newest: (stamp, anchor), state, .. } = self.view.history;
-        match state {
-            _ if stamp == Stamp::ZERO || !self.view.tuning.stops_on_rollback => return,
-            CheckState::RolledBack => return,
-            CheckState::Verifying(mailbox, _) => self.close(mailbox),
-            CheckState::Verified => {}
+        let HistoryCheck { newest, lanes, .. } = &self.view.history;
+        if newest.0 == Stamp::ZERO
+            || !self.view.tuning.stops_on_rollback
+            || self.view.history.outage().is_some()
+        {
+            return;
         }
-        self.view.history.state = self.begin_verification(now, stamp, anchor);
+        let lanes = lanes.iter().map(|(&lane, &(stamp, position))| (stamp, Anchor { lane, position }));
+        let mut claims = Vec::from_iter(lanes);
+        claims.extend(Some(*newest).filter(|newest| claims.iter().all(|it| it.1 != newest.1)));
+        for state in std::mem::take(&mut self.view.history.checks) {
+            if let CheckState::Verifying(mailbox, _) = state {
+                self.close(mailbox);
+            }
+        }
+        let checks = claims.into_iter().map(|(stamp, anchor)| self.begin_verification(now, stamp, anchor));
+        self.view.history.checks = checks.collect();
     }
 
     /// A call has been answered, which may be one of a verification's.
     pub(super) fn handle_verified(&mut self, now: Time) {
-        let (mut own, mut guards) = (self.view.history.state, std::mem::take(&mut self.view.history.guards));
+        let (mut own, mut guards) =
+            (self.view.history.checks.clone(), std::mem::take(&mut self.view.history.guards));
         let mut has_ended = false;
-        for state in
-            guards.values_mut().chain([&mut own]).filter(|it| matches!(it, CheckState::Verifying(..)))
+        for state in guards.values_mut().chain(&mut own).filter(|it| matches!(it, CheckState::Verifying(..)))
         {
             *state = self.poll_verification(now, *state);
             has_ended |= !matches!(state, CheckState::Verifying(..));
         }
-        (self.view.history.state, self.view.history.guards) = (own, guards);
+        own.retain(|it| !matches!(it, CheckState::Verified));
+        (self.view.history.checks, self.view.history.guards) = (own, guards);
         if has_ended {
             self.update_outage(now);
             self.wake_everything(now);

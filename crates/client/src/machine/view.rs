@@ -249,7 +249,7 @@ impl View {
 
     pub fn see_stream_state(&mut self, lane: Lane, local: &StreamState) {
         self.see(local.clock);
-        self.history.see(local.clock, Anchor { lane, position: local.position });
+        self.see_record(local.clock, Anchor { lane, position: local.position });
         self.deps.merge(&local.deps);
         self.origins = local.deps.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
     }

@@ -30,7 +30,7 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{AdminCommand, NodeId, RegionUuid};
+use sennit_wire::{AdminCommand, Lane, NodeId, Position, RegionUuid};
 
 use super::consensus::Consensus;
 use super::{Controller, send};
@@ -38,7 +38,7 @@ use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::messages::{ControlMessage, Promise};
 use crate::state::{
-    Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Timeline,
+    Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, ReplicaSet, Timeline,
 };
 use crate::timeouts::BOOTSTRAP_DELAY;
 
@@ -49,6 +49,8 @@ pub(super) struct Bootstrap {
     newest: ClusterMap,
     /// The newest of theirs, with the newest controller epoch in which any has committed a record.
     timeline: Timeline,
+    /// Each record that any of them has heard to be committed.
+    commits: BTreeSet<(Lane, Position)>,
 }
 
 impl Bootstrap {
@@ -137,9 +139,9 @@ impl Controller {
             {
                 return;
             }
-            let (promised_by, promised_before) = Default::default();
+            let (promised_by, promised_before, commits) = Default::default();
             let (newest, timeline) = (ClusterMap::clone(&ctx.map), ctx.timeline());
-            self.begin_round(ctx, Bootstrap { promised_by, promised_before, newest, timeline });
+            self.begin_round(ctx, Bootstrap { promised_by, promised_before, newest, timeline, commits });
         }
         // This node is asked each time, so that an answer comes even if the rest were forgotten.
         let promised_by = self.bootstrap.as_ref().map(Bootstrap::nodes).unwrap_or_default();
@@ -168,13 +170,14 @@ impl Controller {
     }
 
     pub(super) fn handle_promise(&mut self, ctx: &mut NodeContext, from: NodeId, promise: Promise) {
-        let Promise { controller_epoch, boot_id, mut map, timeline } = promise;
+        let Promise { controller_epoch, boot_id, mut map, timeline, commits } = promise;
         let is_wanted = |it: &mut Bootstrap| {
             controller_epoch == self.promised && !timeline.has_diverged_from(&it.timeline)
         };
         let Some(mut bootstrap) = self.bootstrap.take_if(is_wanted) else { return };
         bootstrap.promised_by.insert(Member { node: from, boot_id });
         bootstrap.timeline.merge(timeline);
+        bootstrap.commits.extend(commits);
         if map.version > bootstrap.newest.version {
             std::mem::swap(&mut bootstrap.newest, &mut map);
         }
@@ -213,6 +216,21 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
+        // C10. To exclude or forget a member is to accept the loss of what only that one had.
+        for (lane, position) in bootstrap.commits.into_iter().filter(|_| ctx.version() >= 5) {
+            if let Some(placement) = map.lanes.get_mut(usize::from(lane.0))
+                && placement
+                    .earlier
+                    .iter()
+                    .chain([&placement.replica_set])
+                    .flat_map(ReplicaSet::nodes)
+                    .all(|node| promised_by.contains(&node))
+                && position.generation <= placement.generation()
+                && ancestry.may_include(ControllerEpoch::of(position.generation))
+            {
+                placement.committed = placement.committed.max(position);
+            }
+        }
         map.ancestry = ancestry;
         map.controllers = vec![ctx.me];
         for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {

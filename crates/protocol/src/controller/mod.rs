@@ -29,11 +29,13 @@ use self::divergence::Divergence;
 use self::failure_detector::FailureDetector;
 use self::planner::Planner;
 use self::slow::{Prober, RecentWork};
-use crate::context::NodeContext;
+use crate::context::{NodeContext, RangeMap};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
 use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, NodeState};
-use crate::timeouts::{HEARTBEAT_INTERVAL, HUNG_DISK_TIMEOUT, SILENT_NODE_MAP_INTERVAL, TICK};
+use crate::timeouts::{
+    HEARTBEAT_INTERVAL, HUNG_DISK_TIMEOUT, SEEN_COMMITS_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK,
+};
 
 /// How many failure timeouts without a leader make a node leaderless.
 const LEADERLESS_AFTER: u32 = 3;
@@ -49,6 +51,7 @@ pub(crate) struct Controller {
     pub has_met_controller: bool,
     pub divergence: Divergence,
     heartbeat_at: Time,
+    note_commits_at: Time,
     detector: FailureDetector,
     consensus: Option<Consensus>,
     planner: Option<Planner>,
@@ -73,6 +76,7 @@ impl Controller {
             has_met_controller: false,
             divergence: Divergence::default(),
             heartbeat_at: ctx.now,
+            note_commits_at: ctx.now,
             detector: FailureDetector::new(ctx.now),
             consensus: None,
             planner: None,
@@ -197,7 +201,8 @@ impl Controller {
                     assert_eq!(controller_epoch, self.promised, "C1: the promise that a node gives");
                     let (boot_id, map, timeline) =
                         (ctx.me.boot_id, ClusterMap::clone(&ctx.map), ctx.timeline());
-                    let promise = Promise { controller_epoch, boot_id, map, timeline };
+                    let promise =
+                        Promise { controller_epoch, boot_id, map, timeline, commits: ctx.commits.clone() };
                     send(ctx, from, ControlMessage::Promise(Box::new(promise)));
                 }
             }
@@ -243,7 +248,7 @@ impl Controller {
         if self.promise_lsn == Lsn::default() {
             self.promised = ControllerEpoch::default();
         }
-        ctx.map = Arc::default();
+        (ctx.map, ctx.commits) = Default::default();
         HardState::save(ctx, self.promised, ClusterMap::default());
         (self.consensus, self.bootstrap, self.detector) = (None, None, FailureDetector::new(ctx.now));
     }
@@ -318,6 +323,10 @@ impl Controller {
     pub fn tick(&mut self, ctx: &mut NodeContext) {
         if ctx.is_period_start(HEARTBEAT_INTERVAL) {
             self.send_heartbeat_by(ctx.now);
+        }
+        if ctx.now >= self.note_commits_at {
+            self.note_commits_at = ctx.now + SEEN_COMMITS_INTERVAL;
+            note_commits(ctx);
         }
         self.detector.tick(ctx.now);
         self.divergence.update(ctx.now, &ctx.map, self.leader(ctx).is_some());
@@ -431,6 +440,20 @@ impl Controller {
     }
 }
 
+/// C10: saves how far the other nodes' inventories show each lane to have committed. A full disk is spared the writes.
+fn note_commits(ctx: &mut NodeContext) {
+    for lane in
+        ctx.layout.all_lanes().filter(|_| ctx.version() >= 5 && !ctx.is_disk_full()).collect::<Vec<_>>()
+    {
+        let ranges = RangeMap::holdings(ctx, ctx.local(lane)).flat_map(|(_, holding)| &holding.ranges);
+        let ends = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.end.position);
+        if let Some(end) = ends.max().filter(|end| end.index > 0 && Some(end) > ctx.commits.get(&lane)) {
+            ctx.commits.insert(lane, end);
+            ctx.is_hard_state_stale = true;
+        }
+    }
+}
+
 fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
     ctx.send(to, Message::Control(message));
 }
@@ -439,7 +462,8 @@ impl HardState {
     pub(super) fn save(ctx: &mut NodeContext, promised: ControllerEpoch, map: ClusterMap) {
         let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.addresses.learned.clone());
         let (boots, successions) = (ctx.boots.clone(), ctx.successions.clone());
-        let state = Self { promised, map, baseline, addresses, boots, successions };
+        let state =
+            Self { promised, map, baseline, addresses, boots, successions, commits: ctx.commits.clone() };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));
         ctx.is_hard_state_stale = false;
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sennit_wire::{BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
-use crate::state::{ClusterMap, Comparison, ControllerEpoch, MapVersion, RegionUuids, Timeline};
+use crate::state::{ClusterMap, Comparison, ControllerEpoch, MapVersion, RegionUuids, SeenCommits, Timeline};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ControlMessage {
@@ -32,6 +32,8 @@ pub(crate) struct Promise {
     pub boot_id: BootId,
     pub map: ClusterMap,
     pub timeline: Timeline,
+    #[wire(since = 5)]
+    pub commits: SeenCommits,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -122,6 +122,7 @@ impl Recovery {
     /// Whether a log that ends at `last` is sure to have every committed record.
     fn is_complete(&self, map: &ClusterMap, last: Position) -> bool {
         last.generation >= self.placement.active
+            && last >= self.placement.committed
             && self.in_doubt(last).all(|replica_set| self.is_accounted_for(map, replica_set, last))
     }
 

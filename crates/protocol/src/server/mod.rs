@@ -92,7 +92,7 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let HardState { promised, map, baseline, addresses, boots, mut successions } = recovered
+        let HardState { promised, map, baseline, addresses, boots, mut successions, commits } = recovered
             .hard_state
             .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
             .unwrap_or_default();
@@ -119,6 +119,7 @@ impl Server {
             addresses: AddressBook::default(),
             remote_copies: RemoteCopies::default(),
             successions,
+            commits,
             is_hard_state_stale: false,
             ranges: RangeMap::default(),
             store,

@@ -43,7 +43,7 @@ impl Ancestry {
     }
 
     /// What is older than all that it remembers is presumed to be an ancestor.
-    fn may_include(&self, controller_epoch: ControllerEpoch) -> bool {
+    pub fn may_include(&self, controller_epoch: ControllerEpoch) -> bool {
         self.0.first().is_none_or(|oldest| controller_epoch < *oldest) || self.0.contains(&controller_epoch)
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, RegionUuid, Route, Routes, Wire,
+    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, Position, RegionUuid, Route,
+    Routes, Wire,
 };
 
 use super::ancestry::{Ancestry, Timeline};
@@ -77,6 +78,9 @@ pub(crate) struct Placement {
     pub earlier: Vec<ReplicaSet>,
     /// An operator has let the lane go on from the best log that can be found.
     pub overruled: bool,
+    /// A record that some node knew to be committed when a controller was last formed. The head must have it (C10).
+    #[wire(since = 5)]
+    pub committed: Position,
 }
 
 impl Placement {
@@ -92,7 +96,13 @@ impl Placement {
             members: nodes.map(|node| Member { node, boot_id: BootId(0) }).collect(),
         };
         let replica_set = ReplicaSet { generation, members };
-        Self { replica_set, active: Generation(0), earlier: vec![everyone], overruled: false }
+        Self {
+            replica_set,
+            active: Generation(0),
+            earlier: vec![everyone],
+            overruled: false,
+            committed: Position::default(),
+        }
     }
 
     /// Moves the lane to its next generation.
@@ -334,5 +344,18 @@ impl ClusterMap {
             origins: cluster.regions.len() as u8,
             outage: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "open bug: BUG-350"]
+    fn open_bug_two_children_of_one_controller_epoch_never_share_a_number() {
+        let (parent, mut random) = (ControllerEpoch::default().next(7), fastrand::Rng::with_seed(1));
+        let children = BTreeSet::from_iter((0..2000).map(|_| parent.next(random.u16(..))));
+        assert_eq!(children.len(), 2000);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_wire::{BASE_VERSION, BootId, NodeId, NodeInfo, Origin, Wire};
+use sennit_wire::{BASE_VERSION, BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -18,7 +18,15 @@ pub(crate) struct HardState {
     pub addresses: LearnedAddresses,
     pub boots: RecentBoots,
     pub successions: SeenSuccessions,
+    #[wire(since = 5)]
+    pub commits: SeenCommits,
 }
+
+/// For each lane, the furthest record that a node has heard to be committed. It need not be a member of that lane.
+///
+/// Disks that are restored from snapshots of different moments each look whole. But the later ones remember commits
+/// that the earlier ones lack (C10).
+pub(crate) type SeenCommits = BTreeMap<Lane, Position>;
 
 /// The last few processes of a node that have used one disk, oldest first. An empty disk begins afresh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

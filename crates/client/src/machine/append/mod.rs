@@ -176,7 +176,7 @@ impl Appends {
         match outcome {
             Ok((first, anchor)) => {
                 view.see(first.plus(u64::from(batch.entries) - 1));
-                view.history.see(first, anchor);
+                view.see_record(first, anchor);
                 for (session, place) in &batch.sessions {
                     session.see(first.plus((*place).into()), anchor);
                 }
