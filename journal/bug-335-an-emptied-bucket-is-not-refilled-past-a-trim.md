@@ -16,7 +16,7 @@
 - Lost records cannot be scanned for a trim. So the source sends its own trim, and the head commits that once its own retention allows it.
 - Once every node of every living region has answered, and 30 s have passed, a copy with another region's tombstones is taken. Readers of that shard are told "trimmed".
 
-**The tests.** In `bucket_losses.rs`: `an_emptied_bucket_gets_what_another_region_has_yet_to_trim`, `retention_takes_lost_records_that_another_region_has_trimmed`,
+**The tests.** In `bucket_losses.rs`: `an_emptied_bucket_gets_what_another_region_has_yet_to_trim`, `a_repair_goes_on_past_what_the_other_region_has_dropped`, `retention_takes_lost_records_that_another_region_has_trimmed`,
 `a_shard_that_another_region_has_trimmed_does_not_keep_the_others_from_being_repaired` and `a_loss_that_no_region_can_repair_holds_up_no_other_repair`. Mutant 535. One seed in sixteen loses objects beside retention and trims.
 
 **The cost.** A new answer to a pull at version 5. Until an upgrade is finalized, the repair gets past another region's retention, but often not past its trims of shards or its own losses, and its trim is not used.
