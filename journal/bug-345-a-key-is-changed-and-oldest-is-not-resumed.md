@@ -21,3 +21,6 @@ The `start` event has an empty id, so a follower that reconnects looks for the o
 and a read from that looks for the oldest entries again. A split keeps the mark, and so does a join of bookmarks that all have it. A program of 0.3 calls such a bookmark damaged.
 A snapshot does not keep the mark, so one that is saved at such a bookmark can still fail as trimmed, and skips nothing.
 The tests are `an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark` and `a_bookmark_says_oldest_until_its_reader_has_found_its_place`. Mutant 771.
+
+**Review of that.** An independent review found no silent skip, by reading splits, joins, groups, snapshots and Python's reader, and added `a_join_with_a_place_that_was_found_does_not_say_oldest`.
+The fix had overwritten `a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins`, the only test of mutant 340. It is back as it was, and passes.

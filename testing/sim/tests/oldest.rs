@@ -1,10 +1,45 @@
-//! BUG-345: every bookmark of a reader from the oldest entries can be resumed.
+//! A read from the oldest entry begins at the very edge of retention, which moves on ten times a second.
 
 use std::time::Duration;
 
 use sennit::{Bookmark, ReadError, Session, Start, Until};
 use sennit_sim::{Shape, World};
-use sennit_wire::Origin;
+use sennit_wire::{Origin, ReadAnswer, Response};
+
+const STEP: Duration = Duration::from_millis(5);
+
+#[test]
+fn a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins() {
+    let mut shape = Shape::plain(2);
+    shape.storage.retain_age = Some(Duration::from_secs(1));
+    shape.client.page_bytes = 16 << 10;
+    let mut world = World::healthy(shape);
+    let sessions = [Origin(0), Origin(1)].map(|region| world.new_session(region));
+    let append = |world: &mut World, step: u32| {
+        sessions.iter().for_each(|session| _ = world.append_sized(*session, &[step % 3], 4000));
+        world.run_for(STEP);
+    };
+    (0..400).for_each(|step| append(&mut world, step));
+    world.delay_messages(4 * STEP, |it| matches!(it.response(), Some(Response::Read { .. })));
+    let overtaken = world.count_messages(|it| {
+        matches!(it.response(), Some(Response::Read { answer: ReadAnswer::Trimmed(_), .. }))
+    });
+
+    // One begins at each phase of retention's period.
+    let mut readers = Vec::new();
+    for step in 0..400 {
+        if step < 20 {
+            readers.push(world.read(sessions[0], &[0, 1, 2], Start::Oldest, Until::End));
+        }
+        append(&mut world, step);
+    }
+    for reading in readers.into_iter().map(|reader| world.reading(reader)) {
+        assert_eq!(reading.ending, Some(Ok(())));
+        assert!(reading.delivered.len() > 200, "it got only {} entries", reading.delivered.len());
+    }
+    assert!(overtaken.count() > 0);
+    world.finish();
+}
 
 async fn first_entry(session: &Session, shard: u32, bookmark: &Bookmark) -> Result<Vec<u8>, ReadError> {
     let start = bookmark.to_string().parse().unwrap();
@@ -17,6 +52,7 @@ async fn trim_all(session: &Session) {
     session.trim([0, 1], &end).await.unwrap();
 }
 
+/// BUG-345: every bookmark of a reader from the oldest entries can be resumed.
 #[test]
 fn a_bookmark_says_oldest_until_its_reader_has_found_its_place() {
     let mut world = World::healthy(Shape::plain(2));
@@ -43,4 +79,27 @@ fn a_bookmark_says_oldest_until_its_reader_has_found_its_place() {
     world.run_for(Duration::from_secs(3));
     let missed = world.block_on(&process, async move { first_entry(&after, 0, &found).await });
     assert!(matches!(missed, Err(ReadError::Trimmed { .. })), "a place that was found is exact: {missed:?}");
+}
+
+/// Only a reader that has had nothing may pass what is trimmed. The other piece's reader would skip entries in silence.
+#[test]
+fn a_join_with_a_place_that_was_found_does_not_say_oldest() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(Origin(0));
+    let session = process.client().session();
+    let later = session.clone();
+    let joined = world.block_on(&process, async move {
+        let unknown = session.read([0], Start::Oldest, Until::End).await.unwrap().bookmark();
+        let exact = session.read([1], Start::Beginning, Until::End).await.unwrap().bookmark();
+        assert!(unknown.is_from_oldest);
+        session.append(1, "missed").await.unwrap();
+        trim_all(&session).await;
+        Bookmark::join([&unknown, &exact]).unwrap()
+    });
+    world.run_for(Duration::from_secs(3));
+    let missed = world.block_on(&process, async move {
+        let start = joined.to_string().parse().unwrap();
+        later.read([0, 1], start, Until::End).await?.next().await.transpose()
+    });
+    assert!(matches!(missed, Err(ReadError::Trimmed { .. })), "{missed:?}");
 }
