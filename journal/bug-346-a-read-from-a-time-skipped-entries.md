@@ -17,8 +17,11 @@ A header cannot gain a field, so the peak is in the 22 high bits of the time, wh
 
 **Cost.** After a head with a slightly fast clock, the lane's entries all have one time until the next head's clock has passed it. Meanwhile `status` understates that lane's lag. At protocol version 4 that holds for any fast clock.
 After a very fast one, a read from a time before the peak searches from that head's records, and fails as trimmed once they are gone. For a clock that was a year fast, that lasts a year: use another kind of start.
-A client of 0.3 takes a peak for a time in the far future, so on that lane it does so for good. Times end in the year 2109.
+That is [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md). Times end in the year 2109.
 
-**What is left.** Records that 0.3 wrote, whose times may go back with nothing to say so. Only a read of the whole stream could find those.
+**What is left.** Records that 0.3 wrote, whose times may go back with nothing to say so. Only a read of the whole stream could find those (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
 
 **Review.** Of the first half only: an independent review saw the test fail with mutant 546, and found the seeds' new excuse narrower than the old. It found no other case by reading.
+
+A second review followed the peak through the code. It is split off as a header is decoded, so retention, keys, entries' times, buckets and restores never take it for a time. But it reached clients of 0.3 ([BUG-630](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md), fixed).
+On real processes, the command line of 0.3.0 appended, read, followed, read from a time and used a group, before and after an upgrade was finalized, and after the clocks had stepped back.

@@ -24,3 +24,7 @@ A restored lane counts all up to the restore's cut as forgotten. A key with a la
 They also take `undated:` for part of the name, so use keys from there while the nodes differ.
 
 **What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. A key of the old kind does so with another token. An append with no key is a new append each time that the caller makes it.
+
+**Review.** An independent review ran keys between the command line of 0.3.0, the new one and HTTP, before and after an upgrade was finalized. A name and its `undated:` form gave one entry.
+One ordinary retry still duplicates: with a key from `/v1/keys` before the upgrade is finalized, and another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).
+In a cluster without tokens, a client that has one anyway, as from `SENNIT_TOKEN`, refuses a key that was made without it, and says why. That stays, since the client cannot tell that tokens are not checked.

@@ -828,3 +828,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
 - **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).
+- **BUG-630, medium**. [A client of 0.3 took a record's peak for a time in the far future](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md).
+- **BUG-631, medium** (open). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).

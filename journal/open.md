@@ -9,10 +9,12 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
-- [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back. It has no test.
+- [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
+- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a key that `/v1/keys` gave before an upgrade from 0.3.0 was finalized, or that 0.3 made, is appended again with another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).
 
 ## Stalls and other bugs
 
+- [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md): once a very fast head's records are dropped, reads from a time fail on its lane until the true time has passed its clock.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use crate::{
     Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
     ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
-    SettingsRefusal, SharedCutoff, Stamp, Stream, StreamState, TopicId, TopicListing, Wire, WriterId,
-    WriterState,
+    SettingsRefusal, SharedCutoff, Stamp, Stream, StreamState, TimePeak, TopicId, TopicListing, Wire,
+    WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -216,6 +216,25 @@ impl Response {
             _ => None,
         }
     }
+
+    /// Prepares it for a client of version 4, which would take a [peak](StreamState::peak) for a time in the far future.
+    /// Its search for a time is given the bound that it needs, and its `status` the true times.
+    pub fn remove_peaks(&mut self) {
+        let bound = |state: &mut StreamState| {
+            (state.wall_ms, state.peak) = (state.latest_ms(), TimePeak::default());
+        };
+        match self {
+            Self::Read { answer: ReadAnswer::Page(page), .. } => bound(&mut page.through),
+            Self::Read { answer: ReadAnswer::Trimmed(last), .. } => bound(last),
+            Self::Report { report, .. } => {
+                for replica in &mut report.replicas {
+                    let copies = replica.copies.iter_mut().flat_map(|it| [&mut it.tip, &mut it.offered]);
+                    copies.chain([&mut replica.tip]).for_each(|state| state.peak = TimePeak::default());
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// How long a batch waited for its head's group commit. Its client could have sent it that much later, and
@@ -301,4 +320,23 @@ pub struct Route {
     pub generation: Generation,
     /// The head first.
     pub replicas: Vec<NodeId>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// BUG-630.
+    #[test]
+    fn a_client_of_version_4_is_told_a_real_time_for_a_trimmed_record() {
+        let (wall_ms, peak) = (1_800_000_000_000, TimePeak::covering(1_800_000_400_000));
+        let last = StreamState { wall_ms, peak, ..StreamState::default() };
+        let trimmed = |last| Response::Read {
+            id: ReadId { cursor: 0, serial: 0 },
+            answer: ReadAnswer::Trimmed(Box::new(last)),
+        };
+        let mut response = trimmed(last);
+        response.remove_peaks();
+        assert_eq!(response, trimmed(StreamState { wall_ms: last.latest_ms(), ..StreamState::default() }));
+    }
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use sennit::{Client, Entry, Start, Until};
-use sennit_sim::{Process, Shape, World};
-use sennit_wire::{Lane, Origin};
+use sennit_sim::{Fate, Message, Process, Shape, World};
+use sennit_wire::{Lane, Origin, ReadAnswer, Response, TimePeak};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -23,14 +23,13 @@ async fn read(client: &Client, start: Start) -> Vec<Entry> {
     entries
 }
 
-/// No clock steps while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
-/// among the slow records, so the failover is not at the very middle.
 fn assert_nothing_is_skipped(skew_ms: i64) {
     assert_nothing_is_skipped_in(Shape::of(&[3], 1, 1), skew_ms);
 }
 
-/// Returns the times of the entries.
-fn assert_nothing_is_skipped_in(shape: Shape, skew_ms: i64) -> Vec<SystemTime> {
+/// No clock steps while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
+/// among the slow records, so the failover is not at the very middle.
+fn after_a_failover(shape: Shape, skew_ms: i64) -> (World, Process) {
     let mut world = World::healthy(shape);
     let replicas = world.replicas(EAST, Lane(0));
     // They are made equal by steps forward. A step back would leave a peak, and no search would bisect at all.
@@ -50,15 +49,22 @@ fn assert_nothing_is_skipped_in(shape: Shape, skew_ms: i64) -> Vec<SystemTime> {
         run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
         world.run_for(SECOND / 10);
     }
-    let skipped = run(&mut world, &process, async |client| {
-        let (all, mut skipped) = (read(&client, Start::Beginning).await, Vec::new());
-        for time in all.iter().map(Entry::time) {
-            let got = read(&client, Start::Time(time)).await;
-            skipped.push(all.iter().filter(|entry| entry.time() >= time && !got.contains(entry)).count());
-        }
-        skipped
-    });
+    (world, process)
+}
+
+async fn check_every_time(client: Client) {
+    let (all, mut skipped) = (read(&client, Start::Beginning).await, Vec::new());
+    for time in all.iter().map(Entry::time) {
+        let got = read(&client, Start::Time(time)).await;
+        skipped.push(all.iter().filter(|entry| entry.time() >= time && !got.contains(entry)).count());
+    }
     assert!(skipped.iter().all(|count| *count == 0), "entries skipped, for each entry's time: {skipped:?}");
+}
+
+/// Returns the times of the entries.
+fn assert_nothing_is_skipped_in(shape: Shape, skew_ms: i64) -> Vec<SystemTime> {
+    let (mut world, process) = after_a_failover(shape, skew_ms);
+    run(&mut world, &process, check_every_time);
     run(&mut world, &process, async |client| {
         read(&client, Start::Beginning).await.iter().map(Entry::time).collect()
     })
@@ -84,4 +90,52 @@ fn entries_have_the_right_time_again_after_a_head_whose_clock_is_a_year_fast() {
 #[test]
 fn a_read_from_a_time_skips_nothing_before_an_upgrade_is_finalized() {
     assert_nothing_is_skipped_in(Shape { is_unfinalized: true, ..Shape::of(&[3], 1, 1) }, 3_600_000);
+}
+
+/// The reader gets no peaks: each answer is changed on its way, and then loses any that it still has.
+fn assert_nothing_is_skipped_without_peaks(change: impl Fn(&mut Response)) {
+    let (mut world, process) = after_a_failover(Shape::of(&[3], 1, 1), 3_600_000);
+    world.filter(|it| if it.response().is_some() { Fate::Hold } else { Fate::Deliver });
+    let checked = world.spawn(&process, check_every_time(process.client()));
+    while !checked.is_ready() {
+        world.run_until("an answer", |world| checked.is_ready() || !world.held().is_empty());
+        for mut held in world.take_held() {
+            let Message::Response(_, response) = &mut held.message else { unreachable!() };
+            change(response);
+            if let Response::Read { answer: ReadAnswer::Page(page), .. } = response {
+                page.through.peak = TimePeak::default();
+            }
+            world.deliver(held);
+        }
+    }
+}
+
+/// BUG-630.
+#[test]
+fn a_client_of_version_4_skips_nothing_though_it_is_told_no_peak() {
+    assert_nothing_is_skipped_without_peaks(Response::remove_peaks);
+}
+
+/// Their times went back just so, and they have no peak.
+#[test]
+#[ignore = "open bug: BUG-346"]
+fn open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
+    assert_nothing_is_skipped_without_peaks(|_| {});
+}
+
+#[test]
+#[ignore = "open bug: BUG-631"]
+fn open_bug_a_read_from_a_recent_time_works_once_a_year_fast_heads_entries_are_dropped() {
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.storage.retain_age = Some(20 * SECOND);
+    let (mut world, process) = after_a_failover(shape, 365 * 86_400_000);
+    for _ in 0..60 {
+        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
+        world.run_for(SECOND);
+    }
+    run(&mut world, &process, async |client| {
+        let last = read(&client, Start::Last(1)).await.remove(0);
+        let opened = client.session().read([0], Start::Time(last.time()), Until::End).await;
+        assert_eq!(opened.expect("a read from the newest entry's time").next().await, Some(Ok(last)));
+    });
 }

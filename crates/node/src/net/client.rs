@@ -150,6 +150,9 @@ impl Clients {
             if let Response::Report { report, .. } = &mut response {
                 self.worker.shared.complete(report);
             }
+            if client.version < 5 {
+                response.remove_peaks();
+            }
             if let Some(flow) = response.bulk_flow() {
                 pages.push((flow, response));
                 return None;
