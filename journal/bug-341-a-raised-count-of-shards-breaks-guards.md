@@ -1,6 +1,6 @@
 # BUG-341: a raised count of shards broke guards and a key's order
 
-2027-01-02. Severity: critical. Status: fixed from protocol version 5.
+2027-01-02. Severity: critical. Status: fixed in part, from protocol version 5.
 
 **How it showed.** Two regions created one topic with 4 and 12 shards in a split. Two withdrawals guarded on `shard_for` then left a balance of -100, and a group committed "cancelled" before "created".
 
@@ -32,4 +32,10 @@ Refusing keys until a topic is settled was rejected: it would stop every new top
 
 - Version 4 cannot store a region's count, so a raise moves keys until the upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
 - An SDK of 0.3.0 places keys by the larger count. Its guards on a topic still meet, but not those on `shard_for`. Its members know nothing of G6, and would keep undoing newer members' plans.
-- A guard on `shard_for` from another region's lookup is refused only if the entry has its key, and the client has heard of both counts.
+- A reader of `shard_for` alone misses other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`). No shard can have them all: regions place entries in a split, and an entry's shards never change.
+  Nor can the read be refused, since it is the same as that of any reader of one shard. A guard that rests on it is refused.
+- `tag_on` can name the shard from another region's lookup, or from one before the key moved (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`). Nothing says which key chose that shard.
+
+**Review.** An independent review overdrew an account by reading only `shard_for` ([BUG-620](bug-620-a-guard-rested-on-part-of-a-keys-shards.md)), and made guards miss each other in three more ways
+([BUG-621](bug-621-guards-on-a-chosen-shard-missed-each-other.md)). A restore gave tagged entries a second shard ([BUG-622](bug-622-a-restore-gave-tagged-entries-a-second-shard.md)). All three are fixed, the first two at version 4 too.
+A group kept each key's order beside an added region with a count of its own, and after an overrule of the epoch lane. No SDK of 0.3.0 was run. The simulator again encodes answers at version 4 as well.

@@ -13,3 +13,5 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 **The cost.** A region that has tokens can itself create 11,000 topics, and not 10,000. No format changes.
 
 **What is left.** Other tokens still cannot create a topic in a full catalogue. An administrator must create it for them.
+
+**Review.** An independent review read the fix. No token without `admin` can use up the new quota, and nothing else relies on a catalogue of at most 10,000. All administrators share that quota.

@@ -14,3 +14,5 @@ Date: 2027-01-02. Severity: low (late). Status: fixed in part. It came with the 
 
 **What is left.** If one region is out of reach and another is not, the first may answer by way of the second, so the trim still waits out its timeout (`open_bug_a_trim_behind_a_snapshot_does_not_wait_for_one_of_two_other_regions`).
 And every such trim of a topic takes a round trip between regions, and fails in a split. No fix can both trim then and spare a group that the region has not heard of.
+
+**Review.** An independent review read the fix, and found no fault. Giving up early can only fail a trim: it succeeds only once every region is heard or retired, as before.

@@ -16,4 +16,7 @@ It waits for every region by way of that record, and stops at every group, as th
 **The cost.** Each opening of such a replica reads up to 64 small records, and may repeat a trim that was done. A trim can now end up to two timeouts after its record, and not one.
 A group that is created in that time, in a region that is cut off, fares as any that is created while a trim runs.
 
-**What is left.** A replica that lives for less than a few local requests still trims nothing. Nor does one whose clock is more than a timeout from the nodes' finish another's trim.
+**What is left.** A replica that lives for less than a few local requests still trims nothing. One whose clock is more than a timeout from the nodes' may finish no other's trim.
+
+**Review.** An independent review found that a replica with a slow clock finished a trim of any age ([BUG-623](bug-623-a-slow-clock-finished-an-old-trim.md), fixed). By reading, it found no way past a group
+that the region has heard of, nor past the floor before the record.

@@ -830,3 +830,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).
 - **BUG-630, medium**. [A client of 0.3 took a record's peak for a time in the far future](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md).
 - **BUG-631, medium** (open). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).
+- **BUG-620, critical**. [A guard rested on part of a key's shards](bug-620-a-guard-rested-on-part-of-a-keys-shards.md).
+- **BUG-621, critical**. [Guards on a chosen shard missed each other](bug-621-guards-on-a-chosen-shard-missed-each-other.md).
+- **BUG-622, low**. [A restore gave tagged entries a second shard](bug-622-a-restore-gave-tagged-entries-a-second-shard.md).
+- **BUG-623, medium**. [A replica with a slow clock finished an old trim](bug-623-a-slow-clock-finished-an-old-trim.md).

@@ -7,7 +7,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
-- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
+- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`). Under rival counts, `shard_for` lacks other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`), and `tag_on` is not checked (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a key that `/v1/keys` gave before an upgrade from 0.3.0 was finalized, or that 0.3 made, is appended again with another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).
@@ -95,7 +95,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Not checked
 
 - The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4.
-- Nobody but their authors has attacked the fixes of BUG-460 and 530. Those of BUG-470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
+- Nobody but its author has attacked the fix of BUG-530. Those of BUG-460, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.

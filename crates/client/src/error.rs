@@ -160,6 +160,10 @@ pub enum BadConditions {
     )]
     KeyElsewhere(Shard),
     #[error(
+        "regions created the topic with different counts of shards, so shard {0} may have entries of the same key; read the topic, or all of `shards_for(key)`"
+    )]
+    KeyPartlyRead(Shard),
+    #[error(
         "the bookmark is from a history that this region lost when it was restored; read again from the start"
     )]
     OtherHistory,

@@ -22,12 +22,12 @@ pub struct Session {
 /// With `waits` it looks topics up if it must, and with `at_once` it refuses instead.
 macro_rules! address {
     ($client:expr, waits, $($rest:tt)*) => {
-        address!($client, localize, expect_shards, [.await], $($rest)*)
+        address!($client, localize, expect_shards, check_counts, [.await], $($rest)*)
     };
     ($client:expr, at_once, $($rest:tt)*) => {
-        address!($client, localize_known, expect_known_shards, [], $($rest)*)
+        address!($client, localize_known, expect_known_shards, check_known_counts, [], $($rest)*)
     };
-    ($client:expr, $localize:ident, $expect:ident, [$($wait:tt)*], $sets:expr, $data:expr, $failed:expr $(, $conditions:expr)?) => {{
+    ($client:expr, $localize:ident, $expect:ident, $check:ident, [$($wait:tt)*], $sets:expr, $data:expr, $failed:expr $(, $conditions:expr)?) => {{
         let mut sets = Vec::from_iter($sets.into_iter().map(Into::into));
         if let Err(error) = $client.$localize(&mut sets)$($wait)* {
             return $failed(Pending::failed(error));
@@ -42,12 +42,13 @@ macro_rules! address {
         if is_by_id && let Err(error) = $client.$expect(&shards)$($wait)* {
             return $failed(Pending::failed(error));
         }
-        $(if is_by_id
-            && let Some(key) = key_of(&$data)
-            && let Err(error) = $client.check_key($conditions, &shards, key)
-        {
-            return $failed(Pending::failed(error));
-        })?
+        let conditions: Option<&Conditions> = None$(.or(Some($conditions)))?;
+        if let Some(conditions) = conditions {
+            let chooser = if is_by_id { machine::Chooser::Caller(key_of(&$data)) } else { machine::Chooser::Key };
+            if let Err(error) = $client.$check(conditions, &shards, chooser)$($wait)* {
+                return $failed(Pending::failed(error));
+            }
+        }
         (shards, payload)
     }};
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
-use crate::machine::{AwaitTopic, CreateTopic, FindTopics, SetRetention};
+use crate::machine::{AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
 use crate::{AppendError, Client, Conditions, Refused, Topic, TopicError};
 
 impl Client {
@@ -157,17 +157,49 @@ impl Client {
         None
     }
 
-    /// For a conditional entry with a key, and with shards that were given by their ids and have been looked up.
-    pub(crate) fn check_key(
+    /// Refuses conditions that rival counts of shards would defeat. If that turns on a count which the client may not
+    /// have heard of, it looks the topic up first.
+    pub(crate) async fn check_counts(
         &self,
         conditions: &Conditions,
         shards: &[Shard],
-        key: &[u8],
+        chooser: Chooser<'_>,
     ) -> Result<(), AppendError> {
-        let machine = &self.shared().state.lock().machine;
-        let mut topics = shards.iter().filter_map(|shard| machine.known_topic(shard.topic()?));
-        let checked = topics.try_for_each(|topic| conditions.check_key(topic, shards, key));
-        checked.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))
+        for (index, shard) in shards.iter().enumerate() {
+            let Some(id) = shard.topic().filter(|_| !conditions.is_empty()) else { continue };
+            let is_in_doubt = shards[..index].iter().all(|it| it.topic() != Some(id)) && {
+                let machine = &self.shared().state.lock().machine;
+                match machine.known_topic(id) {
+                    Some(topic) if topic.is_settled_among(machine.origins()) || topic.has_fixed_count() => {
+                        false
+                    }
+                    Some(topic) if !conditions.has_keys_shard(topic, shards, chooser) => true,
+                    _ => conditions.has_read_part_of(id),
+                }
+            };
+            if is_in_doubt {
+                // The box keeps the future of every append small.
+                let lookup = Box::pin(self.shared().run(FindTopics::fresh(id)));
+                lookup.await.map_err(|error| self.refuse_for(error))?;
+            }
+        }
+        self.check_known_counts(conditions, shards, chooser)
+    }
+
+    /// Like [`Self::check_counts`], for an append that cannot wait for a lookup.
+    pub(crate) fn check_known_counts(
+        &self,
+        conditions: &Conditions,
+        shards: &[Shard],
+        chooser: Chooser<'_>,
+    ) -> Result<(), AppendError> {
+        for id in shards.iter().filter_map(|shard| shard.topic()) {
+            let machine = &self.shared().state.lock().machine;
+            let checked =
+                machine.known_topic(id).map(|topic| conditions.check_counts(topic, shards, chooser));
+            checked.transpose().map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::expect_shards`], for an append that cannot wait for a lookup.

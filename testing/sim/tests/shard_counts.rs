@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::{Conditions, Entry, NewEntry, Session, ShardSet, Start, Topic, Until};
+use sennit::{Conditions, Entry, NewEntry, Session, Shard, ShardSet, Start, Topic, Until};
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION};
 
@@ -289,6 +289,186 @@ fn open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
     heal(&mut world);
     let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
     assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
+}
+
+/// Withdraws 100 if these shards show that much, and says whether it did.
+async fn spend(session: &Session, key: &str, read: Vec<Shard>, target: ShardSet) -> bool {
+    let (mut reader, mut balance) = (session.read(read, Start::Beginning, Until::End).await.unwrap(), 0);
+    while let Some(entry) = reader.next().await {
+        balance += str::from_utf8(&entry.unwrap().data).unwrap().parse::<i64>().unwrap();
+    }
+    let unchanged = Conditions::new().tag(key).unless_changed(&reader.bookmark());
+    balance >= 100
+        && is_appended(session.append_if([target], NewEntry::new("-100").key(key), &unchanged).await)
+}
+
+fn is_appended<T>(outcome: Result<T, sennit::AppendError>) -> bool {
+    outcome.inspect_err(|error| assert!(error.is_definite() && !error.is_retryable(), "{error}")).is_ok()
+}
+
+/// West is paid 100, east spends it, and then the account moves to west. No client there has looked the topic up since the split.
+#[test]
+fn an_account_that_moves_between_regions_is_not_overdrawn_by_a_reader_of_one_shard() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    let (topic, account) = (wide.clone(), key.clone());
+    run(&mut world, &west, async move |it| {
+        it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
+    });
+    heal(&mut world);
+    let (all, account) = (Vec::from_iter(describe(&mut world, &east).shards_for(&key)), key.clone());
+    assert!(run(&mut world, &east, async move |it| spend(&it, &account, all, (&narrow).into()).await));
+    world.run_for(ms(1000));
+    run(&mut world, &west, async move |session| {
+        let own = wide.shard_for(&key);
+        for target in [(&wide).into(), own.into()] {
+            assert!(!spend(&session, &key, vec![own], target).await, "100 was spent twice");
+        }
+        session.append(&wide, NewEntry::new("100").key(&key)).await.unwrap();
+        let all = session.client().topic("bank").await.unwrap().shards_for(&key).collect();
+        assert!(spend(&session, &key, all, own.into()).await);
+    });
+}
+
+/// How many withdrawals are appended in west, at one bookmark, on the shards that each region has for a key.
+fn withdraw_on_both_shards(conditions: fn(Shard, &str) -> Conditions, has_key: bool) -> usize {
+    let (mut world, [_, west], topics) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    run(&mut world, &west, async move |session| {
+        let (key, mut appended) = (keys_apart(&topics[0], [4, 12]).next().unwrap(), 0);
+        let read = session.read([&topics[1]], Start::End, Until::End).await.unwrap();
+        for shard in topics.each_ref().map(|topic| topic.shard_for(&key)) {
+            let entry = if has_key { NewEntry::new("-100").key(&key) } else { NewEntry::new("-100") };
+            let unchanged = conditions(shard, &key).unless_changed(&read.bookmark());
+            appended += usize::from(is_appended(session.append_if([shard], entry, &unchanged).await));
+        }
+        appended
+    })
+}
+
+#[test]
+fn a_guard_holds_on_another_regions_shard_though_its_client_has_not_heard_of_that_count() {
+    assert_eq!(withdraw_on_both_shards(|_, key| Conditions::new().tag(key), true), 1);
+}
+
+#[test]
+fn a_guard_needs_a_key_on_a_topic_with_rival_counts() {
+    assert_eq!(withdraw_on_both_shards(|_, key| Conditions::new().tag(key), false), 0);
+}
+
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_a_guard_holds_though_its_tag_names_another_regions_shard() {
+    assert!(withdraw_on_both_shards(|shard, key| Conditions::new().tag_on(shard, key), true) < 2);
+}
+
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_a_keys_shard_has_its_entries_from_every_region() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    let shard = narrow.shard_for(&key);
+    run(&mut world, &west, async move |it| it.append(&wide, NewEntry::new("1").key(key)).await.unwrap());
+    world.run_for(ms(1000));
+    assert_eq!(run(&mut world, &east, async move |it| read_all(&it, shard.into()).await).len(), 1);
+}
+
+/// Two of east's clients hold the topic from before and after its keys moved. Each guards only the shard that it has for the key.
+#[test]
+fn guards_meet_though_a_count_was_raised_before_an_upgrade_was_finalized() {
+    for (is_finalized, is_by_id) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
+        heal(&mut world);
+        let late = world.new_process(EAST);
+        if is_finalized {
+            let operators = [EAST, WEST].map(|region| world.new_process(region));
+            finalize(&mut world, &operators);
+        }
+        let (wide, key) = (describe(&mut world, &late), keys_apart(&narrow, [4, 12]).next().unwrap());
+        let attempts = [(&processes[0], narrow), (&late, wide)].map(|(process, topic)| {
+            let shard = topic.shard_for(&key);
+            let read =
+                async move |it: Session| it.read([shard], Start::End, Until::End).await.unwrap().bookmark();
+            let target = if is_by_id { shard.into() } else { ShardSet::from(&topic) };
+            (process, target, Conditions::new().tag(&key).unless_changed(&run(&mut world, process, read)))
+        });
+        let appended = attempts.map(|(process, target, unchanged)| {
+            let entry = NewEntry::new("-100").key(&key);
+            run(&mut world, process, async move |it| {
+                is_appended(it.append_if([target], entry, &unchanged).await)
+            })
+        });
+        assert_ne!(appended, [true; 2], "finalized: {is_finalized}, by id: {is_by_id}");
+    }
+}
+
+#[test]
+fn after_a_restore_a_tagged_entry_goes_only_to_its_keys_shard() {
+    for source in [EAST, WEST] {
+        let mut shape = Shape::plain(2);
+        (shape.storage.has_bucket, shape.tuning.upload_after) = (true, ms(100));
+        let (mut world, _, created) = split(shape, [4, 12]);
+        heal(&mut world);
+        world.restore_cluster(&world.bucket().clone(), source).unwrap();
+        world.run_until("the restored cluster", |world| world.status().healthy);
+        for (region, before) in [EAST, WEST].into_iter().zip(created) {
+            let process = world.new_process(region);
+            let (after, key) = (describe(&mut world, &process), keys_apart(&before, [4, 12]).next().unwrap());
+            run(&mut world, &process, async move |session| {
+                let (entry, tagged) = (NewEntry::new("1").key(&key), Conditions::new().tag(&key));
+                session.append_if([&after], entry, &tagged).await.unwrap();
+                let entries = read_all(&session, (&after).into()).await;
+                assert_eq!(entries.last().unwrap().shards(), [before.shard_for(&key)]);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_group_keeps_each_keys_order_in_a_region_that_was_added_with_a_count_of_its_own() {
+    let mut world = World::with_regions(2, Shape::plain(3), 1);
+    world.run_until("two healthy regions", |world| world.status().healthy);
+    let founder = world.new_process(EAST);
+    let narrow = run(&mut world, &founder, async |it| it.client().create_topic("bank", 4).await.unwrap());
+    world.run_for(ms(1000));
+    let added = world.add_region();
+    world.run_for(ms(3000));
+    let creator = world.new_process(added);
+    let wide = run(&mut world, &creator, async |it| it.client().create_topic("bank", 6).await.unwrap());
+    for node in [EAST, WEST].map(|region| world.nodes_of(region)).concat() {
+        world.crash(node);
+        world.start(node);
+        world.run_for(ms(2000));
+    }
+    let (east, members) = (world.new_process(EAST), [(); 2].map(|()| hire(&mut world, WEST)));
+    heal(&mut world);
+    world.run_until("three healthy regions", |world| world.status().healthy);
+    check_order_across_regions(&mut world, &[east, creator], &[narrow, wide], &members);
+}
+
+/// East's epoch lane goes back to before it heard of west's count, and its other lanes keep west's entries.
+#[test]
+fn a_group_misses_no_shard_after_the_epoch_lane_is_overruled() {
+    let (mut world, processes, topics) = split(Shape::of(&[12, 3], 3, 6), [4, 6]);
+    let backups = world.back_up_region(EAST);
+    world.mend_all();
+    // East would stop if west had what it loses.
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == EAST));
+    world.run_for(ms(3000));
+    assert_eq!(describe(&mut world, &processes[0]).shard_count(), 6);
+    let lane = processes[0].client().cluster().layout().epoch_lane();
+    let members = world.replicas(EAST, lane);
+    world.roll_back(&Vec::from_iter(backups.into_iter().filter(|(node, _)| members.contains(node))));
+    world.run_for(ms(10_000));
+    world.outwait(|world| {
+        world.order(EAST, AdminCommand::Overrule(lane));
+        world.status().epoch_lanes[0].waiting.clone()
+    });
+    world.clear_filter();
+    world.run_for(ms(30_000));
+    let members = [(); 2].map(|()| hire(&mut world, EAST));
+    check_order_across_regions(&mut world, &processes, &topics, &members);
 }
 
 /// Three regions create the topic in a split, with any counts. Then they heal and split at random, while writers that

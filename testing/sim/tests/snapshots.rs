@@ -841,7 +841,11 @@ fn a_trim_behind_a_snapshot_hears_from_a_region_by_way_of_a_third() {
 
 /// A replica in east appends an entry, and is killed before any word can have come back from another region.
 fn run_a_brief_replica(world: &mut World) {
-    let worker = world.new_process(EAST);
+    run_a_brief_replica_behind(world, Duration::ZERO);
+}
+
+fn run_a_brief_replica_behind(world: &mut World, clock_lag: Duration) {
+    let worker = world.new_process_behind(EAST, clock_lag);
     let _replica = run(world, &worker, async |session| {
         let (options, apply) =
             (StateOptions { snapshot_every: Some(1), trim: true }, |count: &mut u64, _: &Entry| *count += 1);
@@ -890,6 +894,17 @@ fn a_replica_that_finishes_anothers_trim_passes_no_group_that_began_in_the_split
         run_a_brief_replica(&mut world);
         assert_eq!(entries_left(&mut world, &processes[0]) == 13, has_group);
     }
+}
+
+#[test]
+fn a_replica_whose_clock_is_behind_finishes_no_trim_that_began_long_ago() {
+    let (mut world, processes) = start_with_unfinished_trims();
+    world.mend_all();
+    world.run_for(ms(60_000));
+    world.isolate(WEST);
+    run(&mut world, &processes[1], async |session| join_and_leave(&session, "mailer").await);
+    run_a_brief_replica_behind(&mut world, ms(60_000));
+    assert_eq!(entries_left(&mut world, &processes[0]), 13);
 }
 
 #[test]

@@ -38,6 +38,7 @@ use sennit_wire::{
 
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
 use self::append::Appends;
+pub(crate) use self::append::Chooser;
 pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
 use self::calls::Calls;
 pub use self::calls::Mailbox;

@@ -26,6 +26,8 @@ const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 pub struct HearFromRegions {
     /// It must have an entry, since an empty epoch may never be admitted.
     since: Option<Epoch>,
+    /// It fails once every node that answers has a later wall clock.
+    until_ms: Option<u64>,
     began_at: Option<Time>,
     /// For each region that has answered, the newest epoch in which it had an entry by then.
     answers: BTreeMap<Origin, Epoch>,
@@ -37,9 +39,18 @@ pub struct HearFromRegions {
 }
 
 impl HearFromRegions {
-    pub fn new(since: Option<Epoch>) -> Self {
+    pub fn new(since: Option<Epoch>, until_ms: Option<u64>) -> Self {
         let (answers, heard, reports) = Default::default();
-        Self { since, began_at: None, answers, heard, reports, due_at: Time::default(), is_asking: false }
+        Self {
+            since,
+            until_ms,
+            began_at: None,
+            answers,
+            heard,
+            reports,
+            due_at: Time::default(),
+            is_asking: false,
+        }
     }
 
     fn first_unheard(&self, view: &View) -> Option<Origin> {
@@ -92,6 +103,9 @@ impl Operation for HearFromRegions {
             let pause = ((ctx.now - began_at) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             (self.due_at, self.is_asking) = (ctx.now + pause, false);
             let reports: Vec<_> = answers.into_iter().filter_map(|(_, report)| report).collect();
+            if self.until_ms.is_some_and(|until| reports.iter().all(|it| it.wall_ms > until)) {
+                return Some(self.timeout_error(ctx));
+            }
             for origin in (0..ctx.view.origins).map(Origin) {
                 if !self.heard.contains(&origin) && self.is_heard(origin, &reports, ctx.view) {
                     self.heard.push(origin);

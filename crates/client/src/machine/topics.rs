@@ -79,6 +79,11 @@ impl Topic {
         gcd(key_stride, gcd(shards, self.listing.first_shards))
     }
 
+    /// Whether it is a group's or of snapshots, to which every region gives the same count.
+    pub(crate) fn has_fixed_count(&self) -> bool {
+        self.name().starts_with('_')
+    }
+
     /// Whether each of so many regions had logged it.
     pub(crate) fn is_settled_among(&self, origins: u8) -> bool {
         self.listing.settled_among >= origins

@@ -7,6 +7,7 @@
 //! and [`Framed`] bounds each of those.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use ring::digest::SHA256_OUTPUT_LEN;
@@ -83,8 +84,11 @@ impl SnapshotIndex {
     }
 
     /// Of the last few records, the first that raised this region's floor and is no older than the client's timeout.
-    /// Returns it, and the floor before it.
-    pub async fn recent_raise(&self, session: &Session) -> Result<Option<(Stamp, Bookmark)>, ReadError> {
+    /// Returns it, its time, and the floor before it.
+    pub async fn recent_raise(
+        &self,
+        session: &Session,
+    ) -> Result<Option<(Stamp, SystemTime, Bookmark)>, ReadError> {
         let (here, shared) = (session.client().origin(), session.client().shared());
         let (now, timeout) = (shared.wall_clock(), shared.state.lock().machine.timeout());
         let mut reader = session.read([self.shard], Start::Last(RECENT_RECORDS), Until::End).await?;
@@ -92,13 +96,14 @@ impl SnapshotIndex {
         while let Some(entry) = reader.next().await.transpose()? {
             let (earlier, origins) =
                 (index.floors.get(&here).cloned(), shared.state.lock().machine.origins());
-            let age = now.duration_since(entry.time()).unwrap_or_else(|ahead| ahead.duration());
+            let time = entry.time();
+            let age = now.duration_since(time).unwrap_or_else(|ahead| ahead.duration());
             IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
             if let Some(earlier) = earlier.filter(|earlier| *earlier != index.floors[&here])
                 && entry.stamp.origin() == here
                 && age <= timeout
             {
-                return Ok(Some((entry.stamp, earlier)));
+                return Ok(Some((entry.stamp, time, earlier)));
             }
         }
         Ok(None)

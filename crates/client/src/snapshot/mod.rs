@@ -208,6 +208,8 @@ pub(crate) struct Floor {
     place: Bookmark,
     /// A record that this trim has appended, if it could. It waits for the groups that others had when that reached them.
     pub record: Option<Stamp>,
+    /// For another client's trim, the time by the nodes' clocks after which it must be given up.
+    until_ms: Option<u64>,
 }
 
 /// The snapshots of one name, as of when they were looked up.
@@ -318,13 +320,18 @@ impl Series {
 
     pub fn floor(&self) -> Option<Floor> {
         let place = self.index.floors.get(&self.here())?.clone();
-        Some(Floor { place, record: None })
+        Some(Floor { place, record: None, until_ms: None })
     }
 
     /// The floor that a recent trim in this region was to go to, with that trim's record.
     pub async fn floor_of_recent_trim(&self) -> Result<Option<Floor>, SnapshotError> {
-        let raise = self.index.recent_raise(&self.session).await?;
-        Ok(raise.map(|(record, place)| Floor { place, record: Some(record) }))
+        let timeout = self.session.client().shared().state.lock().machine.timeout();
+        Ok(self.index.recent_raise(&self.session).await?.map(|(record, time, place)| {
+            // The record was chosen by this machine's clock, which may be slow.
+            let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            let until_ms = time.saturating_add(timeout.saturating_mul(2)).as_millis().try_into().ok();
+            Floor { place, record: Some(record), until_ms }
+        }))
     }
 
     /// Raises the region's floor to the newest (S2). None if another client has moved it since the lookup.
@@ -335,7 +342,7 @@ impl Series {
         self.index.floors.insert(self.here(), place.clone());
         match self.index.append(&self.session, FLOOR_TAG).await {
             Err(error) if error.conflict().is_some() => Ok(None),
-            outcome => Ok(Some(Floor { place, record: Some(outcome?) })),
+            outcome => Ok(Some(Floor { place, record: Some(outcome?), until_ms: None })),
         }
     }
 
@@ -346,7 +353,7 @@ impl Series {
         floor: Option<Floor>,
         shards: &[Shard],
     ) -> Result<Vec<String>, SnapshotError> {
-        let Some(Floor { place: floor, record }) = floor else { return Ok(Vec::new()) };
+        let Some(Floor { place: floor, record, until_ms }) = floor else { return Ok(Vec::new()) };
         let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
         let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(Vec::new()) };
         self.check_may_trim()?;
@@ -354,7 +361,7 @@ impl Series {
         self.session.follow(&floor.context()).await?;
         let (client, mut left_for) = (self.session.client(), Vec::new());
         if shards.iter().any(|shard| shard.topic().is_some()) {
-            let heard = client.shared().run(HearFromRegions::new(record.map(Stamp::epoch))).await;
+            let heard = client.shared().run(HearFromRegions::new(record.map(Stamp::epoch), until_ms)).await;
             heard.map_err(SnapshotError::RegionUnheard)?;
             left_for = client.rewind_to_groups(&mut before).await?;
         }

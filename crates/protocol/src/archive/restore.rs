@@ -548,7 +548,7 @@ impl Restore {
             keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
             retention,
             tags: TagLog::having_forgotten(newest),
-            catalogue: manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8),
+            catalogue: manifest.catalogue.as_logged_by_all(local.origin, self.backup.regions().len() as u8),
             archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
             restore_points: (streams.iter().filter(|(stream, _)| stream.lane == local.lane))
                 .map(|(stream, it)| (stream.origin, it.points.clone()))

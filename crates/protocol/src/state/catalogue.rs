@@ -54,10 +54,17 @@ impl Catalogue {
     }
 
     /// For a restored cluster, whose regions all begin with the same topics.
-    pub fn as_logged_by_all(&self, regions: u8) -> Self {
+    pub fn as_logged_by_all(&self, here: Origin, regions: u8) -> Self {
         let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
-        let restored =
-            |topic: &CatalogueEntry| CatalogueEntry { logged_by, retain_since: Epoch(0), ..topic.clone() };
+        let restored = |topic: &CatalogueEntry| {
+            // The backup has the first count of the region that made it.
+            let first_shards = match topic.key_moduli.get(&here) {
+                Some(own) => *own,
+                None if topic.key_moduli.is_empty() => topic.first_shards,
+                None => topic.definition.shards,
+            };
+            CatalogueEntry { logged_by, first_shards, retain_since: Epoch(0), ..topic.clone() }
+        };
         let topics = self.topics.iter().map(|(id, topic)| (*id, restored(topic)));
         Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
     }

@@ -191,7 +191,12 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: Party, to: Party, message: Message) {
-        let message = if self.random.one_in(ENCODE_ONE_IN) { through_bytes(message) } else { message };
+        let message = if self.random.one_in(ENCODE_ONE_IN) {
+            let server = if let Party::Node(node) = from { self.server(node) } else { None };
+            through_bytes(message, server.is_some_and(|it| it.version() < PROTOCOL_VERSION))
+        } else {
+            message
+        };
         let envelope = Box::new(Envelope { from, to, message });
         let fate = self.script.judge(&envelope);
         let mut arrival = self.now + self.hop(from, to);
@@ -286,7 +291,8 @@ impl World {
     }
 }
 
-fn through_bytes(message: Message) -> Message {
+/// Until an upgrade is finalized, the sender `may_be_old`: a node of the last release.
+fn through_bytes(message: Message, may_be_old: bool) -> Message {
     fn round_trip<T: Wire>(value: &T) -> T {
         let bytes = value.to_bytes();
         let decoded = T::from_bytes(bytes.clone()).expect("a message decodes");
@@ -304,7 +310,9 @@ fn through_bytes(message: Message) -> Message {
         Message::Peer(message) => Message::Peer(round_trip(&message)),
         Message::Request(connection, request) => Message::Request(connection, round_trip_at_newest(&request)),
         Message::Response(connection, response) => {
-            Message::Response(connection, round_trip_at_newest(&response))
+            // Any answer may be for a client of the last release.
+            let (old, new) = (round_trip(&response), round_trip_at_newest(&response));
+            Message::Response(connection, if may_be_old { old } else { new })
         }
     }
 }

@@ -40,7 +40,12 @@ impl<T> Output<T> {
 
 impl World {
     pub fn new_process(&mut self, region: Origin) -> Process {
-        let started = SystemTime::UNIX_EPOCH + Duration::from_millis(DAWN_MS + MAX_WALL_LEAD_MS);
+        self.new_process_behind(region, Duration::ZERO)
+    }
+
+    /// The same, with a wall clock that is slow by this much.
+    pub fn new_process_behind(&mut self, region: Origin, lag: Duration) -> Process {
+        let started = SystemTime::UNIX_EPOCH + Duration::from_millis(DAWN_MS + MAX_WALL_LEAD_MS) - lag;
         let application = Rc::new(RefCell::new(Application::new(self.cluster.clone(), region, started)));
         let (id, polled) = (self.new_client(region), application.clone());
         let waker =

@@ -1,7 +1,7 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, has_shard,
+    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, TopicId, has_shard,
 };
 
 use super::key;
@@ -44,6 +44,14 @@ pub struct Conditions {
     /// Guarded at the bookmark, as the tags are.
     guards: Vec<TagName>,
     bookmark: Option<Box<Bookmark>>,
+}
+
+/// What chose an entry's shards of topics.
+#[derive(Clone, Copy)]
+pub(crate) enum Chooser<'a> {
+    Key,
+    /// Some were given by their ids. The entry may have a key too.
+    Caller(Option<&'a [u8]>),
 }
 
 /// A name's hash. None if the name is empty, which is never meant.
@@ -139,15 +147,41 @@ impl Conditions {
         Ok(())
     }
 
-    /// Refuses a shard that the key has only under another region's count. No guard of this region would meet it there.
-    pub(crate) fn check_key(&self, topic: &Topic, shards: &[Shard], key: &[u8]) -> Result<(), BadConditions> {
-        let is_on_all_shards = self.tags.iter().any(|(shard, _)| shard.is_none()) || !self.guards.is_empty();
-        let own = topic.shard_for(key);
-        if is_on_all_shards && !shards.contains(&own) && topic.shards_for(key).any(|it| shards.contains(&it))
-        {
-            return Err(BadConditions::KeyElsewhere(own));
+    /// Whether the bookmark has some of the topic's shards, and not the whole topic.
+    pub(crate) fn has_read_part_of(&self, topic: TopicId) -> bool {
+        let (first, last) = topic.shard_range();
+        let mut ranges = self.bookmark.iter().flat_map(|it| &it.shards);
+        ranges.any(|read| read.0 <= last && first <= read.1 && (first < read.0 || read.1 < last))
+    }
+
+    /// Where regions gave a topic different counts of shards, a key has several. This refuses a guard whose reader
+    /// saw only some of them, and a shard on which the key's other guards in this region may not look.
+    pub(crate) fn check_counts(
+        &self,
+        topic: &Topic,
+        shards: &[Shard],
+        chooser: Chooser,
+    ) -> Result<(), BadConditions> {
+        if topic.key_stride() == topic.shard_count() {
+            return Ok(());
         }
-        Ok(())
+        if !self.has_keys_shard(topic, shards, chooser) {
+            let Chooser::Caller(Some(key)) = chooser else { return Err(BadConditions::NoKey) };
+            if topic.shards_for(key).any(|it| shards.contains(&it)) {
+                return Err(BadConditions::KeyElsewhere(topic.first_shard_for(key)));
+            }
+        }
+        let is_read = |shard: &Shard| self.bookmark.as_ref().is_some_and(|it| has_shard(&it.shards, *shard));
+        let guarded = shards.iter().filter(|it| it.topic() == Some(topic.id()) && is_read(it));
+        let unread = guarded.flat_map(|it| topic.key_class(*it)).find(|it| !is_read(it));
+        unread.map_or(Ok(()), |shard| Err(BadConditions::KeyPartlyRead(shard)))
+    }
+
+    /// Whether the entry is on the shard at which its key's guards meet, or has no need to be.
+    pub(crate) fn has_keys_shard(&self, topic: &Topic, shards: &[Shard], chooser: Chooser) -> bool {
+        let is_on_all_shards = self.tags.iter().any(|(shard, _)| shard.is_none()) || !self.guards.is_empty();
+        let Chooser::Caller(key) = chooser else { return true };
+        !is_on_all_shards || key.is_some_and(|key| shards.contains(&topic.first_shard_for(key)))
     }
 
     /// What they come to for an append to `shards`, in the region `here`.

@@ -25,6 +25,7 @@ use sennit_wire::{Anchor, AppendId, Grants, Lane, Outage, Receipt, Refusal, Sequ
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
 pub(super) use self::cadence::Cadence;
+pub(crate) use self::conditions::Chooser;
 pub use self::conditions::Conditions;
 use self::in_flight::Batch;
 pub use self::key::AppendKey;
