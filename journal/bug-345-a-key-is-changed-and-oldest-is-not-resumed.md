@@ -23,4 +23,4 @@ A snapshot does not keep the mark, so one that is saved at such a bookmark can s
 The tests are `an_sdks_reader_from_the_oldest_is_resumed_from_its_first_bookmark` and `a_bookmark_says_oldest_until_its_reader_has_found_its_place`. Mutant 771.
 
 **Review of that.** An independent review found no silent skip, by reading splits, joins, groups, snapshots and Python's reader, and added `a_join_with_a_place_that_was_found_does_not_say_oldest`.
-The fix had overwritten `a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins`, the only test of mutant 340. It is back as it was, and passes.
+The fix had overwritten `a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins`, the only test of mutant 340. It is back. It no longer caught that mutant with pages that are 20 ms late, so it now also tries 30 and 40 ms, each of which does.

@@ -33,3 +33,5 @@ And they cannot refuse `retire` for a silent region, since a destroyed one is as
 **The entries are not lost in silence.** `status` used to say only "far: retired" and "healthy". It now warns whenever a retired region answers and has entries that a survivor lacks, and says how to save them
 (`what_a_retired_region_acknowledged_in_a_split_is_reported_and_can_be_read`, mutant 773). That is a warning and not a problem, since a region with a second history is retired while it runs, and the cluster must then count as healthy.
 While nobody can reach the region, nobody outside it can know. Its own `status` then says that the other regions do not answer. [BUG-570](bug-570-a-retired-region-forgot-it-at-a-restart.md) was the part that could be fixed.
+
+**Review of the proof.** An independent review found it sound, and reran the four commands, which held.

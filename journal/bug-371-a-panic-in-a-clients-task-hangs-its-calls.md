@@ -14,3 +14,5 @@ A node makes a new client for the token's next request. A waker that panics no l
 **Cost.** One more variant of `Outage`, which is never sent.
 
 **What is left.** A call whose own state is dropped by the panic gets no answer, and a request for nodes' reports still waits out its timeout. A group member's background task is not watched.
+
+**Review.** An independent review read the driver, and saw both tests fail with mutant 571. It found nothing beyond what is left.

@@ -13,3 +13,5 @@
 **Cost.** One more field in the map.
 
 **What is left.** It is recorded only once the controller's leader has heard it, and not before an upgrade from 0.3.0 is finalized. A region that has never heard [cannot know](bug-347-commands-claim-success.md#a-region-that-is-cut-off).
+
+**Review.** An independent review read how the mark is set and cleared, and saw the test fail with mutant 670. It found nothing.

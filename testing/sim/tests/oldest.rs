@@ -10,6 +10,10 @@ const STEP: Duration = Duration::from_millis(5);
 
 #[test]
 fn a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins() {
+    [4, 6, 8].into_iter().for_each(|steps| assert_no_read_is_overtaken(steps * STEP));
+}
+
+fn assert_no_read_is_overtaken(delay: Duration) {
     let mut shape = Shape::plain(2);
     shape.storage.retain_age = Some(Duration::from_secs(1));
     shape.client.page_bytes = 16 << 10;
@@ -20,7 +24,7 @@ fn a_read_from_the_oldest_entry_of_a_busy_log_is_not_overtaken_as_it_begins() {
         world.run_for(STEP);
     };
     (0..400).for_each(|step| append(&mut world, step));
-    world.delay_messages(4 * STEP, |it| matches!(it.response(), Some(Response::Read { .. })));
+    world.delay_messages(delay, |it| matches!(it.response(), Some(Response::Read { .. })));
     let overtaken = world.count_messages(|it| {
         matches!(it.response(), Some(Response::Read { answer: ReadAnswer::Trimmed(_), .. }))
     });
