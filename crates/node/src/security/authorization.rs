@@ -27,7 +27,9 @@ impl Authorization {
     /// Whose quota the request counts against.
     pub fn principal_for(&self, request: &Request) -> Principal {
         match request {
-            Request::CreateTopic { .. } if self.grants.admin => Principal::ADMINISTRATOR,
+            Request::CreateTopic { .. } if self.grants.admin && self.principal() != Principal::UNLIMITED => {
+                Principal::ADMINISTRATOR
+            }
             _ => self.principal(),
         }
     }
