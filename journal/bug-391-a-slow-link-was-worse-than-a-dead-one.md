@@ -11,7 +11,7 @@ messages and no records, far got nothing for 30 s, though central had it all. A 
 records (`shipping/detour.rs`). It goes back after 10 s, or at once if that is no faster.
 
 If next to nothing has come over a link for 2 s, for any stream, the fault is more likely one node's. The gateway then tries the origin's other replicas too, and if that fails, asks its own peers, one of which
-stands in for it (BUG-363). Records that turn out to have been queued lengthen those 2 s. Without that, a catch-up on a region's own thin link took 113 s instead of 46.
+stands in for it (BUG-363). A backlog ([BUG-601](bug-601-a-queue-was-taken-for-a-blocked-link.md)), and records that turn out to have been queued, lengthen those 2 s. Without that, a catch-up on a region's own thin link took 113 s instead of 46.
 While it seeks a way, a source is logged only once it delivers, and only the gateway reports the stall.
 
 `strand_a_copy` in `histories.rs` had relied on only the gateway pulling after a long loss of records. It now lets the records through to one member, and asserts that.

@@ -834,3 +834,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-621, critical**. [Guards on a chosen shard missed each other](bug-621-guards-on-a-chosen-shard-missed-each-other.md).
 - **BUG-622, low**. [A restore gave tagged entries a second shard](bug-622-a-restore-gave-tagged-entries-a-second-shard.md).
 - **BUG-623, medium**. [A replica with a slow clock finished an old trim](bug-623-a-slow-clock-finished-an-old-trim.md).
+- **BUG-601, medium**. [A thin link's queue was taken for a blocked link](bug-601-a-queue-was-taken-for-a-blocked-link.md).

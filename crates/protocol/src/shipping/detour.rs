@@ -24,6 +24,9 @@ const FAST_BYTES: u64 = 4 << 20;
 /// A link is blocked if it takes [`BLOCKED_LINK_DELAY`] to carry this much.
 const BLOCKED_BYTES: u64 = 64 << 10;
 
+/// A backlog gets longer to begin arriving. Other lanes' may be queued ahead of it, and to pull it twice costs more.
+const PATIENCE_PER_RECORD: Duration = Duration::from_millis(200);
+
 /// The wait after a detour that failed is doubled at most this often.
 const MAX_DOUBLINGS: u32 = 3;
 
@@ -159,8 +162,10 @@ impl Detour {
         let offered = receiver.offered.map_or(0, |it| it.position.index);
         if self.window.is_none() && offered > tip && region != ctx.origin {
             self.window = Some(Window { began: now, region, tip, offered, grown_bytes });
-            let from = receiver.source.1;
-            self.link.get_or_insert(Link { from, since: now, bytes: 0, patience: BLOCKED_LINK_DELAY });
+            let (from, records) = (receiver.source.1, (offered - tip).try_into().unwrap_or(u32::MAX));
+            let patience =
+                (PATIENCE_PER_RECORD * records).clamp(BLOCKED_LINK_DELAY, SOURCE_RECONSIDER_INTERVAL);
+            self.link.get_or_insert(Link { from, since: now, bytes: 0, patience });
         } else if self.window.is_none()
             && receiver.is_answered()
             && !(region == ctx.origin && self.is_blocked(now))
