@@ -109,7 +109,7 @@ class Http:
     name = "http"
 
     def __init__(self, cluster, addresses, region, random):
-        self.addresses, self.region, self.random = addresses, region, random
+        self.cluster, self.addresses, self.region, self.random = cluster, addresses, region, random
         self.connect, self.headers = http.client.HTTPConnection, {}
         if cluster.token:
             trust = ssl.create_default_context(cafile=cluster.folder / "authority.pem")
@@ -125,6 +125,10 @@ class Http:
             yield connection
         finally:
             connection.close()
+
+    def new_key(self):
+        with suppress(OSError, http.client.HTTPException), self.request("POST", "/v1/keys", {}) as connection:
+            return json.load(connection.getresponse()).get("key")
 
     def append(self, client_state, shards, data, key=None, hang_up=False):
         query = {"shards": listed(shards), "context": client_state.context}

@@ -17,6 +17,7 @@ import sennit
 from applications import Programs
 from cluster import REGIONS, Cluster
 from adapters import CommandLine, Http, ClientState, Python, from_python, listed, outcome_of
+from disputes import Disputes
 from ledgers import Bookkeeping
 from record import Recorder
 
@@ -28,7 +29,7 @@ WRITER_WINDOW = 24
 FLOOD_BYTES = 100_000
 
 
-class Role(Programs, Bookkeeping):
+class Role(Programs, Bookkeeping, Disputes):
     def __init__(self, folder, recorder, seed, name, region):
         self.folder, self.recorder, self.name, self.region = folder, recorder, name, region
         self.cluster = Cluster(folder / "cluster")
@@ -136,6 +137,9 @@ class Role(Programs, Bookkeeping):
         while self.running(0.03):
             (name, data), shards = self.entry(), self.shards(0.4)
             key = self.random.choice([f"undated:{name}", adapters[0].client.new_key()])
+            # Nodes of two releases agree only on the keys that they give out themselves.
+            if (self.folder / "upgrading").exists() and not (key := adapters[1].new_key()):
+                continue
             if self.random.random() < 0.3:
                 attempt(adapters[1], name, shards, key, data, hang_up=True)
             while self.running():

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 BINARY = os.environ.get("SENNIT_BINARY", "sennit")
+OLD_BINARY = os.environ.get("SENNIT_OLD_BINARY")
 REGIONS = ["east", "central", "far"]
 
 
@@ -23,6 +24,8 @@ class Cluster:
     """The cluster whose files are in `folder`. Any process may use it; `with` runs it."""
 
     excuses_slow_nodes = False
+    # Whether the last release founds it, after which all of its nodes restart with this one.
+    is_unfinalized = False
 
     def __init__(self, folder, *options):
         self.folder = Path(folder)
@@ -30,9 +33,14 @@ class Cluster:
         self.options = options
 
     def __enter__(self):
+        if self.is_unfinalized and not self.file.exists():
+            self.launch(OLD_BINARY).__exit__()
+        return self.launch(BINARY)
+
+    def launch(self, binary):
         self.folder.mkdir(parents=True, exist_ok=True)
         with open(self.folder / "dev.log", "a") as log:
-            command = [BINARY, "dev", "--dir", self.folder, "--port", "0", *self.options]
+            command = [binary, "dev", "--dir", self.folder, "--port", "0", *self.options]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
         deadline = time.monotonic() + 60
         while self.run("status").returncode != 0:

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import BINARY, Cluster, Stuck
+from cluster import BINARY, OLD_BINARY, Cluster, Stuck
 
 PORT = 22400
 
@@ -29,11 +29,13 @@ class Deployment(Cluster):
 
     hosts_taken = 0
 
-    def __init__(self, folder, sizes, *options, dials=None, restore=()):
+    def __init__(self, folder, sizes, *options, dials=None, restore=(), config="", binary=BINARY):
         super().__init__(folder, *options)
         self.hosts = {f"{region}-{number + 1}": self.new_host() for region, size in sizes.items() for number in range(size)}
         self.dials, self.restore, self.processes = dials, restore, {}
         self.proxies, self.cuts = {}, set()
+        self.config, self.founder, self.binaries = config, OLD_BINARY if self.is_unfinalized and not restore else binary, {}
+        self.binary = binary
 
     @classmethod
     def new_host(cls):
@@ -46,17 +48,23 @@ class Deployment(Cluster):
     def __enter__(self):
         regions = dict.fromkeys(map(region_of, self.hosts))
         sites = [f"{region}=" + ",".join(f"{self.hosts[node]}:{PORT}" for node in self.nodes(region)) for region in regions]
-        command = [BINARY, *(["restore", *self.restore] if self.restore else ["init"]), "--dir", self.folder, *self.options, *sites]
+        command = [self.founder, *(["restore", *self.restore] if self.restore else ["init"]), "--dir", self.folder, *self.options, *sites]
         if (done := subprocess.run(list(map(str, command)), capture_output=True)).returncode != 0:
             raise Stuck(f"{command[1:]}: {done.stderr.decode()}")
         try:
+            self.configure(self.config)
             if self.dials:
                 self.lay_links()
             for node in self.hosts:
-                self.start(node)
+                self.start(node, self.founder)
             if not self.restore:
                 self.found()
             self.await_health()
+            if self.founder != self.binary:
+                for node in self.hosts:
+                    self.fault("stop", node)
+                    self.start(node)
+                self.await_health()
         except BaseException:
             self.__exit__()
             raise
@@ -66,9 +74,15 @@ class Deployment(Cluster):
         for node in list(self.processes):
             self.end(node, signal.SIGKILL)
 
+    def configure(self, text):
+        for node in self.hosts:
+            with open(self.folder / node / "node.toml", "a") as config:
+                config.write(f"\n{text}")
+
     def found(self, *options):
         deadline = time.monotonic() + 60
-        while (done := self.run("admin", "found", *options)).returncode != 0:
+        command = [self.founder, *self.command("admin", "found", *options)[1:]]
+        while (done := subprocess.run(command, capture_output=True)).returncode != 0:
             if time.monotonic() > deadline:
                 raise Stuck(f"admin found: {done.stderr.decode()}")
             time.sleep(0.5)
@@ -80,10 +94,10 @@ class Deployment(Cluster):
             raise Stuck(f"add-node: {done.stderr.decode()}")
         return node
 
-    def start(self, node):
+    def start(self, node, binary=None):
         names = {"LD_PRELOAD": str(self.folder / "resolver.so"), "AUDIT_NAMES": str(self.folder / node / "names")}
         with open(self.folder / f"{node}.log", "a") as log:
-            command = [BINARY, "node", "--config", self.folder / node / "node.toml"]
+            command = [binary or self.binaries.get(node, self.binary), "node", "--config", self.folder / node / "node.toml"]
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (names if self.dials == "names" else {}))
 
     def end(self, node, blow):

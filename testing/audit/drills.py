@@ -10,15 +10,17 @@ from adapters import Python
 from cluster import REGIONS, Cluster, Stuck
 from deployment import Deployment, region_of
 from ledgers import LANES, read_a_book
+from mishaps import MISHAPS, Mishaps
 from trial import Trial
 
 AGE_S = 8
 
 
-class Drill(Trial):
+class Drill(Trial, Mishaps):
     """Borrows a trial's ways with processes and nodes. Each script makes its own cluster."""
 
     def run(self, script):
+        self.steps = {}
         threading.Thread(target=self.watch_the_machine, daemon=True).start()
         try:
             getattr(self, script)()
@@ -30,7 +32,8 @@ class Drill(Trial):
 
     def step(self, what):
         self.recorder.note("fault", what=what)
-        return time.monotonic()
+        self.steps[what] = time.monotonic()
+        return self.steps[what]
 
     def client(self, region):
         return Python(self.cluster, region).client
@@ -268,4 +271,4 @@ class Drill(Trial):
                 self.read("east", book)
 
 
-DRILLS = ["new_region", "retention_in_a_split", "overrule_empty_disks", "overrule_old_disks", "many_writers"]
+DRILLS = ["new_region", "retention_in_a_split", "overrule_empty_disks", "overrule_old_disks", "many_writers", *MISHAPS]

@@ -247,9 +247,53 @@ def a_trimmed_bookmark_is_an_error(cluster):
         assert code == 410 or page["entries"][0]["data"] == "unread", page
 
 
+def a_guard_from_before_the_lanes_memory_never_passes(cluster):
+    session = sennit.connect(cluster.file).session()
+    with session.read(250) as reader:
+        list(reader)
+        bookmark = reader.bookmark
+    session.append(250, "first", tag="account")
+    for number in range(280):
+        session.append(250, "flood", tag=[f"{number}-{each}" for each in range(256)])
+    for tag in "account", "unused":
+        status, answer = http(cluster, f"/v1/append?shards=250&tag={tag}&unless_changed={bookmark}", b"late")
+        assert (status, answer["error"], answer["outcome"]) == (409, "stale_guard", "refused"), answer
+    assert len(lines(cluster, "read", "--shard", 250)) == 281
+
+
+def a_bare_name_is_no_key(cluster):
+    assert http(cluster, "/v1/append?shards=251", b"named", key="order-17")[0] == 400
+    expect(cluster, 2, "append", "--shard", 251, "--idempotency-key", "order-17", "named")
+    assert not lines(cluster, "read", "--shard", 251)
+
+
+def other_sites_pages_are_refused(cluster):
+    address = cluster.status()["nodes"][0]["http"]
+    for headers in {"Origin": "https://evil.example"}, {"Origin": "null"}, {"Sec-Fetch-Site": "cross-site"}, {"Host": "evil.example.com"}:
+        for path, body in ("/v1/append?shards=252", b"forged"), ("/v1/read?shards=252", None):
+            try:
+                urllib.request.urlopen(urllib.request.Request(f"http://{address}{path}", body, headers), timeout=60)
+            except urllib.error.HTTPError as error:
+                assert (error.status, json.load(error)["error"]) == (403, "cross_site"), headers
+            else:
+                raise AssertionError(f"{path} took {headers}")
+    assert not lines(cluster, "read", "--shard", 252)
+
+
+def no_open_node_listens_beyond_loopback(cluster):
+    """The address is reserved for documents, so a node that tried it would fail in another way."""
+    config = cluster.folder / "east-1" / "node.toml"
+    for setting in "listen", "http_listen":
+        kept = [line for line in config.read_text().splitlines() if not line.startswith((f"{setting} ", "data "))]
+        (exposed := config.with_name("exposed.toml")).write_text("\n".join([f'{setting} = "192.0.2.1:7400"', 'data = "exposed"', *kept]))
+        done = subprocess.run([BINARY, "node", "--config", exposed], capture_output=True, timeout=60)
+        assert done.returncode and b"--insecure" in done.stderr, done
+
+
 PROBES = [
     status_has_its_fields, append_and_read_have_their_fields, the_cluster_is_found_by_flag_then_variable_then_folder,
     bad_input_is_refused_and_changes_nothing, the_limits_themselves_are_allowed, a_node_answers_its_operator,
+    a_guard_from_before_the_lanes_memory_never_passes, a_bare_name_is_no_key, other_sites_pages_are_refused, no_open_node_listens_beyond_loopback,
     a_split_shows_in_status_and_holds_back_contexts, a_key_outlasts_a_flood_and_stands_for_one_entry,
     a_key_beyond_the_window_is_too_old, one_replica_acknowledges_nothing, a_second_writer_fences_the_first,
     bench_and_check_have_their_fields, dev_stops_everything_and_resumes, a_trimmed_bookmark_is_an_error,

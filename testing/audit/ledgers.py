@@ -54,15 +54,15 @@ class Bookkeeping:
                 openings -= 1
 
 
-def read_a_book(recorder, client, where, book, owed_from=0.0, owed_until=inf):
+def read_a_book(recorder, client, where, book, owed_from=0.0, owed_until=inf, start="oldest", may_fail=False):
     """Notes what is left of a book. It must have every post that was sent and acknowledged between the two times."""
     names, error = [], None
     try:
-        with client.session().read(client.topic(book) if isinstance(book, str) else book, start="oldest") as reader:
+        with client.session().read(client.topic(book) if isinstance(book, str) else book, start=start) as reader:
             while batch := reader.batch():
                 names += [entry.data.partition(b" ")[0].decode() for entry in batch]
     except sennit.SennitError as failure:
-        error = repr(failure)
+        error = None if may_fail else repr(failure)
     recorder.note("book", where=where, book=book, names=names, error=error, owed_from=owed_from, owed_until=owed_until)
 
 

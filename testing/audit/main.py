@@ -11,6 +11,7 @@ from pathlib import Path
 
 import applications
 import backups
+import disputes
 import self_tests
 import interface
 import ledgers
@@ -18,7 +19,7 @@ import safety
 import security
 import timing
 import trespass
-from cluster import Cluster, Stuck
+from cluster import OLD_BINARY, Cluster, Stuck
 from drills import DRILLS, Drill
 from record import Record
 from trial import FAULTS, SCENARIOS, Trial
@@ -26,7 +27,7 @@ from trial import FAULTS, SCENARIOS, Trial
 
 def checks_of(record):
     if record.marks["posting"]:
-        return ledgers.CHECKS
+        return ledgers.CHECKS + (disputes.KEY_CHECKS if record.marks["retried"] else []) + (disputes.COUNT_CHECKS if record.marks["tallies"] else [])
     optional = (applications.CHECKS if record.marks["produced"] else []) + (backups.CHECKS if record.marks["restored"] else [])
     optional += backups.APPLICATION_CHECKS if record.marks["restored_stock"] else []
     optional += timing.PATH_CHECKS if record.marks["open_path"] else []
@@ -129,7 +130,9 @@ def main():
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
     parser.add_argument("--excuse-slow-nodes", action="store_true", help="on a busy machine, go on though a node is set aside")
+    parser.add_argument("--unfinalized", action="store_true", help="found each cluster with $SENNIT_OLD_BINARY, and upgrade it without finalizing")
     options = parser.parse_args()
+    Cluster.is_unfinalized = options.unfinalized
     Cluster.excuses_slow_nodes = options.excuse_slow_nodes
     if options.judge:
         return report(options.judge, forge=False)
@@ -141,6 +144,10 @@ def main():
             return report(folder, forge=seed == options.seeds[0] and options.faults == FAULTS)
         results.append(in_a_folder(f"Seed {seed}", trial))
     for name in options.scenarios:
+        if name == "upgrade" and not OLD_BINARY:
+            print("The scenario upgrade is left out, since SENNIT_OLD_BINARY names no program of the last release.")
+            continue
+
         def scenario(folder):
             if name in DRILLS:
                 Drill(folder, options.scenario_seed, options.rate).run(name)
