@@ -42,3 +42,5 @@ makes its other checks of the new bucket.
 **Review.** An independent review ran the reproductions again, and upgraded a cluster of 0.3.0 node by node, with one step back. Nothing tripped the rule. It broke the fix in two ways, both now mended:
 [BUG-492](bug-492-a-good-verdict-outlived-an-overrule.md) and [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md). The changed test did not check that the old backup stayed the same, and nothing took the place of the mutant for
 abandoned cutoffs. The test now checks both (mutant 694). What is left is shown by `open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`.
+
+A second review ran the three reproductions again after the latest change, and they passed.

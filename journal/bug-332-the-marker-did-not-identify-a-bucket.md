@@ -30,3 +30,6 @@ Any node that sees the original then says so. A folder of 0.3.0 has no record of
 
 **Review.** An independent review ran the reproductions again, and they passed. A copy from before an upgrade got through, which is [BUG-491](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
 The simulator's operator gave `mark-bucket` again and again, which could have hidden a lost order. It now gives it once. `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing` shows what is left.
+
+A second review ran the reproductions again, and checked the argument above. It holds for a copy that every node sees from the same moment on. While some node still sees the original, only a check by several nodes
+before each eviction could tell them apart in time. That would narrow the bug, and has not been tried.

@@ -21,3 +21,7 @@ A seed showed the need for that: a node had a lost object in its cache, and gave
 **The cost.** A new command and order, a field in `status --json`, and new fields and a change at version 5. The command refuses until an upgrade is finalized.
 
 **What is left.** Nobody knows which shards the lost records had, so a reader of any shard of the lane that has a later entry is told "damaged". A bucket that was never told of its loss, because the cluster died first, still restores only to the point before it.
+
+**Review.** An independent review restored with the cut before, inside and after an accepted loss, in a data lane and in the epoch lane. No reader of a lost cause's shard got its effect, or passed a gap, without an error
+(`no_effect_is_read_without_its_lost_cause_wherever_a_restore_cuts`). Groups and snapshots were not tried. A loss that a reader finds is named alone: lost objects next to it are found only by the scrub or by a new head,
+so the operator may have to accept twice. A restore in between stops at them, and says so.

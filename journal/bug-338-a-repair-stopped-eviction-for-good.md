@@ -24,3 +24,5 @@ It is the committed one, unless the bucket has lost that too. The test is `what_
 
 **Review.** An independent review lost nine other sets of objects, and eviction went on after each repair (`eviction_goes_on_whichever_objects_are_replaced`). A replacement of the old kind is still made if the object before is away at the time, and is
 later put back. Its records can then be found only by listing, as with one of 0.3.0.
+
+A second review ran the reproduction again after the change to eviction, and it passed.

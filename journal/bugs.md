@@ -835,3 +835,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-622, low**. [A restore gave tagged entries a second shard](bug-622-a-restore-gave-tagged-entries-a-second-shard.md).
 - **BUG-623, medium**. [A replica with a slow clock finished an old trim](bug-623-a-slow-clock-finished-an-old-trim.md).
 - **BUG-601, medium**. [A thin link's queue was taken for a blocked link](bug-601-a-queue-was-taken-for-a-blocked-link.md).
+- **BUG-640, critical**. [A trimmed copy hid a lost object, on nobody's word](bug-640-a-trimmed-copy-hid-a-lost-object.md).
+- **BUG-641, medium** (open). [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).

@@ -16,6 +16,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md), in part: after a panic in a client, a request for nodes' reports waits out its timeout, and a panic in a group member's background task goes unnoticed. It has no test, and nothing is known to cause such a panic.
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md): once a very fast head's records are dropped, reads from a time fail on its lane until the true time has passed its clock.
+- [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.

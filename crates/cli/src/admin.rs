@@ -184,8 +184,8 @@ impl Admin {
             println!("records {first} to {last} of lane {} from {origin}", stream.lane);
         }
         self.confirm(
-            "no disk and no region has these records. Their readers will be told \"damaged\", and restores will go on \
-             without them. If the bucket keeps old versions, put their objects back instead"
+            "no disk and no region has all of these records. Their readers will be told \"damaged\", and restores will go on \
+             without them. If another region has them without some shard, that copy takes their place for good. If the bucket keeps old versions, put their objects back instead"
                 .into(),
         )?;
         for loss in losses {

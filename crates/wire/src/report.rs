@@ -138,7 +138,7 @@ pub struct BucketReport {
     /// It has read every object of the lanes that it leads within this time. None if it has yet to.
     #[wire(since = 5)]
     pub scrub_age_ms: Option<u64>,
-    /// Of the lanes that it leads: the lost records that every node of every living region has said that it lacks.
+    /// Of the lanes that it leads: the lost records that every node of every living region has said that it lacks, or has trimmed in part.
     #[wire(since = 5)]
     pub unrepairable: Vec<Damage>,
     /// Of those lanes: the untrimmed records whose loss an operator has accepted.

@@ -281,7 +281,7 @@ impl<'a> RegionReports<'a> {
         }
         if let Some(lost) = self.name_losses(buckets().flat_map(|it| &it.unrepairable)) {
             problems.push(format!(
-                "no disk and no region has {lost}, which {0}'s bucket had, and a restore stops before them. Put their objects \
+                "no disk and no region has all of {lost}, which {0}'s bucket had, and a restore stops before them. Put their objects \
                  back, or run `sennit admin accept-loss --region {0}`",
                 self.name
             ));

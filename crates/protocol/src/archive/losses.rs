@@ -18,7 +18,9 @@ use crate::timeouts::{ACCEPTED_SEEK_INTERVAL, ACCEPTED_SEEK_TIME};
 pub(super) fn seek(ctx: &mut NodeContext, stream: Stream) {
     let mut records = lost_in_region(ctx, stream);
     // Another region may get them back, as when its own objects are put back.
-    if ctx.wall_ms % (ACCEPTED_SEEK_INTERVAL.as_millis() as u64) < ACCEPTED_SEEK_TIME.as_millis() as u64 {
+    let is_due =
+        ctx.wall_ms % (ACCEPTED_SEEK_INTERVAL.as_millis() as u64) < ACCEPTED_SEEK_TIME.as_millis() as u64;
+    if is_due || ctx.ranges.sought.get(&stream).is_some_and(|it| ctx.now < it.seeks_accepted_until) {
         ctx.store.accepted_losses(stream).for_each(|accepted| records.insert(accepted));
     }
     let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
@@ -31,7 +33,7 @@ pub(super) fn seek(ctx: &mut NodeContext, stream: Stream) {
     }
 }
 
-/// The lost records that no node of any living region has. Silence says nothing, so there are none while one is down.
+/// The lost records that no node of any living region has whole. Silence says nothing, so there are none while one is down.
 pub(super) fn unrepairable(ctx: &NodeContext, stream: Stream) -> RangeSet {
     let lost = lost_in_region(ctx, stream);
     if lost.iter().next().is_none() || !RangeMap::knows_all_holders(ctx, stream) {

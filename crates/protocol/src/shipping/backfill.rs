@@ -29,6 +29,8 @@ pub(super) struct Backfill {
     state_request_at: Time,
     /// Whether it has had its one go at the part that exists in no other region.
     tried_unshipped: bool,
+    /// Whether the receiver is to pass over another region's tombstones, and so says nothing of its gap.
+    is_leaping: bool,
     damage: DamageDetector,
     refill: Refill,
     source_log: SourceLog,
@@ -43,7 +45,9 @@ impl Backfill {
         if let Some(receiver) =
             self.receiver.take_if(|receiver| receiver.fault.is_some() && !receiver.is_ready())
         {
-            self.refill.handle_failure(ctx, &receiver, false);
+            if !self.is_leaping {
+                self.refill.handle_failure(ctx, &receiver, false);
+            }
             self.fail(ctx.now, &receiver);
         }
         if self.receiver.take_if(|receiver| receiver.next > receiver.until).is_some() {
@@ -130,6 +134,9 @@ impl Backfill {
             && !std::mem::replace(&mut self.tried_unshipped, true)
             && shipped < ctx.store.tip(stream).newest_entry;
         let after = if unshipped_first { Stamp::end_of(shipped) } else { Stamp::ZERO };
+        let leap = self.refill.leap(ctx.now, stream, range.0, source);
+        self.is_leaping = leap.is_some();
+        let after = leap.unwrap_or(after);
         let committed =
             is_local.then(|| (log.state.generation_history.clone(), ctx.tip(log.lane).position.index));
         let mut receiver =
@@ -178,6 +185,9 @@ impl Backfill {
             else {
                 continue;
             };
+            if self.is_leaping && is_incomplete(&record) {
+                continue;
+            }
             // Another region's tombstones will do only once no node of any region has the entries.
             let first = record.first_index().max(wanted);
             if is_incomplete(&record)

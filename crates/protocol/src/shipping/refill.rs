@@ -1,21 +1,19 @@
 //! O6: what the other regions say of the records that this one [seeks](crate::context::RangeMap::sought) for its bucket.
 //!
 //! A pull stops at the first record that its source lacks, so what follows that is asked for as a gap of its own.
-//! Once every node of every other living region has answered, a gap is one of two things:
-//!
-//! - Some region has it with tombstones. That copy is taken after a while, as the best that there is (T5).
-//! - Nobody has it, and an operator may accept its loss (O14).
+//! Once every node of every other living region has said that it has no whole copy, an operator may accept the loss (O14).
+//! Only then is a copy with tombstones taken (T5), since it hides the lost object for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::RangeSet;
-use sennit_wire::{Index, Lane, Origin, Record, ShardStamps, Stream, Time};
+use sennit_wire::{Index, Lane, Origin, Record, ShardStamps, Stamp, Stream, Time};
 
 use super::backfill::Gap;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::tombstones::foreign_tombstones;
 use crate::context::{NodeContext, RangeMap};
-use crate::timeouts::FOREIGN_TOMBSTONES_DELAY;
+use crate::timeouts::{ACCEPTED_SEEK_TIME, FOREIGN_TOMBSTONES_DELAY, TOMBSTONE_LEAP_INTERVAL};
 
 #[derive(Default)]
 pub(super) struct Refill {
@@ -27,6 +25,8 @@ pub(super) struct Refill {
     trimmed: Vec<(Gap, BTreeSet<Origin>)>,
     /// When each stream first had one.
     trimmed_since: BTreeMap<Stream, Time>,
+    /// When a source may next be asked for what follows its tombstones in a gap.
+    leaps: BTreeMap<(Stream, Index, Source), Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,10 +88,15 @@ impl Refill {
                 && living
                     .iter()
                     .all(|it| certain.contains(it) && sources.iter().any(|source| source.0 == *it));
-            if is_settled && trimming.is_empty() {
+            let mut has_waited =
+                || ctx.now - *self.trimmed_since.entry(stream).or_insert(ctx.now) >= FOREIGN_TOMBSTONES_DELAY;
+            if is_settled && (trimming.is_empty() || has_waited()) {
                 nowhere.entry(stream).or_default().insert(first..=last);
-            } else if is_settled {
-                self.trimmed_since.entry(stream).or_insert(ctx.now);
+            }
+            if is_settled && !trimming.is_empty() {
+                if accepted_through(ctx, stream, first).is_none() {
+                    prolong_search(ctx, stream);
+                }
                 self.trimmed.push(((stream, (first, last)), trimming));
             }
             self.answers.insert((stream, first), answers);
@@ -106,26 +111,42 @@ impl Refill {
         }
     }
 
-    /// Whether to take a record, from `first` on, that has another region's tombstones. Beyond a gap's first record, the
-    /// other regions' cutoffs must show that they have no more of it.
-    pub fn takes(&mut self, ctx: &NodeContext, source: Origin, record: &Record, first: Index) -> bool {
+    /// A refusal of tombstones does not say where they end. So now and then a pull begins after this stamp instead, and
+    /// keeps only what is whole.
+    pub fn leap(&mut self, now: Time, stream: Stream, first: Index, source: Source) -> Option<Stamp> {
+        let mut answers = self.answers.get(&(stream, first))?.iter();
+        answers.find(|(from, (absence, _))| from.0 == source.0 && *absence == Absence::Tombstoned)?;
+        let after = self.cutoffs.get(&(stream, source.0))?.iter().map(|row| row.1).max()?;
+        self.leaps.retain(|_, due| now < *due);
+        let key = (stream, first, source);
+        (!self.leaps.contains_key(&key)).then(|| self.leaps.insert(key, now + TOMBSTONE_LEAP_INTERVAL))?;
+        Some(after)
+    }
+
+    /// Whether to take a record, from `first` on, that has another region's tombstones. They must stand only for entries
+    /// whose loss is accepted, and no other region may be known to have more of the record.
+    pub fn takes(&mut self, ctx: &mut NodeContext, source: Origin, record: &Record, first: Index) -> bool {
         let stream = record.header().stream;
-        let tombstones = Vec::from_iter(foreign_tombstones(&ctx.store, record).map(|(_, it)| it));
+        let (places, tombstones): (Vec<_>, Vec<_>) = foreign_tombstones(&ctx.store, record).unzip();
         let known = self.cutoffs.entry((stream, source)).or_default();
         tombstones.iter().for_each(|it| known.raise(it.shard, it.cutoff));
-        let has_no_more = |region: &Origin| {
-            let cutoffs = self.cutoffs.get(&(stream, *region));
-            tombstones.iter().all(|it| cutoffs.and_then(|all| all.get(it.shard)) >= Some(it.newest))
+        let cutoff = |region: Origin, shard| self.cutoffs.get(&(stream, region))?.get(shard);
+        let has_no_more =
+            |region: &Origin| tombstones.iter().all(|it| cutoff(*region, it.shard) >= Some(it.newest));
+        // Every region has shown its cutoffs for a gap's first record. If each lacks something else, any will do.
+        let lacks_other = |region: &Origin| {
+            let mut cutoffs = self.cutoffs.get(&(stream, *region)).into_iter().flat_map(|it| it.iter());
+            cutoffs.any(|(shard, stamp)| cutoff(source, shard) < Some(stamp))
         };
         let is_best = self.trimmed.iter().any(|((of, gap), regions)| {
             *of == stream
                 && (gap.0..=gap.1).contains(&first)
-                && (first == gap.0 || regions.iter().all(has_no_more))
+                && regions.iter().all(|it| has_no_more(it) || (first == gap.0 && lacks_other(it)))
         });
-        let has_waited =
-            self.trimmed_since.get(&stream).is_some_and(|since| ctx.now - *since >= FOREIGN_TOMBSTONES_DELAY);
-        let is_taken = is_best && has_waited && RangeMap::knows_all_holders(ctx, stream);
+        let is_accepted = accepted_through(ctx, stream, first) >= places.into_iter().max();
+        let is_taken = is_best && is_accepted && RangeMap::knows_all_holders(ctx, stream);
         if is_taken {
+            prolong_search(ctx, stream);
             let shards = BTreeSet::from_iter(tombstones.iter().map(|it| it.shard));
             tracing::error!(
                 lane = %stream.lane, origin = %stream.origin, first, last = record.index(), ?shards,
@@ -134,4 +155,14 @@ impl Refill {
         }
         is_taken
     }
+}
+
+/// The end of the accepted loss that has this record.
+fn accepted_through(ctx: &NodeContext, stream: Stream, index: Index) -> Option<Index> {
+    ctx.store.accepted_losses(stream).find(|it| it.contains(&index)).map(|it| *it.end())
+}
+
+fn prolong_search(ctx: &mut NodeContext, stream: Stream) {
+    let until = ctx.now + ACCEPTED_SEEK_TIME;
+    ctx.ranges.sought.entry(stream).and_modify(|it| it.seeks_accepted_until = until);
 }
