@@ -24,3 +24,5 @@
 **What is left.** A trimmed copy is [taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
 
 **Review.** An independent review broke the first fix, which took a trimmed copy after 30 s with no operator. That is [BUG-640](bug-640-a-trimmed-copy-hid-a-lost-object.md).
+The set-up of `a_shard_that_another_region_has_trimmed…` also broke when timings moved. It wanted record 50 evicted after 600 appends, but the disks only just fill then: the nodes had evicted 43 to 59 records, and went on steadily.
+It now appends 900, and wants every record with a trimmed entry evicted.

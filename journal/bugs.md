@@ -837,3 +837,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-601, medium**. [A thin link's queue was taken for a blocked link](bug-601-a-queue-was-taken-for-a-blocked-link.md).
 - **BUG-640, critical**. [A trimmed copy hid a lost object, on nobody's word](bug-640-a-trimmed-copy-hid-a-lost-object.md).
 - **BUG-641, medium** (open). [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
+- **BUG-642, low**. [After a restore, an accepted loss seemed to end later than it did](bug-642-a-restored-loss-seemed-to-end-late.md).
+- **BUG-610, low**. [A reader of lost records was sometimes not told where to go on](bug-610-a-damaged-read-named-no-stamp.md).

@@ -152,7 +152,11 @@ impl ArchiveReader {
 
     /// The stream as of the last of some lost records if anything says that, or else as of the next record.
     pub fn bound_of_lost(&self, bucket: &dyn Bucket, last: Index) -> io::Result<Option<StreamState>> {
-        let named = self.find(bucket, last + 1)?.passed.last().map(|object| object.end);
+        // A search stops at the next object, which may be the only one to name the last that is lost.
+        let place = self.find(bucket, last + 1)?;
+        let earlier = unless_lost(self.open(bucket, &place))?.flatten().map(|(_, it)| it.earlier.clone());
+        let named =
+            place.passed.last().copied().into_iter().chain(earlier.into_iter().flatten()).map(|it| it.end);
         let mut ends = self.archive.skipped_ends.iter().copied().chain(named);
         if let Some(end) = ends.find(|end| end.position.index == last) {
             return Ok(Some(end));

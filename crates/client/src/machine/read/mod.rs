@@ -471,7 +471,12 @@ impl ReaderCore {
                 admissions.accept(*page);
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(ctx, here)),
-            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(ctx, damage, None)),
+            Some(ReadAnswer::Damaged(damage)) => {
+                let entries = self.lanes.iter().find(|(lane, _)| *lane == damage.stream.lane);
+                let selection = entries.map_or(Selection::All, |(_, it)| it.clone());
+                ctx.cancel_all();
+                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
+            }
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
             Some(
                 ReadAnswer::Forbidden
