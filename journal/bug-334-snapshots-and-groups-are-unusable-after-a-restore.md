@@ -1,6 +1,6 @@
 # BUG-334: snapshots and groups were often unusable after a restore
 
-2027-01-02. Severity: critical. Status: fixed.
+2027-01-02. Severity: critical. Status: fixed, but for three cases.
 
 **How it showed.** With default settings and a snapshot every second, state machines could not start after 10 of 28 restores, and groups after 9. If the log was trimmed behind the snapshot, that state was gone. In the audit's scenario `restores`, all five restores under load left snapshots unusable.
 
@@ -26,6 +26,9 @@ With a bucket that is down, a trim frees no disk. Retention still does. An opera
 
 **What is left.**
 
-- The SDK of 0.3.0 does not name its places, so it is refused as before. So are the places that a restore *by* 0.3.0 has voided.
-- A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point.
-- A bucket that is being filled again from the disks gets their tombstones. Until it has caught up, a restore from it can lack entries that only a later snapshot has, as from a bucket of 0.3.0. `restore` names those shards.
+- The SDK of 0.3.0 does not name its places, so it is refused as before (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`). So are the places that a restore *by* 0.3.0 has voided.
+- A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`). Nothing in the backup tells such an anchor from a rehearsal's.
+- A bucket that is being filled again from the disks gets their tombstones. Until it has caught up, a restore from it can lack entries that only a later snapshot has, as from a bucket of 0.3.0. `restore` names those shards (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
+
+**Review.** An independent review found no new fault. In 40 seeds, readers in two regions took bookmarks and contexts while uploads lagged, through two restores. Of 1,440 uses of a bookmark, 511 were taken, and none of those hid a lost entry, or skipped or repeated one. Three of the seeds are now a test.
+Sixty seeds of restores passed with state machines that save by themselves, and so finish each other's trims. A trim that waited for a bucket that was down freed the disks once it was back, after a restart too. Restores past an accepted loss were only read.

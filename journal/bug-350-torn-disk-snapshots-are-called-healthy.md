@@ -23,3 +23,7 @@ Version 5 has a new field in the hard state, a promise and a placement. A cluste
 - *16 random bits* (`open_bug_two_children_of_one_controller_epoch_never_share_a_number`). A region on old disks knows nothing of the other history, so only chance or a clock can make their numbers differ. A generation has 36 bits for that and for the count of controllers, and records of 0.3.0 fix that layout.
   Taking the count from the clock would part histories that began an hour apart or more. But it puts every generation above 2^53, where metrics and JSON readers round it, and a wrong clock would spend the count for good. Taking random bits from the count would leave a region a few thousand cold starts.
   So neither was built. It needs a wider generation, in a new format of records.
+
+**Review.** An independent review could not make a whole lane wait: not in 240 power cuts under load, in regions of one to seven nodes, nor with power cuts around an overrule. The lab's `restore_region` passed six runs of six.
+It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md), [BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) and [BUG-652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
+It built nothing for the 16 bits. A new controller could begin its count of generations at random, which needs no new format. But clients and admissions compare only the controller epoch, so that would tell just some of those who must know.

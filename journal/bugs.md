@@ -839,3 +839,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-641, medium** (open). [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
 - **BUG-642, low**. [After a restore, an accepted loss seemed to end later than it did](bug-642-a-restored-loss-seemed-to-end-late.md).
 - **BUG-610, low**. [A reader of lost records was sometimes not told where to go on](bug-610-a-damaged-read-named-no-stamp.md).
+- **BUG-650, critical.** [A lane whose nodes alone went back to old snapshots went on](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md).
+- **BUG-651, high.** [A client checked only one lane of an atomic append](bug-651-a-client-checked-one-lane-of-an-atomic-append.md).
+- **BUG-652, high.** [A torn lane that waited kept its region from stopping](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).

@@ -6,7 +6,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Losses and wrong answers
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
-- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits.
+- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits. A repeated atomic append may be anchored in only one of its lanes ([BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md), from reading).
+- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: a bucket that is being filled again gets tombstones from beyond its cut (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`). Under rival counts, `shard_for` lacks other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`), and `tag_on` is not checked (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
@@ -17,6 +18,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md), in part: after a panic in a client, a request for nodes' reports waits out its timeout, and a panic in a group member's background task goes unnoticed. It has no test, and nothing is known to cause such a panic.
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md): once a very fast head's records are dropped, reads from a time fail on its lane until the true time has passed its clock.
 - [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
+- BUG-334, in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.

@@ -79,6 +79,7 @@ fn answer(history: &History, request: Request) -> Option<Response> {
         Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             timing: None,
+            parts: Vec::new(),
             lane,
             id,
             receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))),

@@ -65,6 +65,7 @@ impl Script {
     fn answer(&mut self, append: &Append, receipt: Receipt) {
         self.hear(Response::Receipt {
             timing: None,
+            parts: Vec::new(),
             lane: append.lane,
             id: append.id,
             receipt,

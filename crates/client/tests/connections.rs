@@ -55,6 +55,7 @@ impl Peer {
         let stamp = Stamp::new(Epoch(1), 1 + (append.id.serial << 16), Lane(0), Origin(0));
         self.say(Response::Receipt {
             timing: None,
+            parts: Vec::new(),
             lane: append.lane,
             id: append.id,
             receipt: Receipt::Stamped(stamp),

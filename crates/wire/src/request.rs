@@ -134,6 +134,9 @@ pub enum Response {
         position: Position,
         /// If the head is batching, when it takes batches.
         timing: Option<BatchTiming>,
+        /// For an atomic append: a record with which each other lane had its part. An answer to a retry may lack them.
+        #[wire(since = 5)]
+        parts: Vec<Anchor>,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
     /// Send again what is outstanding on the lane, after new routes or a short wait.

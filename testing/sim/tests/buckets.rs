@@ -7,7 +7,7 @@ use sennit::{Start, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
 use sennit_storage::Bucket;
-use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Stream};
+use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Shard, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -222,6 +222,35 @@ fn trim_to_the_end(world: &mut World, shard: u32) {
     world.outwait(|world| world.unfinished_operation());
 }
 
+/// O13 puts the compaction off, and a restart meanwhile does not lose it.
+#[test]
+fn a_trim_that_waited_for_the_bucket_frees_the_disks_once_that_is_back() {
+    for restarts in [false, true] {
+        let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
+        (shape.storage.compact_after, shape.storage.local_bytes) = (Some(Duration::from_millis(200)), None);
+        shape.storage.segment_bytes = 256 << 10;
+        let mut world = World::healthy(shape);
+        world.set_bucket_fault(EAST, BucketFault::DOWN);
+        let (session, nodes) = (world.new_session(EAST), world.nodes_of(EAST));
+        for _ in 0..200 {
+            let append = world.append_sized(session, &[1], 20_000);
+            world.await_append(append).unwrap();
+        }
+        trim_to_the_end(&mut world, 1);
+        world.run_for(Duration::from_secs(10));
+        let used = |world: &World| nodes.iter().map(|node| world.disk(*node).used_bytes()).max().unwrap();
+        let before = used(&world);
+        assert!(before > 2_000_000, "{before}");
+        for node in nodes.iter().filter(|_| restarts) {
+            world.crash(*node);
+            world.start(*node);
+        }
+        world.run_for(Duration::from_secs(10));
+        world.set_bucket_fault(EAST, BucketFault::default());
+        world.outwait(|world| (used(world) > before / 2).then(|| format!("{restarts}: {}", used(world))));
+    }
+}
+
 /// Shard 1 is a state machine's log, and shard 0, on another lane, has its snapshots.
 #[test]
 fn a_restore_leaves_out_a_trim_whose_snapshot_was_not_uploaded() {
@@ -250,8 +279,8 @@ fn a_restore_leaves_out_a_trim_whose_snapshot_was_not_uploaded() {
     }
 }
 
-#[test]
-fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
+/// Returns the world after its restore, the entry that was not trimmed, and the shards that the restore named.
+fn restore_a_replaced_object() -> (World, AppendId, Vec<Shard>) {
     let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
     (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(200)), 0);
     shape.storage.local_bytes = None;
@@ -283,8 +312,21 @@ fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
 
     let restored = world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
     await_uploads(&mut world);
+    (world, kept, Vec::from_iter(restored.overtaken))
+}
+
+#[test]
+fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
+    let (mut world, kept, overtaken) = restore_a_replaced_object();
     assert_eq!(read_what_is_left(&mut world, 1).0, [kept]);
-    assert_eq!(Vec::from_iter(restored.overtaken), [1.into()]);
+    assert_eq!(overtaken, [1.into()]);
+}
+
+#[test]
+#[ignore = "open bug: BUG-334"]
+fn open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took() {
+    let (mut world, ..) = restore_a_replaced_object();
+    assert_eq!(read_what_is_left(&mut world, 1).0.len(), 2, "the restore has neither the entry nor its trim");
 }
 
 #[test]

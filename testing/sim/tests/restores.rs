@@ -1,5 +1,6 @@
 //! Snapshots, groups and bookmarks across a restore from the bucket (O12, O13 and S4).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sennit::{
@@ -7,8 +8,8 @@ use sennit::{
     StateOptions, Topic, Until,
 };
 use sennit_protocol::messages::{ArchiveMessage, Message};
-use sennit_sim::{Restores, Shape};
-use sennit_wire::{AdminCommand, Lane, Origin};
+use sennit_sim::{Death, Fate, Restores, Shape};
+use sennit_wire::{AdminCommand, Lane, Origin, Request};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -106,6 +107,123 @@ fn a_region_that_joins_after_a_restore_takes_the_places_from_before_it() {
     }
     it.await_health();
     judge_places(&mut it, &places);
+}
+
+/// The bucket knows nothing of the controller that the place's anchor names, which might be a rehearsal's.
+#[test]
+#[ignore = "open bug: BUG-334"]
+fn open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut() {
+    let mut it = start(1);
+    it.run_in(EAST, async |session| session.append(1, "kept").await.unwrap());
+    it.world.run_for(3 * SECOND);
+    it.world.drop_messages(|it| matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Upload(_)))));
+    it.world.nodes_of(EAST).into_iter().for_each(|node| it.world.kill(node, Death::PowerLoss));
+    it.world.nodes_of(EAST).into_iter().for_each(|node| it.world.start(node));
+    let place = it.run_in(EAST, async |session| {
+        session.append(1, "cut off").await.unwrap();
+        let mut reader = session.read([1], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        reader.bookmark()
+    });
+    it.restore(EAST);
+    let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(place)).await.map(|it| it.0));
+    assert_eq!(left, Ok(0));
+}
+
+/// Its `Verify` names no place.
+#[test]
+#[ignore = "open bug: BUG-334"]
+fn open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut() {
+    let mut it = start(1);
+    let [inside, ..] = restore_under_places(&mut it);
+    it.world.filter(|it| match it.request() {
+        Some(Request::Verify { .. }) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let process = it.world.new_process(EAST);
+    let session = process.client().session();
+    let left = it
+        .world
+        .spawn(&process, async move { read_on(&session, 1, Start::Bookmark(inside)).await.map(|it| it.0) });
+    it.world.outwait(|world| {
+        for mut envelope in world.take_held() {
+            if let sennit_sim::Message::Request(_, Request::Verify { place, .. }) = &mut envelope.message {
+                *place = None;
+            }
+            world.deliver(envelope);
+        }
+        (!left.is_ready()).then(|| "the read has not ended".into())
+    });
+    assert_eq!(left.take(), Some(Ok(1)));
+}
+
+/// Readers take places all the time, and uploads lag. Each place is then refused, or goes on with exactly what it lacks.
+#[test]
+fn no_place_that_is_taken_after_restores_hides_a_lost_entry_or_skips_one() {
+    let (mut taken, mut refused) = (0, 0);
+    for seed in 0..3 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut shape = Shape::of(&[3, 3], 3, 3);
+        shape.tuning.upload_after = SECOND / 2;
+        let (mut it, mut places) = (Restores::new(shape, 2, seed), Vec::new());
+        for _ in 0..2 {
+            it.run_in(EAST, async |session| session.append(0, "first").await.unwrap());
+            it.world.run_for(3 * SECOND);
+            for step in 0..12 {
+                if step == 4 {
+                    it.hold_uploads(Lane(random.u16(..4)));
+                }
+                let (region, shard, count) = (Origin(random.u8(..2)), random.u32(..2), random.usize(..20));
+                let (from_end, other) = (random.u8(..3) == 0, random.u32(..3));
+                places.push(it.run_in(region, async move |session| {
+                    let own = session.append(shard, "entry").await.unwrap();
+                    read_on(&session, other, Start::Beginning).await.unwrap();
+                    let start = if from_end { Start::Last(2) } else { Start::Beginning };
+                    let (mut reader, mut had) =
+                        (session.read([0, 1, 2], start, Until::End).await.unwrap(), Vec::new());
+                    while had.len() < count
+                        && let Some(entry) = reader.next().await
+                    {
+                        had.push(entry.unwrap().stamp);
+                    }
+                    (reader.bookmark(), had, from_end, session.context(), own)
+                }));
+                it.world.run_for(Duration::from_millis(random.u64(..300)));
+            }
+            it.restore(Origin(random.u8(..2)));
+            it.run_in(EAST, async |session| session.append(1, "new").await.unwrap());
+            it.world.run_for(SECOND);
+            for (place, had, from_end, context, own) in places.clone() {
+                let (all, rest, follows) = it.run_in(Origin(random.u8(..2)), async move |session| {
+                    let stamps = async |start| {
+                        let (mut reader, mut all) =
+                            (session.read([0, 1, 2], start, Until::End).await?, BTreeSet::new());
+                        while let Some(entry) = reader.next().await {
+                            all.insert(entry?.stamp);
+                        }
+                        Ok::<_, ReadError>(all)
+                    };
+                    (
+                        stamps(Start::Beginning).await.unwrap(),
+                        stamps(Start::Bookmark(place)).await,
+                        session.follow(&context).await,
+                    )
+                });
+                assert!(follows.is_err() || all.contains(&own), "seed {seed}: {own} is lost, yet followed");
+                let had = BTreeSet::from_iter(had);
+                match rest {
+                    Ok(rest) => {
+                        taken += 1;
+                        assert!(had.is_subset(&all) && had.is_disjoint(&rest), "seed {seed}");
+                        assert!(from_end || &had | &rest == all, "seed {seed}: an entry was skipped");
+                    }
+                    Err(ReadError::Bookmark(ContextError::OtherHistory { .. })) => refused += 1,
+                    Err(error) => panic!("seed {seed}: {error}"),
+                }
+            }
+        }
+    }
+    assert!(taken > 0 && refused > 0);
 }
 
 async fn counts(session: &Session) -> Topic {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_sim::{AppendId, SessionId, Shape, World};
+use sennit_sim::{AppendId, Death, SessionId, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
@@ -62,6 +62,110 @@ fn a_lane_whose_snapshots_are_older_than_the_others_waits_for_an_operator() {
     world.roll_back(&disks);
     world.run_for(10 * SECOND);
     assert!(world.status().healthy, "{}", world.status());
+}
+
+/// BUG-650. The other nodes run on, so no controller is formed.
+#[test]
+fn a_lane_whose_disks_alone_are_restored_waits_for_an_operator() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let mut snapshots = world.back_up_region(EAST);
+    snapshots.retain(|(node, _)| members.contains(node));
+    world.append_in_turn(session, 0, 1);
+    world.append_in_turn(session, 1, 1);
+    world.run_for(3 * SECOND / 2);
+    let controller_epoch = |world: &World| world.server(members[0]).unwrap().report().routes.version.0;
+    let before = controller_epoch(&world);
+    world.roll_back(&snapshots);
+    world.run_for(10 * SECOND);
+    assert_eq!(controller_epoch(&world), before, "the controller was formed again");
+    assert!(
+        world.status().to_string().contains("no replica has every committed record"),
+        "{}",
+        world.status()
+    );
+    overrule(&mut world);
+}
+
+#[test]
+fn a_torn_region_stops_for_another_that_is_ahead_though_one_snapshot_is_later() {
+    let mut world = World::healthy(Shape::of(&[4, 3], 4, 4));
+    world.run_for(30 * SECOND);
+    let (session, mut snapshots) = (world.new_session(EAST), world.back_up_region(EAST));
+    for shard in 0..4 {
+        world.append_in_turn(session, shard, 1);
+    }
+    world.run_for(2 * SECOND);
+    snapshots[3] = world.back_up_region(EAST).remove(3);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(SECOND);
+    world.roll_back(&snapshots);
+    world.run_for(10 * SECOND);
+    assert!(has_stopped(&world), "{}", world.status());
+}
+
+/// Whatever the nodes have heard of the lost records, a power cut at any moment of the overrule needs no second one.
+#[test]
+fn an_overrule_outlasts_a_power_cut() {
+    for after_ms in [0, 200, 1000, 3000, 6000] {
+        let (mut world, ..) = tear(3 * SECOND / 2);
+        world.order(EAST, AdminCommand::Overrule(Lane(0)));
+        world.run_for(Duration::from_millis(200 + after_ms));
+        for _ in 0..2 {
+            world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+            world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+            world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+        }
+    }
+}
+
+/// BUG-652. The other lanes have lost nothing, so they alone would go on taking appends.
+#[test]
+fn a_region_stops_for_another_that_has_what_its_one_torn_lane_has_lost() {
+    let mut world = World::healthy(Shape::of(&[9, 3], 3, 3));
+    world.run_for(30 * SECOND);
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let earlier = world.back_up_region(EAST);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(2 * SECOND);
+    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
+    let snapshots =
+        snapshots.map(|(earlier, later)| if members.contains(&earlier.0) { earlier } else { later });
+    world.roll_back(&Vec::from_iter(snapshots));
+    world.run_for(10 * SECOND);
+    let session = world.new_session(EAST);
+    let next = world.append(session, &[1]);
+    assert!(world.await_append(next).is_err() && has_stopped(&world), "{}", world.status());
+}
+
+fn has_stopped(world: &World) -> bool {
+    let mut reports = world.nodes_of(EAST).into_iter().map(|node| world.server(node).unwrap().report());
+    reports.all(|it| !it.controller.regions_ahead.is_empty())
+}
+
+/// BUG-651.
+#[test]
+fn a_client_is_told_if_half_of_its_atomic_append_is_lost() {
+    for lost in [0, 1] {
+        let mut world = World::healthy(Shape::of(&[9], 3, 3));
+        world.run_for(30 * SECOND);
+        let session = world.new_session(EAST);
+        let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(lost)));
+        let transfer = world.append(session, &[0, 1]);
+        world.await_append(transfer).unwrap();
+        let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
+        let snapshots =
+            snapshots.map(|(earlier, later)| if members.contains(&earlier.0) { earlier } else { later });
+        world.roll_back(&Vec::from_iter(snapshots));
+        world.run_for(10 * SECOND);
+        let next = world.append(session, &[2]);
+        let is_told = world.await_append(next).is_err();
+        assert!(
+            is_told || world.replay(EAST, &[lost.into()]).contains(&transfer),
+            "lane {lost} lost its half"
+        );
+    }
 }
 
 /// Nodes hear of each other's commits twice a second, and save that as often.

@@ -144,6 +144,7 @@ fn responses(samples: &mut Samples) {
         position: Position { generation: Generation(3), index: 4 },
         timing: matches!(receipt, Receipt::Stamped(_))
             .then_some(sennit_wire::BatchTiming { waited_us: 1200, length_us: 4000 }),
+        parts: Vec::new(),
     };
     samples.frames("receipt", [Receipt::Stamped(stamp(1)), Receipt::TooOld].map(receipt));
     use Refusal::*;

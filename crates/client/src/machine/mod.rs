@@ -32,7 +32,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, RegionUuid, Request, Response, Routes,
+    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Receipt, RegionUuid, Request, Response, Routes,
     ShardRanges, Stamp, Time,
 };
 
@@ -112,13 +112,16 @@ impl ClientCore {
             Response::Pong { clock, region_uuid } => self.handle_pong(now, from, clock, region_uuid),
             _ if view.reach(from) == Reach::Recreated => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
-            Response::Receipt { lane, id, receipt, position, timing } => {
+            Response::Receipt { lane, id, receipt, position, timing, parts } => {
                 if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero())
                     && let Some(sent) = self.appends.sent_at(lane, id)
                 {
                     view.cadences.entry(from).or_default().record(now, sent, timing);
                 }
-                self.appends.complete(now, Anchor { lane, position }, id, receipt, view)
+                self.appends.complete(now, Anchor { lane, position }, id, receipt, view);
+                if let Receipt::Stamped(stamp) = receipt {
+                    parts.into_iter().for_each(|part| view.see_record(stamp, part));
+                }
             }
             Response::Verified { id, .. } | Response::End { id, .. } => {
                 self.calls.answer(id, response, view);

@@ -45,6 +45,7 @@ impl Authorization {
                     receipt: Receipt::Refused(Refusal::Forbidden),
                     position: Default::default(),
                     timing: None,
+                    parts: Vec::new(),
                 }),
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))

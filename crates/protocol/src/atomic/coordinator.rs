@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{Anchor, Body, Lane, Layout, Position, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
 use super::guards::{TagQueue, Verdict, Waiter};
@@ -37,6 +37,8 @@ pub(crate) struct Coordinator {
     attempts_by_stamp: FxHashMap<Stamp, Attempt>,
     /// When each lane last answered.
     heard: FxHashMap<Lane, Time>,
+    /// How far each lane had committed by then.
+    positions: FxHashMap<Lane, Position>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Backoff>,
 }
@@ -173,6 +175,12 @@ impl Coordinator {
     pub fn record_answer(&mut self, now: Time, lane: Lane) -> bool {
         self.heard.insert(lane, now);
         self.suspects.remove(&lane).is_some()
+    }
+
+    /// To be called before the steps that came with it.
+    pub fn record_position(&mut self, lane: Lane, position: Position) {
+        let known = self.positions.entry(lane).or_default();
+        *known = position.max(*known);
     }
 
     pub fn handle(
@@ -393,9 +401,13 @@ impl Coordinator {
         let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
         unfinished.get_mut().awaited.retain(|lane| *lane != from);
         if unfinished.get().awaited.is_empty() {
-            let Unfinished { decision: Decision { entry, .. }, logged, reply_tos, .. } =
+            let Unfinished { decision: Decision { entry, reservations }, logged, reply_tos, .. } =
                 &*unfinished.remove();
-            reply_tos.iter().for_each(|reply_to| reply_to.respond(ctx, Receipt::Stamped(entry.stamp)));
+            let part = |&(lane, _): &(Lane, _)| Some(Anchor { lane, position: *self.positions.get(&lane)? });
+            for reply_to in reply_tos {
+                let parts = reservations.iter().filter_map(part).collect();
+                reply_to.respond_with_parts(ctx, Receipt::Stamped(entry.stamp), parts);
+            }
             self.bytes -= entry.data.len();
             let decided = self.attempts_by_stamp.remove(&entry.stamp);
             assert_eq!(decided, Some(attempt), "A5: the decision that is finished at {}", entry.stamp);

@@ -38,7 +38,7 @@ use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::messages::{ControlMessage, Promise};
 use crate::state::{
-    Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, ReplicaSet, Timeline,
+    Ancestry, ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Timeline,
 };
 use crate::timeouts::BOOTSTRAP_DELAY;
 
@@ -216,19 +216,9 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
-        // C10. To exclude or forget a member is to accept the loss of what only that one had.
         for (lane, position) in bootstrap.commits.into_iter().filter(|_| ctx.version() >= 5) {
-            if let Some(placement) = map.lanes.get_mut(usize::from(lane.0))
-                && placement
-                    .earlier
-                    .iter()
-                    .chain([&placement.replica_set])
-                    .flat_map(ReplicaSet::nodes)
-                    .all(|node| promised_by.contains(&node))
-                && position.generation <= placement.generation()
-                && ancestry.may_include(ControllerEpoch::of(position.generation))
-            {
-                placement.committed = placement.committed.max(position);
+            if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
+                placement.require(position, &ancestry, |node| promised_by.contains(&node));
             }
         }
         map.ancestry = ancestry;

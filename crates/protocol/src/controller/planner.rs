@@ -124,6 +124,11 @@ impl Planner {
             if let Some(members) =
                 self.repair(&mut view, &mut map, lane, &placement, is_overruled || is_inherited)
             {
+                // C10: the members may all have come back on old disks, while the other nodes ran on.
+                if let Some(heard) = ctx.commits.get(&lane).filter(|_| ctx.version() >= 5) {
+                    let is_expected = |node| !map.is_forgotten(node) && !map.excluded.contains_key(&node);
+                    placement.require(*heard, &map.ancestry, is_expected);
+                }
                 placement.reconfigure(map.version.controller_epoch, members);
             }
             map.lanes[usize::from(lane.0)] = placement;

@@ -408,6 +408,7 @@ impl ClockUpdate {
         let known = recent.len().saturating_sub(mine.saturating_sub(count) as usize);
         Self {
             clock: ctx.tip(log.lane).clock,
+            position: ctx.tip(log.lane).position,
             count: *mine,
             latest: recent.range(known..).copied().collect(),
         }

@@ -1,8 +1,8 @@
 //! An append that a head has received and has yet to answer, and how its outcome is logged.
 
 use sennit_wire::{
-    Append, AppendId, BatchTiming, Body, Lane, Position, Principal, Receipt, Refusal, Response, Stamp,
-    Tagging, Time,
+    Anchor, Append, AppendId, BatchTiming, Body, Lane, Position, Principal, Receipt, Refusal, Response,
+    Stamp, Tagging, Time,
 };
 
 use super::record_builder::{OnCommit, RecordBuilder};
@@ -112,15 +112,19 @@ impl ReplyTo {
         let position = Position::default();
         OnCommit::Respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing },
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts: Vec::new() },
         )
     }
 
     pub fn respond(self, ctx: &mut NodeContext, receipt: Receipt) {
+        self.respond_with_parts(ctx, receipt, Vec::new());
+    }
+
+    pub fn respond_with_parts(self, ctx: &mut NodeContext, receipt: Receipt, parts: Vec<Anchor>) {
         let position = ctx.tip(self.lane).position;
         ctx.respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing: None },
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing: None, parts },
         );
     }
 }

@@ -1,6 +1,8 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
-use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, TopicId, TopicRetention, Wire};
+use sennit_wire::{
+    Epoch, EpochVector, Generation, Lane, Origin, Position, Stamp, TopicId, TopicRetention, Wire,
+};
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
@@ -49,6 +51,9 @@ pub(crate) struct ClockUpdate {
     pub clock: Stamp,
     pub count: u64,
     pub latest: Vec<Admission>,
+    /// The newest committed record.
+    #[wire(since = 5)]
+    pub position: Position,
 }
 
 impl ClockUpdate {

@@ -31,14 +31,16 @@ pub(super) struct Recovery {
     asked: Time,
     /// When it last asked for a better log.
     fetched: Option<Time>,
+    /// The furthest of the earlier generations' records that a living region is known to hold.
+    abroad: Position,
 }
 
 impl Recovery {
     pub fn begin(ctx: &mut NodeContext, log: &Log, placement: Placement) -> Self {
         assert_eq!(placement.head(), ctx.me, "R2: lane {}: the process that recovers it", log.lane);
         let now = ctx.now;
-        let (answers, joined) = Default::default();
-        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetched: None };
+        let (answers, joined, abroad) = Default::default();
+        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetched: None, abroad };
         recovery.send_seals(ctx, log);
         recovery
     }
@@ -86,6 +88,9 @@ impl Recovery {
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Head> {
         let mine = log.status(ctx);
         self.handle_status(ctx.now, ctx.me.node, mine.clone());
+        let copies = ctx.remote_copies.of_lane(log.lane).filter(|(it, _)| !ctx.map.retired.contains(it));
+        let ends = copies.map(|(_, end)| end).filter(|end| end.generation < self.generation());
+        self.abroad = ends.max().unwrap_or_default();
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && ctx.now - self.began >= OVERRULE_DELAY;
         if self.is_complete(&ctx.map, mine.last) || (overruled && mine.last == best) {
@@ -122,7 +127,8 @@ impl Recovery {
     /// Whether a log that ends at `last` is sure to have every committed record.
     fn is_complete(&self, map: &ClusterMap, last: Position) -> bool {
         last.generation >= self.placement.active
-            && last >= self.placement.committed
+            // C10. But if another region is ahead, the lane opens, since that stops the whole region at once (C7).
+            && (last >= self.placement.committed || last < self.abroad)
             && self.in_doubt(last).all(|replica_set| self.is_accounted_for(map, replica_set, last))
     }
 

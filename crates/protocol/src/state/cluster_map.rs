@@ -78,7 +78,7 @@ pub(crate) struct Placement {
     pub earlier: Vec<ReplicaSet>,
     /// An operator has let the lane go on from the best log that can be found.
     pub overruled: bool,
-    /// A record that some node knew to be committed when a controller was last formed. The head must have it (C10).
+    /// A record that some node knew to be committed when the lane last moved, or a controller was formed. The head must have it (C10).
     #[wire(since = 5)]
     pub committed: Position,
 }
@@ -114,6 +114,17 @@ impl Placement {
             replica_set.generation == self.active || !replica_set.has_same_members(&replaced)
         });
         self.earlier.push(replaced);
+    }
+
+    /// C10: no head may open the lane without this record, which some node has heard to be committed. But to go on
+    /// without a member is to accept the loss of what only that one had.
+    pub fn require(&mut self, heard: Position, ancestry: &Ancestry, is_expected: impl Fn(NodeId) -> bool) {
+        if self.earlier.iter().chain([&self.replica_set]).flat_map(ReplicaSet::nodes).all(is_expected)
+            && heard.generation <= self.generation()
+            && ancestry.may_include(ControllerEpoch::of(heard.generation))
+        {
+            self.committed = self.committed.max(heard);
+        }
     }
 
     /// Notes that a generation has committed a record, which accounts for all before it.
