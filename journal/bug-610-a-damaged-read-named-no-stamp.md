@@ -10,4 +10,5 @@
 
 **The test.** `every_reader_of_an_accepted_loss_is_told_where_to_go_on`, which failed before the fix.
 
-**What is left.** A search for a start by time or by count that meets the loss still names no stamp. Nor does a reader that meets a second loss while it searches. Neither has a test.
+**What is left.** A search for a start by time that meets the loss still names no stamp (`open_bug_a_search_for_a_start_that_meets_an_accepted_loss_says_where_to_go_on`).
+Nor does a reader that meets a second loss while it searches, which has no test.
