@@ -68,3 +68,6 @@ An independent review found two faults of the fix, both now mended: [repeated pa
 It found no wrong answer. Three real nodes with `remembered = 256` were taken from 0.3.0 to this version, with a step back, then finalized, through 12 kills and 3 wipes.
 Of 99,137 atomic appends none was lost or doubled, and all 96,351 answers of `was_committed` were right. With 80,000 writers, no lane was taken from a node, and the longest wait was 0.36 s.
 Of 337 more seeds with tiny pages and parts, one failed, because [a long catch-up never ends](bug-522-a-long-catch-up-never-ends.md). That is now fixed.
+
+**A second review.** An independent review ran 268 seeds on a one-off build with pages of one row, and with nearly every `CommitInfo` and `TrimScanned` in parts. None failed.
+It saw mutants 781 and 380 caught. On real processes, the region was not stalled by full tables of writers, by 300 named writers on every lane, or by 7,600 on one.

@@ -29,3 +29,6 @@ Version 5 adds the regions that a node reaches to its heartbeat, and the nodes t
 (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`).
 
 **Review.** An independent review reran the case on real processes, where it no longer shows, and compared the simulator's new excuse with the old: it excuses a subset of the same cuts.
+
+**A second review.** An independent review split and healed regions one node at a time (`an_ordinary_split_and_heal_moves_no_lane`). No lane moved with three nodes, or with six that were 0.2 s apart.
+With six that were 1.5 s apart, lanes changed members 28 times. None was ever short of one, and appends were no slower.

@@ -17,3 +17,6 @@
 `retain_bytes`, as SECURITY.md says.
 
 **Review.** An independent review saw the test fail under mutant 586. It tried nothing else.
+
+**A second review.** An independent review added `files_of_trims_survive_a_power_cut_at_any_moment`, which begins at version 4 and cuts the power at each change to the disk. It passed, and mutant 783 is caught.
+In 268 seeds of a one-off build that wrote most files of trims as changes, each such file gave back exactly its trims.

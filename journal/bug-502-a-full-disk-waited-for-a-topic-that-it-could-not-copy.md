@@ -14,3 +14,6 @@ An unknown topic has no entries here. The first fix only compared the two lists.
 **The cost.** Version 5 adds the messages `RetentionsQuery` and `Retentions`, of up to 200 KB. A change of retention can take effect in another region before the entries that preceded it arrive there.
 
 **What is left.** A region's first retention takes nothing while another region is cut off and not retired. Version 4 cannot ask ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
+
+**Review.** An independent review had a mistaken, shorter retention arrive ahead of the entries, and its correction long after them. Nothing was deleted, since those entries need a later check
+(`a_shorter_retention_that_arrives_ahead_of_the_entries_takes_none_once_it_is_corrected`).

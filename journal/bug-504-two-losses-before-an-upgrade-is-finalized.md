@@ -22,3 +22,6 @@ Four more show that entries still expire, in idle regions and in busy ones, and 
 - Topics that already have the age keep their entries for up to one age more.
 
 **What is left.** An epoch lane whose head still runs 0.3.0 has both bugs. Horizons that are delayed inside a region for over 2 s can still take entries that had expired before a change ([BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md)).
+
+**Review.** An independent review rolled two regions of real 0.3.0 nodes forward, back and forward again, and then finalized. Entries expired on time at each stage, and a `forever` topic lost none.
+An upgraded region also kept the expired entries of a topic that a region of 0.3.0 had made `forever` while they were apart.

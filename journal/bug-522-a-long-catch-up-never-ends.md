@@ -18,3 +18,5 @@ A member that takes over a second for each MiB still gives way after 8 s, if the
 
 **What is left.** To send the state before the node becomes a member would remove that wait, but needs a way to send only what has changed since. If every link of a region with spare nodes is under 1 MiB/s,
 the nodes may still take turns without finishing. It was not run on a real thin link.
+
+**Review.** An independent review broke it: a member that kept asking for a part, and never got it, was waited for for ever. That is [BUG-660](bug-660-a-member-that-got-no-part-held-its-lanes.md), now fixed.

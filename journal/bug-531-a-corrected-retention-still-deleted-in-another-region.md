@@ -15,3 +15,5 @@
 **Review.** An independent review went through unread changes in a third region, concurrent changes, unknown topics and a deposed head's answer, by reading, and found no loss. The first fix waited for the log after two unread changes, which
 left a full disk with no way out by retention. A test showed that, and the review replaced the comparison with the merge ([BUG-502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md)).
 The test used to prove its fault by east's reporting the mistaken retention, which east no longer does. It now looks at how much of west's log east has copied, and mutant 731 still fails it.
+
+**A second review.** The test's set-up now checks how much of west's log east has copied, since east no longer takes the mistaken retention. An independent review found that as strict: the outcome's checks are the same.

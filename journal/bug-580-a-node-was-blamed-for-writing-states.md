@@ -14,3 +14,5 @@ A node that rejoined was dropped as it wrote what it had just been sent. By its 
 **The cost.** A disk that hangs in such a write is found later: after 9 s with 288 MB of states. Heartbeats have one more field at version 5.
 
 **What is left.** Appends still wait for the write ([BUG-361](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left)). A disk of under 32 MiB/s is still taken for slow.
+
+**Review.** An independent review read the fix, and found the excuse bounded by the bytes that are written. It reran the tests, and tried nothing else.

@@ -12,3 +12,5 @@ The fourth deleted the topic's entries.
 **The test.** `a_regions_first_trim_does_not_count_one_that_is_still_catching_up` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 790.
 
 **The cost.** The epoch lane, which is small, is first trimmed only once every region has admitted this one's topics. No format changed.
+
+**Review.** An independent review read the fix and reran its test. It tried nothing else.

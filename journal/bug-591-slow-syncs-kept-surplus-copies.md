@@ -13,3 +13,6 @@
 **The cost.** A holder keeps a few dozen bytes for each node and stream that it has vouched for, and may answer a request twice. No format changed.
 
 **What is left.** If every job of a disk takes a second, even measuring its free space, nothing is read back, and so surplus copies still stay.
+
+**Review.** An independent review read the fix for what a power cut could undo. A repeat still names only records that are durable and were lately read back, and an undone release is logged before its records.
+It wrote no test of its own. 268 seeds, with 145 power cuts and 3,376 releases, lost nothing.

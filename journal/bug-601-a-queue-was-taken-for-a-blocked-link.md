@@ -13,3 +13,6 @@ Date: 2027-01-02. Severity: medium (late). Status: fixed. It came with the secon
 **The cost.** With a backlog of 50 records or more, as on any busy stream, entries go round a link that carries no bulk after about 12 s, and not 4. That is worked out. The tests of BUG-391 have a light load, and still take 4.2 s at most.
 
 **What is left.** A queue of over 10 s, as on a link under 400 KB/s, is still taken for a blocked link.
+
+**Review.** An independent review measured the cost, in `a_busy_streams_entries_go_round_a_node_whose_links_carry_no_bulk`. A busy stream is 3.8 s late if the fault finds it caught up.
+If the fault comes with the heal of a split, it is about 12 s late, besides the split itself.

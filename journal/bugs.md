@@ -842,3 +842,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-650, critical.** [A lane whose nodes alone went back to old snapshots went on](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md).
 - **BUG-651, high.** [A client checked only one lane of an atomic append](bug-651-a-client-checked-one-lane-of-an-atomic-append.md).
 - **BUG-652, high.** [A torn lane that waited kept its region from stopping](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
+- **BUG-660, high**. [A new member that never got a large state held its lanes for ever](bug-660-a-member-that-got-no-part-held-its-lanes.md).

@@ -30,7 +30,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
-- BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
+- BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - [BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md): a catch-up crawls on a link that delays records by 2 s (`open_bug_a_delay_of_two_seconds_does_not_shrink_the_window`).
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).

@@ -178,3 +178,51 @@ fn open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() 
     let lag = longest_lag(&mut world);
     assert!(lag < ms(5000), "{lag:?} behind\n{}", world.status());
 }
+
+/// Each node's links go and come back at its own moment. Lanes move only if all their members are over a second late.
+#[test]
+fn an_ordinary_split_and_heal_moves_no_lane() {
+    for (size, stagger_ms) in [(3, 2000), (6, 0), (6, 200), (6, 1500)] {
+        let mut world = World::healthy(Shape::of(&[size, size], 4, 4));
+        world.allow_unfired_faults();
+        world.run_for(ms(20_000));
+        let placed = |world: &World| {
+            Vec::from_iter(
+                [EAST, CENTRAL]
+                    .map(|region| (0..5).map(move |lane| world.replicas(region, Lane(lane))))
+                    .into_iter()
+                    .flatten(),
+            )
+        };
+        let (before, session) = (placed(&world), world.new_session(CENTRAL));
+        let nodes = world.nodes_of(CENTRAL);
+        let (mut moves, mut last, mut fewest, mut slowest) = (0, before.clone(), 9, ms(0));
+        for healed in (0..nodes.len()).rev().chain(1..=nodes.len()) {
+            world.mend_all();
+            for node in &nodes[healed..] {
+                cut_from_abroad(&mut world, *node);
+                world
+                    .nodes_of(EAST)
+                    .into_iter()
+                    .for_each(|it| world.cut(Party::Node(it), Party::Node(*node)));
+            }
+            let end =
+                world.now() + ms(if healed == 0 || healed == nodes.len() { 10_000 } else { stagger_ms });
+            while world.now() < end {
+                let began = world.now();
+                (0..4).for_each(|shard| _ = world.append_in_turn(session, shard, 1));
+                slowest = slowest.max(world.now() - began);
+                world.run_for(ms(50));
+                let now = placed(&world);
+                moves += now.iter().zip(&last).filter(|(a, b)| a != b).count();
+                fewest = now.iter().map(Vec::len).fold(fewest, usize::min);
+                last = now;
+            }
+        }
+        let case =
+            format!("{size} nodes, {stagger_ms} ms: {moves} moves, fewest {fewest}, slowest {slowest:?}");
+        assert!(moves == 0 || (size, stagger_ms) == (6, 1500), "{case}");
+        assert!(fewest == 3 && slowest < ms(1000), "{case}");
+        world.await_health();
+    }
+}

@@ -311,6 +311,39 @@ fn entries_go_round_any_one_node_whose_links_carry_no_bulk() {
     }
 }
 
+/// BUG-601. After a split there is a backlog, for which the gateway waits longer. It must still go round, and stay round.
+#[test]
+fn a_busy_streams_entries_go_round_a_node_whose_links_carry_no_bulk() {
+    for (sizes, is_split) in [(&[3, 3][..], false), (&[3, 3], true), (&[3, 3, 3], true)] {
+        let mut world = World::healthy(Shape::of(sizes, 1, 1));
+        let node = world.replicas(CENTRAL, Lane(0))[1];
+        let abroad = world.all_nodes().filter(|it| world.region_of(*it) != CENTRAL);
+        let (node, abroad) = (Party::Node(node), Vec::from_iter(abroad.map(Party::Node)));
+        let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+        let mut longest = Duration::ZERO;
+        if is_split {
+            world.isolate(CENTRAL);
+        }
+        for turn in 0..3000 {
+            if turn == 100 {
+                world.mend_all();
+                let abroad = abroad.clone();
+                world.drop_messages(move |it| {
+                    matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk)
+                        && (it.from == node && abroad.contains(&it.to)
+                            || it.to == node && abroad.contains(&it.from))
+                });
+            }
+            tail.sent.insert(world.append(session, &[0]), world.now());
+            world.run_for(ms(15));
+            longest = longest.max(tail.lag(&world));
+        }
+        println!("{sizes:?}: {longest:?} behind");
+        // The split itself lasts 1.5 s.
+        assert!(longest < ms(if is_split { 15_000 } else { 5000 }), "{sizes:?}: {longest:?} behind");
+    }
+}
+
 /// One node's link carries 200 KB/s, and its peers' have no limit. Were it cut, they would take over.
 /// The load is even, so that the balancer does not happen to mend it.
 #[test]

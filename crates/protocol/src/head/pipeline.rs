@@ -458,6 +458,7 @@ impl Pipeline {
     fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
         !self.is_active(ctx)
             && log.parts.is_sending(node, self.generation)
+            && ctx.transfers.has_moved_state(node, ctx.now)
             && (ctx.now - ctx.transfers.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
                 || RangeMap::spare_nodes(ctx, self.lane).all(|spare| ctx.map.set_aside.contains(&spare)))
     }

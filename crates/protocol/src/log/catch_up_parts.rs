@@ -41,6 +41,8 @@ struct Outgoing {
     id: u64,
     generation: Generation,
     whole: Rope,
+    /// The furthest that the receiver has asked from.
+    furthest_offset: Option<u64>,
     asked: Time,
 }
 
@@ -93,7 +95,14 @@ impl CatchUpParts {
             return message;
         }
         let whole = message.to_versioned_rope(ctx.version());
-        let outgoing = Outgoing { subject, id: ctx.random.u64(..), generation, whole, asked: ctx.now };
+        let outgoing = Outgoing {
+            subject,
+            id: ctx.random.u64(..),
+            generation,
+            whole,
+            furthest_offset: None,
+            asked: ctx.now,
+        };
         let offer = outgoing.part(0, 0);
         self.outgoing.insert((to, subject), outgoing);
         offer
@@ -108,7 +117,14 @@ impl CatchUpParts {
     ) -> Option<ReplicationMessage> {
         let (_, outgoing) = self.outgoing.iter_mut().find(|((to, _), it)| *to == from && it.id == id)?;
         outgoing.asked = ctx.now;
-        ctx.transfers.record_state_part(ctx.now, from);
+        // A node whose link loses every part still asks for one, again and again.
+        if Some(offset) > outgoing.furthest_offset {
+            outgoing.furthest_offset = Some(offset);
+            match offset {
+                0 => ctx.transfers.record_progress(ctx.now, from),
+                _ => ctx.transfers.record_state_part(ctx.now, from),
+            }
+        }
         Some(outgoing.part(offset, CATCH_UP_PART_BYTES))
     }
 
@@ -153,8 +169,10 @@ impl CatchUpParts {
     }
 
     /// Whether a state is arriving, or just has.
-    pub fn is_receiving(&self) -> bool {
-        self.incoming.keys().any(|(_, subject)| *subject == Subject::CatchUp)
+    pub fn is_receiving(&self, ctx: &NodeContext) -> bool {
+        self.incoming.keys().any(|(from, subject)| {
+            *subject == Subject::CatchUp && ctx.transfers.has_moved_state(*from, ctx.now)
+        })
     }
 
     /// Forgets the transfers that have ended or stopped.

@@ -432,7 +432,8 @@ impl Replica {
 
     fn is_moving_state(&self, ctx: &NodeContext) -> bool {
         let mut members = ctx.map.placement(self.log.lane).into_iter().flat_map(Placement::nodes);
-        self.log.parts.is_receiving() || members.any(|node| self.log.parts.is_sending(node, self.generation))
+        self.log.parts.is_receiving(ctx)
+            || members.any(|node| self.log.parts.is_sending(node, self.generation))
     }
 
     /// Only a serving member compares. Another's log may be one that the lane went on without.

@@ -20,7 +20,9 @@ impl Server {
     pub(super) fn health(&self) -> NodeHealth {
         let ctx = &self.ctx;
         let known = self.replicas.iter().filter(|it| {
-            ctx.store.last(it.log().lane).index > 0 || it.as_head().is_some() || it.log().parts.is_receiving()
+            ctx.store.last(it.log().lane).index > 0
+                || it.as_head().is_some()
+                || it.log().parts.is_receiving(ctx)
         });
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving

@@ -33,6 +33,8 @@ struct Node {
     disk_bytes_per_s: u64,
     link_free_at: BTreeMap<NodeId, Time>,
     received_bytes: u64,
+    /// Its link carries small messages, and loses those that have a part of a state.
+    loses_bulk: bool,
 }
 
 struct FullRegion {
@@ -74,6 +76,7 @@ impl FullRegion {
             disk_bytes_per_s: 10_000 * MB,
             link_free_at: BTreeMap::new(),
             received_bytes: 0,
+            loses_bulk: false,
         };
         let mut region = Self {
             cluster: cluster(nodes, LANES),
@@ -154,7 +157,7 @@ impl FullRegion {
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
         let (from, is_data, bytes) =
             (NodeId(from as u16), message.channel() == Channel::Data, message.to_bytes());
-        if bytes.len() > self.max_message_bytes {
+        if bytes.len() > self.max_message_bytes || self.nodes[to].loses_bulk && bytes.len() > PART_BYTES {
             return;
         }
         let mut at = self.now;
@@ -214,6 +217,17 @@ impl FullRegion {
             }
             self.step();
         }
+    }
+
+    /// Runs for so long, and returns the longest time for which no append was answered.
+    fn longest_wait_in(&mut self, duration: Duration) -> Duration {
+        let (end, mut last, mut longest) = (self.now + duration, (self.receipts, self.now), Duration::ZERO);
+        while self.now < end {
+            self.run_for(50 * STEP);
+            last = if self.receipts > last.0 { (self.receipts, self.now) } else { last };
+            longest = longest.max(self.now - last.1);
+        }
+        longest
     }
 
     fn map(&mut self) -> std::sync::Arc<ClusterMap> {
@@ -293,6 +307,22 @@ fn a_new_member_on_a_very_thin_link_gives_way_to_a_spare_node() {
     }
     assert!(region.set_aside.contains(&NodeId(3)), "it was never given a lane");
     assert!(longest < seconds(10), "an append waited for {longest:?}");
+}
+
+/// BUG-660. Its requests for the same part passed for progress, so it was waited for for ever.
+#[test]
+fn a_new_member_that_asks_for_a_state_and_never_gets_it_is_passed_over() {
+    for nodes in [3, 4] {
+        let (mut region, sick) = (FullRegion::finalized(nodes), usize::from(nodes) - 1);
+        region.stop(sick);
+        (region.nodes[sick].disk, region.nodes[sick].loses_bulk) = (MemoryDisk::new(), true);
+        region.start(sick);
+        let longest = region.longest_wait_in(seconds(40));
+        assert!(longest < seconds(2), "with {nodes} nodes an append waited for {longest:?}");
+        assert!(region.set_aside.contains(&NodeId(nodes - 1)), "it was never given a lane");
+        region.nodes[sick].loses_bulk = false;
+        region.run_until_whole(seconds(120));
+    }
 }
 
 /// BUG-580. It was blamed as it wrote the states, and by its next try the lanes had moved on.

@@ -256,6 +256,65 @@ fn files_of_trims_that_have_only_changes_survive_a_restart() {
     }
 }
 
+/// The first trim is made at version 4. Wherever the power is cut, a trim accounts exactly for the records that are gone.
+#[test]
+fn files_of_trims_survive_a_power_cut_at_any_moment() {
+    let shards = [0..900, 0..10, 890..910, 3..7, 0..800, 0..10, 1..2, 0..1];
+    for operations in 0.. {
+        let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
+        let mut trims = vec![Trim::default()];
+        for (index, shards) in (1..).zip(shards.clone()) {
+            rig.store.add(build(header(REMOTE, index), &Vec::from_iter(shards), 1));
+            rig.roll();
+            rig.settle();
+        }
+        trims.extend((1..8).map(|index| rig.trim_scan(REMOTE, through(index)).unwrap()));
+        rig.store.apply_trim(REMOTE, &trims[1]);
+        rig.pass(100);
+        rig.store.raise_version(5);
+        rig.roll();
+        rig.settle();
+        let open_segment = rig.files(".log").pop().unwrap();
+        let before = rig.contents(&open_segment);
+        rig.disk.fail_after(operations);
+        'cut: for trim in &trims[2..] {
+            rig.store.apply_trim(REMOTE, trim);
+            rig.wall_ms += 100;
+            rig.store.maintain(rig.wall_ms, &rig.shipped);
+            while let Some(job) = rig.store.poll_job() {
+                let done = job.run(&rig.disk, &mut Scratch::default());
+                if rig.disk.is_dead() {
+                    break 'cut;
+                }
+                rig.store.handle_done(done).unwrap();
+            }
+        }
+        for seed in 0..4 {
+            let disk = rig.disk.clone();
+            disk.power_loss(seed);
+            disk.revive();
+            // As if the log had been stuck, so that only the files have the trims.
+            if seed % 2 == 1 {
+                disk.remove(&open_segment).unwrap();
+                disk.create(&open_segment).unwrap();
+                disk.write_at(&open_segment, 0, &before).unwrap();
+            }
+            // The second start follows whatever the first one deleted.
+            let mut found = Rig::open(disk, small(), rig.wall_ms);
+            for _ in 0..2 {
+                let trim = found.store.trim(REMOTE);
+                assert!(*trim == trims[trim.index() as usize], "after {operations} operations, seed {seed}");
+                assert_eq!(found.held(REMOTE), [(trim.index() + 1, 8)], "after {operations}, seed {seed}");
+                found = found.crash();
+            }
+        }
+        if !rig.disk.is_dead() {
+            assert_eq!((rig.files(".trims").len(), operations > 30), (2, true));
+            break;
+        }
+    }
+}
+
 #[test]
 fn deleting_a_segment_writes_no_more_for_many_shards() {
     let written_bytes = |shards: u32| {
