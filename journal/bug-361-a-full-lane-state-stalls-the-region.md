@@ -70,4 +70,4 @@ Of 99,137 atomic appends none was lost or doubled, and all 96,351 answers of `wa
 Of 337 more seeds with tiny pages and parts, one failed, because [a long catch-up never ends](bug-522-a-long-catch-up-never-ends.md). That is now fixed.
 
 **A second review.** An independent review ran 268 seeds on a one-off build with pages of one row, and with nearly every `CommitInfo` and `TrimScanned` in parts. None failed.
-It saw mutants 781 and 380 caught. On real processes, the region was not stalled by full tables of writers, by 300 named writers on every lane, or by 7,600 on one.
+It added `a_holder_sends_a_trim_of_many_shards_in_small_messages`, and saw mutants 781 and 380 caught. On real processes, the region was not stalled by full tables of writers, by 300 named writers on every lane, or by 7,600 on one.

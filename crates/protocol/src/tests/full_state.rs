@@ -7,15 +7,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use sennit_storage::Scratch;
 use sennit_wire::{
-    Append, AppendId, Encoder, Epoch, Lane, NodeId, Origin, PROTOCOL_VERSION, Principal, Sequence, Shard,
-    Stamp, Tag, WRITER_WINDOW, Wire, WriterId,
+    Append, AppendId, Body, Cluster, Damage, Encoder, Epoch, Lane, NodeId, Origin, PROTOCOL_VERSION,
+    Principal, Request, Sequence, Shard, Stamp, Tag, WRITER_WINDOW, Wire, WriterId, put_batch_entry,
 };
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, open, place};
 use super::requests::batch;
 use crate::config::Tuning;
-use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest, CommitQuery};
-use crate::messages::{Message, ReplicaMessage};
+use crate::log::CatchUpParts;
+use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest, CommitQuery, Retention};
+use crate::messages::{Message, ReplicaMessage, RetentionMessage, TrimScanRequest};
 use crate::state::{AppendOutcome, Change, ClusterMap, LaneState, Member, TagChange, TagLog};
 use crate::timeouts::TICK;
 
@@ -167,7 +168,7 @@ impl FullLane {
     }
 
     fn with_lanes(filler: Filler, faults: u32, lanes: u16) -> Self {
-        let cluster = cluster(3, lanes);
+        let cluster = Cluster { shards: 1 << 17, ..cluster(3, lanes) };
         let start = |node| Process::start(&cluster, member(node, 0), Default::default()).0;
         let (nodes, map, queue) = ((0..3).map(start).collect(), ClusterMap::default(), VecDeque::new());
         let mut lane = Self {
@@ -383,4 +384,60 @@ fn a_former_member_learns_of_many_shards_cutoffs_in_small_messages() {
         assert!(lane.nodes[0].server.is_verified(Lane(0)));
         assert!(lane.largest_message_bytes <= 2 << 20, "a message had {} bytes", lane.largest_message_bytes);
     }
+}
+
+#[test]
+fn a_holder_sends_a_trim_of_many_shards_in_small_messages() {
+    const SHARDS: u64 = 100_000;
+    let mut lane = FullLane::new(Filler::new(), 0);
+    lane.place(vec![member(0, 1), member(1, 0)]);
+    lane.map.version.number += 1;
+    lane.queue.extend((0..3).map(|node| (node, announcement(&lane.map))));
+    for serial in 0..SHARDS / 500 {
+        let mut entries = Vec::new();
+        (0..500).for_each(|it| put_batch_entry(&mut entries, Shard(500 * serial + it), b"x"));
+        let append = Append { confirmed: serial, body: Body::Batch(entries.into()), ..batch(0, serial) };
+        lane.queue.push_back((0, Event::Request(Request::Append(append))));
+        lane.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+        lane.settle();
+    }
+    // The follower hears of the last commit.
+    for _ in 0..20 {
+        lane.queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+        lane.settle();
+    }
+    let ctx = lane.nodes[1].server.parts().0;
+    assert_eq!(ctx.store.tip(ctx.local(Lane(0))).entries, SHARDS);
+    // It joined by taking the state, and so lacks the first records.
+    let stream = ctx.local(Lane(0));
+    let lost =
+        ctx.store.gaps(stream).map(|gap| Damage { stream, first: *gap.start(), last: *gap.end() }).collect();
+    assert!(lane.nodes[1].server.is_verified(Lane(0)));
+    let generation = lane.map.lanes[0].generation();
+    let scan = TrimScanRequest {
+        origin: Origin(0),
+        trimmed: 0,
+        stamp: Stamp::end_of(Epoch(1 << 30)),
+        deps: None,
+        lost,
+    };
+    // The test takes the head's part, and asks again as a head does.
+    let (mut parts, mut asked, mut whole) = (CatchUpParts::default(), VecDeque::new(), None);
+    for _ in 0..20 {
+        let body =
+            asked.pop_front().unwrap_or_else(|| Retention(RetentionMessage::TrimScan(scan.clone().into())));
+        let message = Message::Replica(Lane(0), ReplicaMessage { generation, body });
+        for effect in lane.nodes[1].step(Event::Peer(NodeId(0), message)) {
+            let Effect::Send(_, Message::Replica(_, ReplicaMessage { body, .. })) = effect else { continue };
+            assert!(body.to_versioned_rope(PROTOCOL_VERSION).len() <= MAX_WORK_BYTES + 100);
+            let CatchUpPart(part) = body else { continue };
+            match parts.handle_part(lane.nodes[0].server.parts().0, NodeId(1), part) {
+                Some(Retention(RetentionMessage::TrimScanned(_, trim))) => whole = Some(trim),
+                request => asked.extend(request),
+            }
+        }
+        lane.queue.extend([(1, Event::Wait(TICK)), (1, Event::Sync)]);
+        lane.settle();
+    }
+    assert!(whole.expect("the trim arrived").shards().map(|(shard, _)| shard.0).eq(0..SHARDS));
 }
