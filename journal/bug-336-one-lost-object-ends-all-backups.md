@@ -25,3 +25,5 @@ A seed showed the need for that: a node had a lost object in its cache, and gave
 **Review.** An independent review restored with the cut before, inside and after an accepted loss, in a data lane and in the epoch lane. No reader of a lost cause's shard got its effect, or passed a gap, without an error
 (`no_effect_is_read_without_its_lost_cause_wherever_a_restore_cuts`). Groups and snapshots were not tried. A loss that a reader finds is named alone: lost objects next to it are found only by the scrub or by a new head,
 so the operator may have to accept twice. A restore in between stops at them, and says so.
+
+The seeds allow 400 s for an accepted loss to be repaired, which was added after one failed. A later review narrowed that: unless a shard was trimmed, they allow no time if a region whose bucket lost nothing has the records.

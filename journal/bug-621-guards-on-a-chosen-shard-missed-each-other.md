@@ -13,3 +13,5 @@ Date: 2027-01-02. Severity: critical. Status: fixed.
 **The cost.** A program that chooses its own shards of such a topic must use `tag_on`. On any unsettled topic, its other conditional appends each take a lookup.
 
 **What is left.** `tag_on` is not checked, as BUG-341 says. Nor can a region refuse the shard of a count that has yet to reach it.
+
+**Review.** An independent review tagged entries on every shard of a topic whose regions agree, with and without keys, in a split and after it. None was refused. By reading, state machines and groups do not meet these refusals.

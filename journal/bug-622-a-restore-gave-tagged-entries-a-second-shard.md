@@ -11,3 +11,5 @@ Date: 2027-01-02. Severity: low. Status: fixed.
 **The test.** `after_a_restore_a_tagged_entry_goes_only_to_its_keys_shard`, and mutant 822.
 
 **The cost.** None.
+
+**Review.** An independent review only read the fix, and found nothing.

@@ -11,3 +11,5 @@ Date: 2027-01-02. Severity: medium. Status: fixed.
 **The test.** `a_replica_whose_clock_is_behind_finishes_no_trim_that_began_long_ago`, and mutant 823.
 
 **The cost.** None.
+
+**Review.** An independent review only read the fix, and found nothing.

@@ -15,3 +15,5 @@ So a client of 0.3 now skips nothing either.
 No test covers the node's call of it, since none can step a real node's clock. The case above was run again by hand, and the read succeeded.
 
 **Cost.** None.
+
+**Review.** An independent review only read the fix. Two other answers still carry a peak, the end of a stream and a report's trims, but a client of 0.3.0 uses the time of neither.

@@ -9,3 +9,5 @@
 **The fix.** It also looks in the next object's directory. That costs one more read of a directory, which is usually cached.
 
 **The test.** `a_restored_reader_can_begin_at_the_first_entry_after_an_accepted_loss`. Without the fix it fails at its check of the loss's end, and seed 539 fails at the read.
+
+**Review.** An independent review lost each of nine objects in turn, around those that name the others, and the fix held. The test now does so.

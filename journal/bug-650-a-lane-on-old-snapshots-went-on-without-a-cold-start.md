@@ -13,3 +13,5 @@
 **Cost.** Such a lane now waits for its newer disks, or for an overrule. One that has lost nothing never waits for this.
 
 **What is left.** A leader has heard nothing of the last second's commits, and a running client checks its history only after a cold start.
+
+**Review.** An independent review kept the nodes down for up to 700 s, and brought them back up to 60 s apart. The lane waited. With `exclude_after` it did not, which is [BUG-671](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md).

@@ -14,3 +14,5 @@ The position is not in `Finished` itself, since steps are always encoded at the 
 **Cost.** Version 5 has a field in `ClockUpdate` and one in `Receipt`: about 12 bytes for each update and each participant, and one byte in any other receipt. The speed was not measured.
 
 **What is left.** A retry that arrives after its append has finished is answered from the coordinator's table, which has no such records. Contexts still have one anchor for each origin. Both matter only for snapshots that are under a second apart (BUG-350).
+
+**Review.** An independent review looked for false alarms, with failovers during atomic appends and then power cuts, at versions 4 and 5. It found none.

@@ -11,3 +11,5 @@
 **Test.** That one, `a_region_stops_for_another_that_has_what_its_one_torn_lane_has_lost` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 852.
 
 **Cost.** None beyond what 0.3.0 has: the region stops.
+
+**Review.** An independent review only read the fix, and found nothing.

@@ -9,6 +9,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits. A repeated atomic append may be anchored in only one of its lanes ([BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md), from reading).
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: a bucket that is being filled again gets tombstones from beyond its cut (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`). Under rival counts, `shard_for` lacks other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`), and `tag_on` is not checked (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`).
+- [BUG-670](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md): under rival counts of shards, `try_submit_if` accepts a guard that the other conditional appends refuse, so an account that has moved can be overdrawn (`open_bug_an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a key that `/v1/keys` gave before an upgrade from 0.3.0 was finalized, or that 0.3 made, is appended again with another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).

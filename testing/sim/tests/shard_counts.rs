@@ -544,3 +544,56 @@ fn guards_hold_and_keys_keep_their_order_whatever_counts_regions_choose() {
 fn guards_hold_and_keys_keep_their_order_over_many_seeds() {
     survive_all(2..30);
 }
+
+/// The refusals of BUG-620 and BUG-621 spare a topic whose regions agree, in a split and after it.
+#[test]
+fn guards_on_one_shard_of_an_ordinary_topic_are_never_refused() {
+    for shape in [Shape::plain(2), unfinalized()] {
+        let (mut world, processes, topics) = split(shape, [6, 6]);
+        for stage in 0..3 {
+            for (process, topic) in processes.iter().zip(topics.clone()) {
+                run(&mut world, process, async move |session| {
+                    let own = topic.shard_for("alice");
+                    for target in [ShardSet::from(&topic), own.into()] {
+                        session.append(&topic, NewEntry::new("100").key("alice")).await.unwrap();
+                        assert!(spend(&session, "alice", vec![own], target).await, "stage {stage}");
+                    }
+                    let tagged = Conditions::new().tag("bob");
+                    for shard in topic.shards() {
+                        session.append_if([shard], "0", &tagged).await.unwrap();
+                        session.append_if([shard], NewEntry::new("0").key("bob"), &tagged).await.unwrap();
+                    }
+                });
+            }
+            heal(&mut world);
+            if stage == 1 {
+                finalize(&mut world, &processes);
+            }
+        }
+    }
+}
+
+/// West is paid 100 and east spends it. West's client has not looked the topic up since the split.
+#[test]
+#[ignore = "open bug: BUG-670"]
+fn open_bug_an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    let (topic, account) = (wide.clone(), key.clone());
+    run(&mut world, &west, async move |it| {
+        it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
+    });
+    heal(&mut world);
+    let (all, account) = (Vec::from_iter(describe(&mut world, &east).shards_for(&key)), key.clone());
+    assert!(run(&mut world, &east, async move |it| spend(&it, &account, all, (&narrow).into()).await));
+    world.run_for(ms(1000));
+    run(&mut world, &west, async move |session| {
+        let mut reader = session.read([wide.shard_for(&key)], Start::Beginning, Until::End).await.unwrap();
+        while let Some(entry) = reader.next().await {
+            assert_eq!(entry.unwrap().data, "100");
+        }
+        let unchanged = Conditions::new().tag(&key).unless_changed(&reader.bookmark());
+        let pending = session.try_submit_if([&wide], NewEntry::new("-100").key(&key), &unchanged).unwrap();
+        assert!(!is_appended(pending.await), "100 was spent twice");
+    });
+}

@@ -175,3 +175,83 @@ fn open_bug_snapshots_that_are_milliseconds_apart_are_not_called_healthy() {
     let (world, ..) = tear(Duration::ZERO);
     assert!(!world.status().healthy, "the region has a spend without its deposit, and half of a transfer");
 }
+
+/// The members of lane 0 are down for a while, and come back one by one on old disks.
+fn assert_a_slowly_restored_lane_waits(exclude_after: Option<Duration>, down: u32, apart: u32) {
+    let mut shape = Shape::of(&[9], 3, 3);
+    shape.tuning.exclude_after = exclude_after;
+    let mut world = World::healthy(shape);
+    world.run_for(30 * SECOND);
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let mut snapshots = world.back_up_region(EAST);
+    snapshots.retain(|(node, _)| members.contains(node));
+    world.append_in_turn(session, 0, 1);
+    world.run_for(3 * SECOND);
+    snapshots.iter().for_each(|(node, disk)| world.restore(*node, disk));
+    world.run_for(down * SECOND);
+    for snapshot in snapshots {
+        world.roll_back(&[snapshot]);
+        world.run_for(apart * SECOND);
+    }
+    world.run_for(10 * SECOND);
+    let status = world.status().to_string();
+    assert!(status.contains("no replica has every committed record"), "{down} s, {apart} s: {status}");
+    overrule(&mut world);
+}
+
+/// BUG-650.
+#[test]
+fn a_lane_waits_however_slowly_its_restored_disks_come_back() {
+    for (down, apart) in [(2, 1), (0, 30), (60, 0), (60, 30)] {
+        assert_a_slowly_restored_lane_waits(None, down, apart);
+    }
+}
+
+/// BUG-671. No operator has accepted any loss.
+#[test]
+fn a_restored_lane_waits_though_its_members_were_excluded_automatically() {
+    for (down, apart) in [(20, 2), (20, 0), (0, 20)] {
+        assert_a_slowly_restored_lane_waits(Some(5 * SECOND), down, apart);
+    }
+}
+
+/// BUG-651. A participant's record is no cause for alarm after its failover, a power cut, or at version 4.
+#[test]
+fn a_client_goes_on_after_power_cuts_that_lose_no_part_of_its_atomic_appends() {
+    for is_unfinalized in [false, true] {
+        let mut world = World::healthy(Shape { is_unfinalized, ..Shape::of(&[5], 3, 3) });
+        let session = world.new_session(EAST);
+        for round in 0..9 {
+            let transfer = world.append(session, &[0, 1, 2]);
+            let head = world.replicas(EAST, Lane(round % 3))[0];
+            world.run_for(Duration::from_micros(700) * round.into());
+            world.crash(head);
+            world.start(head);
+            world.await_append(transfer).unwrap();
+            world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+            world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+            world.await_health();
+        }
+        world.append_in_turn(session, 0, 1);
+    }
+}
+
+/// BUG-671. Intact disks have all that was heard to be committed, so no lane waits for the missing node.
+#[test]
+fn a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automatically() {
+    for round in 0..12 {
+        let mut shape = Shape::of(&[4], 3, 3);
+        shape.tuning.exclude_after = Some(2 * SECOND);
+        let mut world = World::healthy(shape);
+        let (session, nodes) = (world.new_session(EAST), world.nodes_of(EAST));
+        for count in 0..200 + 37 * round {
+            world.append(session, &[count % 3]);
+            world.run_for(Duration::from_millis(2));
+        }
+        nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+        nodes.iter().filter(|it| **it != nodes[round as usize % 4]).for_each(|node| world.start(*node));
+        world.run_for(10 * SECOND);
+        let session = world.new_session(EAST);
+        (0..3).for_each(|shard| drop(world.append_in_turn(session, shard, 1)));
+    }
+}

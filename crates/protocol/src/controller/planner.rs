@@ -126,7 +126,9 @@ impl Planner {
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
                 if let Some(heard) = ctx.commits.get(&lane).filter(|_| ctx.version() >= 5) {
-                    let is_expected = |node| !map.is_forgotten(node) && !map.excluded.contains_key(&node);
+                    // Only an operator can accept a loss, so an automatic exclusion does not.
+                    let is_expected =
+                        |node| !map.is_forgotten(node) && map.excluded.get(&node) != Some(&Exclusion::Manual);
                     placement.require(*heard, &map.ancestry, is_expected);
                 }
                 placement.reconfigure(map.version.controller_epoch, members);

@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
-use sennit_wire::{NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
+use sennit_wire::{AdminCommand, NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
 use crate::rng::{RngExt, ms};
@@ -308,7 +308,12 @@ fn through_bytes(message: Message, may_be_old: bool) -> Message {
     }
     match message {
         Message::Peer(message) => Message::Peer(round_trip(&message)),
-        Message::Request(connection, request) => Message::Request(connection, round_trip_at_newest(&request)),
+        Message::Request(connection, request) => {
+            if !matches!(request, Request::Admin { command: AdminCommand::AcceptLoss(_), .. }) {
+                round_trip(&request);
+            }
+            Message::Request(connection, round_trip_at_newest(&request))
+        }
         Message::Response(connection, response) => {
             // Any answer may be for a client of the last release.
             let (old, new) = (round_trip(&response), round_trip_at_newest(&response));
