@@ -14,3 +14,9 @@ Release builds ran in turn, three times each, on 32 cores that ran nothing else.
 
 The ranges overlap, so this shows no gain either. The job has no bucket, no fault and few writers. It says nothing of the fixes' costs to uploads, to the release of surplus copies, or to lanes with over 4,096 writers.
 Each bug's entry lists its costs in availability and in formats.
+
+## Again, at a36fc93c
+
+The same command, in turn with be846a7, three times each. The whole run, with its load generator, took 339 CPU-seconds (338 to 340), against 336 (335 to 429).
+In the third second at the full rate, append p99 was 8.7 to 8.8 ms, against 8.8 in the two undisturbed runs of 0.3.0. Its other run was short of processor time.
+So the later fixes, with their new fields in receipts and their two small writes a second, cost this job about 1% or less.

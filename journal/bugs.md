@@ -783,10 +783,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-334, critical**. [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
 - **BUG-335, critical.** [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
 - **BUG-336, critical.** [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
-- **BUG-341, critical** (open). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
+- **BUG-341, critical** (partly fixed). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-348, critical**. [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
 - **BUG-341, critical.** [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
-- **BUG-349, critical** (has no fix, and is now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
+- **BUG-349, critical** (open, and now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
 - **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
 - **BUG-369, high** (open). [Many readers from bookmarks starve](bug-369-queued-readers-starve.md).
 - **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).

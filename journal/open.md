@@ -5,7 +5,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Losses and wrong answers
 
-- [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. That is proved to have no fix, and the entry now says so (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
+- [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. A fix is proved to let only one member work at a time, and none was built. The entry at which the order starts anew is marked (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits. A repeated atomic append may be anchored in only one of its lanes ([BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md), from reading).
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: a bucket that is being filled again gets tombstones from beyond its cut (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`). Under rival counts, `shard_for` lacks other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`), and `tag_on` is not checked (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`).
@@ -72,6 +72,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Doubts
 
+- These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361). Before an upgrade is finalized, horizons that are over 2 s late can still take expired entries of a topic that was just given longer (BUG-504).
+  A stream that 0.3.0 repaired is still not evicted if an abandoned upload ends at the same record (BUG-338).
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
@@ -101,7 +103,9 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Not checked
 
 - The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4.
-- Nobody but its author has attacked the fix of BUG-530. Those of BUG-460, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
+- Nobody but its author has attacked the fix of BUG-530. Nor has anybody attacked those of BUG-320, 660 and 671, or run groups and snapshots across an accepted loss. Those of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
+- The seeds that lose objects let a repairable loss stay accepted for 400 s, in some cases. That wait was added after seed 1403 failed, and a review narrowed it only in part.
+- Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.

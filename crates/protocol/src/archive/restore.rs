@@ -11,7 +11,7 @@
 //!
 //! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
 //! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
-//! Each lane keeps a [`RestorePoint`] for the anchors of the records that are gone. The source is only read. See journal/112.
+//! Each lane keeps a `RestorePoint` for the anchors of the records that are gone. The source is only read. See journal/112.
 //!
 //! If the bucket has lost an object, its stream can be [taken to end](Backup::end_before) there. The cut then falls
 //! earlier, exactly as if that lane's uploads had stopped. A loss that the region had accepted is passed over instead, and is
