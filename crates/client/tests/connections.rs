@@ -30,7 +30,7 @@ impl Peer {
 
     async fn say(&mut self, message: impl Wire) {
         let mut framer = Framer::default();
-        framer.push(&message);
+        framer.push_at(PROTOCOL_VERSION, &message).unwrap();
         self.0.write_all(&framer.drain().collect::<Vec<_>>().concat()).await.unwrap();
     }
 
