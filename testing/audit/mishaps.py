@@ -300,7 +300,16 @@ class Mishaps:
             for region in regions:
                 trim(region)
             self.restart_a_head("east", "--wipe")
-            self.until("the repair", lambda: self.cluster.status()["healthy"], 180)
+
+            def is_repaired():
+                """Where far has trimmed a shard, only the operator's word lets east take its copy of the other shards."""
+                status = self.cluster.status()
+                if any("no disk and no region" in problem for problem in status["problems"]):
+                    self.step("accept_a_trimmed_copy")
+                    self.cluster.run("admin", "accept-loss", "--region", "east", "--yes")
+                return status["healthy"] and b"accepted" not in self.cluster.run("status").stdout
+
+            self.until("the repair", is_repaired, 180)
             for book in books:
                 self.read("east", book, owed_until=time.monotonic() - 10)
 
