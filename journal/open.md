@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md), with the next two lines: the balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
 - On links of 2 MB/s or less, one entry of 1 MiB can cost a healthy node its lanes ([186](186-a-node-that-is-receiving-is-not-silent.md#what-is-left), `open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second`).
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
+- [BUG-611](bug-611-a-mended-node-is-set-aside-again.md): a mended node was set aside again, so a slow one kept its lanes for 3.8 s. It was seen once, and has no test.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split, and first waits out its timeout if some other region is still in reach ([why](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md), `open_bug_a_trim_behind_a_snapshot_does_not_wait…`).
 - [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
