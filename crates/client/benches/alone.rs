@@ -112,7 +112,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
             if let Some(response) =
                 Request::from_bytes(message).ok().and_then(|request| answer(&history, request))
             {
-                output.push(&response);
+                output.push_at(PROTOCOL_VERSION, &response).expect("it is the newest version");
             }
         }
     }
