@@ -103,7 +103,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
-- The last audit left 22 [promises](../testing/audit/PROMISES.md) unchecked. It did not run `bucket` or `bucket_losses`, though eviction and repair changed, nor anything at protocol version 4.
+- The last audit checked 79 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, 47 on older commits, and two not at all. Its upgrade from the real 0.3.0 and its rival counts of shards ran before the last fixes. The changes to its own harness have had no review.
+- In that audit, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None was traced, and none recurred in one more run each.
 - Nobody but its author has attacked the fix of BUG-530. Nor has anybody attacked those of BUG-320, 660 and 671, or run groups and snapshots across an accepted loss. Those of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - The seeds that lose objects let a repairable loss stay accepted for 400 s, in some cases. That wait was added after seed 1403 failed, and a review narrowed it only in part.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
