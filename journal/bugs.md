@@ -846,3 +846,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-670, high** (open). [An append that cannot wait trusts an old lookup](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).
 - **BUG-671, high.** [An automatic exclusion let a restored lane go on](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md).
 - **BUG-611, low** (open). [A mended node is set aside again, and a slow one then keeps its lanes](bug-611-a-mended-node-is-set-aside-again.md).
+- **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).

@@ -63,11 +63,24 @@ impl OldLeases {
         response: Response,
     ) {
         self.inherit(ctx.now);
+        if self.is_answering(to, &response) {
+            return;
+        }
         match self.ends.get(&None).max(self.ends.get(&subject)).filter(|end| ctx.now < **end) {
             None => ctx.respond(to, response),
             Some(end) if self.held.len() < MAX_HELD => self.held.push((*end, to, response)),
             Some(_) => ctx.respond(to, Response::Retry { lane }),
         }
+    }
+
+    /// Whether this answers a repeat of a request whose first answer is held. It must not overtake that: it may show a
+    /// later change, which the client would take for a sign that its own was never made.
+    pub fn is_answering(&self, to: ConnectionId, response: &Response) -> bool {
+        let id = |response: &Response| match response {
+            Response::Topics { id, .. } | Response::Settings { id, .. } => Some(*id),
+            _ => None,
+        };
+        id(response).is_some_and(|it| self.held.iter().any(|held| held.1 == to && id(&held.2) == Some(it)))
     }
 
     /// Only for a head that has committed a record as such.
