@@ -14,17 +14,22 @@ It keeps the prefix `k1-`. A first attempt had a new one, which a program of 0.3
 The old form stays for those who ask for it, as `undated:NAME` or `AppendKey::undated`. It has the hash that the name had, so a retry across the upgrade is still recognized.
 A name with the time of its first attempt was rejected: the caller must store that time, and could as well store a key, which trusts no clock.
 
+Until an upgrade is finalized, `POST /v1/keys` must give a key that 0.3 can read, which has no field for a token. So its hash ends in two checks of 24 bits: one says that the key is marked, and the other is of the token.
+A key of 0.3 passes for a marked one, and is refused, one time in 16 million. Another token passes for the key's own as seldom.
+
 **Why a key is safe.** Every attempt is stamped above the key's date, which is a stamp. A lane takes a key for new only if all that it has forgotten is older than that. So clocks decide only how soon a retry is "too old".
 A restored lane counts all up to the restore's cut as forgotten. A key with a later date can have no entry in the restored log.
 
 **Tests.** `no_text_is_taken_for_an_undated_key_by_accident`, `a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated`, and a line in each of the `bad_input` tests. Mutant 548.
+For the old form, `before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing` and mutant 1204.
 `a_retry_never_duplicates_however_late_it_comes_and_wherever_it_goes` checks what already held, with a clock that is a day fast, and `s3_restores_a_cluster_with_its_topics_groups_and_bookmarks` does so for a restore.
 
 **Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a new key damaged, so `POST /v1/keys` gives the old kind until an upgrade is finalized.
 They also take `undated:` for part of the name, so use keys from there while the nodes differ.
 
-**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. A key of the old kind does so with another token. An append with no key is a new append each time that the caller makes it.
+**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. So can a retry with another token, if a program of 0.3 made the key or sends the retry. In the second case only its code sees the key's text. In the first, nothing in the key says which token it is for,
+and one token's keys must not affect another's. To refuse all such keys would leave every append that was under way at an upgrade unknown. An append with no key is a new append each time that the caller makes it.
 
 **Review.** An independent review ran keys between the command line of 0.3.0, the new one and HTTP, before and after an upgrade was finalized. A name and its `undated:` form gave one entry.
-One ordinary retry still duplicates: with a key from `/v1/keys` before the upgrade is finalized, and another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).
+One ordinary retry still duplicated: with a key from `/v1/keys` before the upgrade is finalized, and another token. That is now fixed.
 In a cluster without tokens, a client that has one anyway, as from `SENNIT_TOKEN`, refuses a key that was made without it, and says why. That stays, since the client cannot tell that tokens are not checked.

@@ -93,8 +93,7 @@ pub async fn append(
 pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     let key = caller.client().await?.new_key();
     // Until an upgrade is finalized, the key may go to a node of 0.3, which could not read it.
-    let key =
-        if caller.state.shared.version.load(Ordering::Relaxed) >= 5 { key } else { key.without_token() };
+    let key = if caller.state.shared.version.load(Ordering::Relaxed) >= 5 { key } else { key.in_old_form() };
     Ok(Json(json!({ "key": key.to_string() })))
 }
 

@@ -139,8 +139,7 @@ async fn a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated() {
 }
 
 #[tokio::test]
-#[ignore = "open bug: BUG-348"]
-async fn open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing() {
+async fn before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let replacement = fixture.add_token("replacement", "all", "none");
     let fixture = fixture.started_unfinalized().await;

@@ -29,7 +29,7 @@ pub struct AppendKey {
 struct Made {
     origin: Origin,
     since: Stamp,
-    /// None in a key that version 0.3 made.
+    /// None in a key that version 0.3 can read. Its hash may then [have the mark](marked).
     token: Option<TokenTag>,
 }
 
@@ -48,6 +48,23 @@ pub fn hash(bytes: &[u8]) -> (u64, u64) {
     let digest = digest(&SHA256, bytes);
     let (words, _) = digest.as_ref().as_chunks();
     (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+}
+
+/// The length of each of the two checks that end a marked hash. That leaves 80 bits to tell keys apart.
+const MARK_BITS: u32 = 24;
+
+/// Ends a hash with two checks of the rest. The first tells it from one that version 0.3 made, and the second is of the token.
+fn marked((high, low): (u64, u64), token: TokenTag) -> (u64, u64) {
+    let kept = low >> (2 * MARK_BITS);
+    let check = |words: &[u64]| {
+        hash(&Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()))).0 >> (u64::BITS - MARK_BITS)
+    };
+    (high, (kept << MARK_BITS | check(&[high, kept])) << MARK_BITS | check(&[high, kept, token.0]))
+}
+
+fn is_marked_for_another(hash: (u64, u64), token: TokenTag) -> bool {
+    let own = marked(hash, token).1;
+    own >> MARK_BITS == hash.1 >> MARK_BITS && own != hash.1
 }
 
 impl AppendKey {
@@ -78,6 +95,13 @@ impl AppendKey {
         Self { made: self.made.map(|made| Made { token: None, ..made }), ..self }
     }
 
+    /// Another new key, in a form that version 0.3 can read. That has no field for a token, so the hash has its mark.
+    #[doc(hidden)]
+    pub fn in_old_form(self) -> Self {
+        let token = self.made.and_then(|made| made.token);
+        Self { hash: token.map_or(self.hash, |token| marked(self.hash, token)), ..self.without_token() }
+    }
+
     /// The lane that remembers the key. An append under it needs that lane, as well as its shards' lanes.
     pub fn lane(&self, layout: Layout) -> Lane {
         layout.home(self.hash.0)
@@ -92,6 +116,9 @@ impl AppendKey {
         match self.made {
             Some(made) if made.origin != local => Err(Refused::ForeignKey),
             Some(made) if made.token.is_some_and(|it| it != token) => Err(Refused::OtherTokensKey),
+            Some(Made { token: None, .. }) if is_marked_for_another(self.hash, token) => {
+                Err(Refused::OtherTokensKey)
+            }
             made => Ok(Key { hash: self.hash, since: made.map_or(UNDATED, |it| it.since) }),
         }
     }
@@ -133,5 +160,24 @@ impl FromStr for AppendKey {
             Some(Self { hash: ((hash >> 64) as u64, hash as u64), made })
         };
         parse().ok_or(Malformed("this is not an append key, or it is damaged"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_in_the_old_form_serves_only_its_token_unless_version_0_3_made_it() {
+        let (own, other, here) = (TokenTag::of("own"), TokenTag::of("other"), Origin(0));
+        for number in 0..100 {
+            let new = AppendKey::new(hash(&[number]), here, Stamp::ZERO, own);
+            let printed = new.in_old_form().to_string();
+            assert_eq!(printed.split('-').count(), 4, "{printed}");
+            let old: AppendKey = printed.parse().unwrap();
+            assert!(old.for_client(here, own).is_ok());
+            assert_eq!(old.for_client(here, other), Err(Refused::OtherTokensKey));
+            assert!(new.without_token().for_client(here, other).is_ok());
+        }
     }
 }
