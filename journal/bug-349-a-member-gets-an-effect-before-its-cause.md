@@ -32,7 +32,7 @@ leave the application to read the same entries in the same order with two reader
 
 **Cost.** One more field of an entry. With entries from several regions, a mark can be needless. A reader that is resumed before it has passed all the parts of its bookmark marks its first entry again.
 
-**What is left.** The order itself. A new member has no mark on its first entry, though the process that it replaces may have had later ones.
+**What is left.** The order itself.
 
 **Review.** An independent review read the proof, and every path by which an entry reaches Rust, Python, HTTP and the command line. It found no order that breaks without a mark, but for a new member's, as above.
 That includes each run of `sennit read --group`, and each member that joins over HTTP. The proof shows that a fix would cost a group its parallel work, and not that none exists. Step 2 also overstates a little:

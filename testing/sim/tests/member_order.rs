@@ -65,6 +65,34 @@ fn open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause() {
     assert_eq!(take_over(EAST)[..2], ["cause", "effect"]);
 }
 
+/// A worker has had an effect, and is started again after its colleague has left without the cause.
+#[test]
+fn a_new_member_is_told_that_its_order_starts_anew() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let (topic, mut first, second) = world.block_on(&process, async move {
+        let topic = session.client().create_topic("events", 2).await.unwrap();
+        let join = async || session.join_group("workers", &topic, Default::default()).await.unwrap();
+        let (first, second) = (join().await, join().await);
+        (topic, first, second)
+    });
+    world.run_for(Duration::from_secs(1));
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        for (member, data) in [(&second, "cause"), (&first, "effect"), (&second, "later")] {
+            session.append(member.shards()[0], data).await.unwrap();
+        }
+        assert_eq!(take(&mut first).await, "effect");
+        first.commit().await.unwrap();
+        for mut member in [first, second] {
+            member.leave().await;
+        }
+        let mut again = session.join_group("workers", &topic, Default::default()).await.unwrap();
+        assert_eq!([take(&mut again).await, take(&mut again).await], ["*cause", "later"]);
+    });
+}
+
 async fn read(session: &Session, shards: &[u32], start: Start) -> (Vec<Entry>, Bookmark) {
     let (mut reader, mut entries) = (session.read(shards, start, Until::End).await.unwrap(), Vec::new());
     while let Some(entry) = reader.next().await {

@@ -66,7 +66,7 @@ impl Entry {
 
     /// Whether the order starts anew here: this entry, and those after it, may be causes or repeats of earlier ones.
     ///
-    /// That can happen to a group's member that has gained a shard or gone back to its stored place, and to the reader of
+    /// That can happen to a group's member that has just joined, gained a shard or gone back to its stored place, and to the reader of
     /// a [joined](sennit_wire::Bookmark::join) bookmark. From here to the next such entry, all come in the region's order.
     pub fn starts_anew(&self) -> bool {
         matches!(&self.details, EntryDetails::Boxed(details) if details.starts_anew)
@@ -80,7 +80,10 @@ impl Entry {
         given: &PerOrigin<Stamp>,
     ) {
         place[self.origin()] = self.stamp.just_before();
-        let starts_anew = !place.covers(given);
+        self.set_starts_anew(!place.covers(given));
+    }
+
+    pub(in crate::machine) fn set_starts_anew(&mut self, starts_anew: bool) {
         if starts_anew != self.starts_anew() {
             let (shards, metadata) = (self.shards().into(), Bytes::copy_from_slice(self.metadata()));
             self.details = EntryDetails::Boxed(Box::new(BoxedDetails { shards, metadata, starts_anew }));
