@@ -228,6 +228,9 @@ pub struct RegionReport {
     pub met: bool,
     /// It has admitted another history of this origin than we have, so its entries are not admitted.
     pub disagrees_about: Option<Origin>,
+    /// It is out of reach of this node, and of every node that has lately pinged this one.
+    #[wire(since = 5)]
+    pub has_no_path: bool,
 }
 
 /// The region's history, by this node's range map. A range is consecutive records that the same nodes hold.

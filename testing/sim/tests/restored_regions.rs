@@ -257,8 +257,7 @@ fn a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_
 }
 
 #[test]
-#[ignore = "open bug: BUG-570"]
-fn open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement() {
+fn before_an_upgrade_is_finalized_a_region_remembers_its_retirement() {
     assert_retirement_is_remembered(Shape { is_unfinalized: true, ..Shape::plain(3) });
 }
 

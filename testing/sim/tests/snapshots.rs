@@ -816,8 +816,7 @@ fn a_trim_behind_a_snapshot_does_not_wait_out_its_timeout_in_a_region_that_is_cu
 }
 
 #[test]
-#[ignore = "open bug: BUG-460"]
-fn open_bug_a_trim_behind_a_snapshot_does_not_wait_for_one_of_two_other_regions() {
+fn a_trim_behind_a_snapshot_does_not_wait_for_one_of_two_other_regions() {
     assert_trim_does_not_wait_for(WEST);
 }
 

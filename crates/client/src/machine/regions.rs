@@ -18,7 +18,7 @@ use super::{GatherReports, OpContext, Operation};
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// A region that is cut off gives up after this long. It may be just healed, or just started.
+/// In a split it gives up after this long. It may be just healed, or just started.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
@@ -84,6 +84,14 @@ fn is_cut_off(reports: &[Report]) -> bool {
     !reports.is_empty() && reports.iter().flat_map(|it| &it.regions).all(|it| it.retired || !it.reachable)
 }
 
+/// Whether some region that is `awaited` is beyond a split: the regions in reach have no path to any of the others.
+fn is_split(reports: &[Report], awaited: impl Fn(Origin) -> bool) -> bool {
+    let living = || reports.iter().flat_map(|it| &it.regions).filter(|it| !it.retired);
+    let mut missing =
+        living().filter(|it| !living().any(|other| other.origin == it.origin && other.reachable));
+    missing.clone().all(|it| it.has_no_path) && missing.any(|it| awaited(it.origin))
+}
+
 impl Operation for HearFromRegions {
     type Output = Result<(), String>;
 
@@ -111,7 +119,8 @@ impl Operation for HearFromRegions {
                     self.heard.push(origin);
                 }
             }
-            if self.since.is_none() || (is_cut_off(&reports) && ctx.now - began_at >= CUT_OFF_PATIENCE) {
+            let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| !self.heard.contains(&it));
+            if self.since.is_none() || (is_hopeless && ctx.now - began_at >= CUT_OFF_PATIENCE) {
                 return Some(self.timeout_error(ctx));
             }
         }

@@ -36,6 +36,8 @@ struct RemoteRegion {
     heard: Option<Time>,
     /// When it was first heard after being out of reach.
     returned: Time,
+    /// When a node that reaches it last pinged this one.
+    relayed: Option<Time>,
     missed_pings: u32,
     is_recreated: bool,
     /// An origin of which it has admitted another history than this region has.
@@ -44,6 +46,8 @@ struct RemoteRegion {
     agreed: Option<(Epoch, Time)>,
     /// The regions that it has retired.
     retired: BTreeSet<Origin>,
+    /// Whether it has said which those are.
+    has_answered: bool,
     /// Chooses which of its nodes to ping.
     turn: usize,
 }
@@ -179,6 +183,9 @@ impl RemoteRegions {
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
+        for (_, region) in ctx.regions.regions.iter_mut().filter(|(it, _)| !unreachable.contains(it)) {
+            region.relayed = Some(ctx.now);
+        }
         Self::send_pong(ctx, from, known_routes, &unreachable);
     }
 
@@ -248,6 +255,7 @@ impl RemoteRegions {
         region.record_answer(ctx.now);
         region.missed_pings = 0;
         region.retired.extend(answer.retired);
+        region.has_answered = true;
         region.deps.merge(&answer.deps);
         if let Some(routes) = answer.routes.filter(|routes| supersedes(routes.version, region.routes.version))
         {
@@ -268,7 +276,13 @@ impl RemoteRegions {
 
     /// Whether another region has retired this one, and so would never get what it acknowledged.
     pub fn is_home_retired(ctx: &NodeContext) -> bool {
+        // If the map does not say which it was, it may be any that has yet to answer.
+        let is_suspect = |origin: Origin| {
+            ctx.regions.regions.get(&origin).is_none_or(|it| !it.has_answered)
+                && Self::is_believed(ctx, origin)
+        };
         Self::home_retired_by(ctx).next().is_some()
+            || ctx.map.is_retired_by_someone(ctx.origin) && ctx.remote_origins().any(is_suspect)
     }
 
     /// Those that have told this node so, and those in the map, which outlasts a restart.
@@ -340,6 +354,10 @@ impl RemoteRegions {
     }
 
     pub fn reports(ctx: &NodeContext) -> Vec<RegionReport> {
+        let is_relayed = |origin| {
+            let relayed = ctx.regions.regions.get(&origin).and_then(|it| it.relayed);
+            relayed.is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
+        };
         let report = |origin| RegionReport {
             origin,
             reachable: ctx.regions.is_reachable(ctx.now, origin),
@@ -347,6 +365,7 @@ impl RemoteRegions {
             retired: ctx.map.retired.contains(&origin),
             is_recreated: ctx.regions.regions.get(&origin).is_some_and(|region| region.is_recreated),
             met: ctx.map.region_uuids.is_known(origin),
+            has_no_path: !ctx.regions.is_reachable(ctx.now, origin) && !is_relayed(origin),
             disagrees_about: ctx.regions.regions.get(&origin).and_then(|it| it.disagrees_about),
         };
         ctx.remote_origins().map(report).collect()

@@ -239,7 +239,9 @@ impl Controller {
             }
         }
         // The disks may have been restored from a backup, which only the other regions can tell.
+        let is_retired = map.is_retired_by_someone(ctx.origin);
         map.verified_regions.clear();
+        map.set_retired_by_someone(ctx.origin, is_retired);
         self.consensus =
             Some(Consensus::found(ctx.me.boot_id, ctx.tuning.failure_timeout, map, ctx.version()));
         self.detector.mark_dirty();

@@ -96,6 +96,10 @@ impl Planner {
         if ctx.version() >= 5 {
             map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
         }
+        map.set_retired_by_someone(
+            ctx.origin,
+            map.retired_by.is_empty() && RemoteRegions::is_home_retired(ctx),
+        );
         let overruled = self.apply_commands(ctx, &mut map);
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);

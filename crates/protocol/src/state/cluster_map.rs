@@ -229,6 +229,7 @@ pub(crate) struct ClusterMap {
     pub set_aside: BTreeSet<NodeId>,
     /// The regions whose copies of our streams have been compared with our logs since this
     /// controller was formed, and are prefixes of them. See [`crate::rollback`].
+    /// It has this region itself as the mark of [`Self::is_retired_by_someone`].
     pub verified_regions: BTreeSet<Origin>,
     /// The regions that hold records of ours which we have lost.
     pub regions_ahead: BTreeSet<Origin>,
@@ -261,6 +262,17 @@ impl Exclusion {
 }
 
 impl ClusterMap {
+    /// Whether some region has retired this one, which is `home`. Version 4 cannot store which, and keeps the mark
+    /// where version 0.3 never looks: no region is compared with itself.
+    pub fn is_retired_by_someone(&self, home: Origin) -> bool {
+        self.verified_regions.contains(&home)
+    }
+
+    pub fn set_retired_by_someone(&mut self, home: Origin, is_retired: bool) {
+        self.verified_regions.remove(&home);
+        self.verified_regions.extend(is_retired.then_some(home));
+    }
+
     /// Checks a plan before it is proposed. A failure stops only the leader, and nobody has acted on the plan.
     pub fn assert_is_followed_by(&self, next: &Self, min_members: usize) {
         let version = MapVersion { number: self.version.number + 1, ..self.version };
