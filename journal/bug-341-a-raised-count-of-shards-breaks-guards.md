@@ -1,6 +1,6 @@
 # BUG-341: a raised count of shards broke guards and a key's order
 
-2027-01-02. Severity: critical. Status: fixed in part, from protocol version 5.
+2027-01-02. Severity: critical. Status: fixed, but for the limits under "What is left".
 
 **How it showed.** Two regions created one topic with 4 and 12 shards in a split. Two withdrawals guarded on `shard_for` then left a balance of -100, and a group committed "cancelled" before "created".
 
@@ -14,27 +14,36 @@ they always meet. Three things follow from that.
 - A `Topic` from another region's lookup is replaced by this region's before an append. A conditional entry that is given another region's shard for its key is refused.
 - The catalogue keeps every region's count, so that a restore from one region's bucket moves no other's keys.
 
-Keys that 0.3.0 has moved stay where they are, since moving them back would hide their history from a reader of `shard_for`. BUG-223's second shard is kept for those topics alone. After
-the upgrade is finalized, each region logs the count that it had first, which the others' groups need.
+Keys that 0.3.0 has moved stay where they are, since moving them back would hide their history from a reader of `shard_for`. BUG-223's second shard is kept for those topics alone. Each
+upgraded region logs the count that it had first, which the others' guards and groups need.
+
+Three more routes were closed later.
+
+- **Before an upgrade is finalized,** no key moves either. A definition is encoded with its length, and 0.3.0 passes over what follows its fields. The divisor and the regions' counts are kept there. A replica that runs 0.3.0 drops
+  them, so each head logs them again until one has done so at version 5. This also lets the region with the larger count refuse a guard on part of a key's shards, which it could not at version 4.
+- **`tag_on`** is refused on such a topic unless its name is a key, and is on that key's shard here. Two tags of one name then always meet.
+- **An SDK of 0.3.0** is refused the topic. The node refuses every answer that lists it, whether to a lookup, a creation or a change of retention, and logs why. Until the upgrade is finalized, it does so only where that SDK would move keys.
 
 Refusing keys until a topic is settled was rejected: it would stop every new topic in a split, though nearly all have one count.
 
-**Tests.** `testing/sim/tests/shard_counts.rs`, whose seeds give three regions random counts, and mutants 541 and 760 to 763. Every random seed also checks K1.
+**Tests.** `testing/sim/tests/shard_counts.rs`, whose seeds give three regions random counts, `a_client_of_0_3_is_refused_a_topic_with_rival_counts`, and mutants 541, 760 to 763, 1200, 1202 and 1203. Every random seed also checks K1.
 
 **Cost.** Only topics with rival counts pay, but for the lookups of an unsettled topic's members, which wait while the epoch lane fails over.
 
 - At most as many members have work as that divisor. A member may get `Replaced` once, as the shards are regrouped.
 - `shard_for` has only this region's entries of a key, for good. `shards_for` has all.
 - `try_submit` refuses an unsettled topic from another region's lookup, until its client has looked that up.
-- At version 5, a definition, a listing and the catalogue each gain a field.
+- A definition and the catalogue each gain a field that 0.3.0 passes over. At version 5, so does a listing, and the catalogue gains a change.
+- `tag_on` with a name that is no key is refused. An SDK of 0.3.0 can neither look such a topic up nor list topics or groups, and is told only that its request is malformed.
 
 **What is left.**
 
-- Version 4 cannot store a region's count, so a raise moves keys until the upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`).
-- An SDK of 0.3.0 places keys by the larger count. Its guards on a topic still meet, but not those on `shard_for`. Its members know nothing of G6, and would keep undoing newer members' plans.
-- A reader of `shard_for` alone misses other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`). No shard can have them all: regions place entries in a split, and an entry's shards never change.
-  Nor can the read be refused, since it is the same as that of any reader of one shard. A guard that rests on it is refused.
-- `tag_on` can name the shard from another region's lookup, or from one before the key moved (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`). Nothing says which key chose that shard.
+- A reader of `shard_for` alone does not get other regions' entries of the key (`open_bug_a_keys_shard_has_its_entries_from_every_region`). It gets all that its shard has, and a guard that rests on it is refused.
+  No shard can have them all. Each region places a key in the split, knowing only its own count (promises 8 and 12), and an entry's shards never change. Nor can only that read be refused:
+  it is the very request of a reader of one shard, or of a split bookmark, to whom promises 10 and 13 owe those entries.
+- Where only code of 0.3.0 decides, nothing has changed. An epoch lane whose replicas run it still moves keys, and until the upgrade is finalized a key can move when such a replica becomes the head. Guards meet all the same, at the key's first shard.
+- An SDK of 0.3.0 that looked the topic up before its region heard of the other count keeps that lookup. It places keys rightly, but its guards can rest on part of a key's shards, and its members can split a key's. Its requests do not say what it has read,
+  so a node could only refuse all of its appends. That was not built. No test shows it.
 
 **Review.** An independent review overdrew an account by reading only `shard_for` ([BUG-620](bug-620-a-guard-rested-on-part-of-a-keys-shards.md)), and made guards miss each other in three more ways
 ([BUG-621](bug-621-guards-on-a-chosen-shard-missed-each-other.md)). A restore gave tagged entries a second shard ([BUG-622](bug-622-a-restore-gave-tagged-entries-a-second-shard.md)). All three are fixed, the first two at version 4 too.

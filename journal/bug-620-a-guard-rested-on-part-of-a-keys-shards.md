@@ -14,6 +14,6 @@ If the client's topic is unsettled and the bookmark has only part of it, the cli
 
 **The cost.** On such a topic, a program that guards on one shard is refused until it reads `shards_for`, even if its accounts never move. On any unsettled topic, each such append takes a lookup, which waits while the epoch lane fails over.
 
-**What is left.** The `try_` calls cannot look up. At version 4, the region with the larger count does not know of the smaller. A read with no guard is never refused.
+**What is left.** A read with no guard is never refused.
 
 **Review.** An independent review ran guards on one shard of a topic whose regions agree: in a split and after it, at versions 4 and 5. None was refused or blocked (`guards_on_one_shard_of_an_ordinary_topic_are_never_refused`). It did spend twice through `try_submit_if`, which is [BUG-670](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).

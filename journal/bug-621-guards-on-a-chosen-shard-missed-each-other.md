@@ -10,8 +10,8 @@ Date: 2027-01-02. Severity: critical. Status: fixed.
 
 **The tests.** `a_guard_holds_on_another_regions_shard_though_its_client_has_not_heard_of_that_count`, `a_guard_needs_a_key_on_a_topic_with_rival_counts` and `guards_meet_though_a_count_was_raised_before_an_upgrade_was_finalized`. Mutants 762 and 821.
 
-**The cost.** A program that chooses its own shards of such a topic must use `tag_on`. On any unsettled topic, its other conditional appends each take a lookup.
+**The cost.** A program that chooses its own shards of such a topic must give each entry a key. On any unsettled topic, its other conditional appends each take a lookup.
 
-**What is left.** `tag_on` is not checked, as BUG-341 says. Nor can a region refuse the shard of a count that has yet to reach it.
+**What is left.** A region cannot refuse the shard of a count that has yet to reach it.
 
 **Review.** An independent review tagged entries on every shard of a topic whose regions agree, with and without keys, in a split and after it. None was refused. By reading, state machines and groups do not meet these refusals.

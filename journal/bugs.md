@@ -843,7 +843,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-651, high.** [A client checked only one lane of an atomic append](bug-651-a-client-checked-one-lane-of-an-atomic-append.md).
 - **BUG-652, high.** [A torn lane that waited kept its region from stopping](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
 - **BUG-660, high**. [A new member that never got a large state held its lanes for ever](bug-660-a-member-that-got-no-part-held-its-lanes.md).
-- **BUG-670, high** (open). [An append that cannot wait trusts an old lookup](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).
+- **BUG-670, high.** [An append that cannot wait trusted an old lookup](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).
 - **BUG-671, high.** [An automatic exclusion let a restored lane go on](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md).
 - **BUG-611, low** (open). [A mended node is set aside again, and a slow one then keeps its lanes](bug-611-a-mended-node-is-set-aside-again.md).
 - **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
+- **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).

@@ -8,11 +8,10 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. A fix is proved to let only one member work at a time, and none was built. The entry at which the order starts anew is marked (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits. A repeated atomic append may be anchored in only one of its lanes ([BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md), from reading).
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: a bucket that is being filled again gets tombstones from beyond its cut (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
-- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: a raised count of shards still moves keys for an SDK of 0.3.0, and until an upgrade is finalized (`open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key`). Under rival counts, `shard_for` lacks other regions' entries (`open_bug_a_keys_shard_has_its_entries_from_every_region`), and `tag_on` is not checked (`open_bug_a_guard_holds_though_its_tag_names_another_regions_shard`).
-- [BUG-670](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md): under rival counts of shards, `try_submit_if` accepts a guard that the other conditional appends refuse, so an account that has moved can be overdrawn (`open_bug_an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved`).
-- BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`). Until an upgrade from 0.3.0 is finalized, it forgets what it heard when it restarts (BUG-570, `open_bug_before_an_upgrade_is_finalized_a_region_remembers_its_retirement`).
+- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and its SDK's guards and groups go unchecked on a topic that it looked up before the counts met. Those have no test.
+- BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
-- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a key that `/v1/keys` gave before an upgrade from 0.3.0 was finalized, or that 0.3 made, is appended again with another token (`open_bug_before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing`).
+- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
 
 ## Stalls and other bugs
 
@@ -42,7 +41,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
 - [BUG-611](bug-611-a-mended-node-is-set-aside-again.md): a mended node was set aside again, so a slow one kept its lanes for 3.8 s. It was seen once, and has no test.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
-- BUG-460: a trim of a topic behind a snapshot fails in a split, and first waits out its timeout if some other region is still in reach ([why](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md), `open_bug_a_trim_behind_a_snapshot_does_not_wait…`).
+- BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of.
 - [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.

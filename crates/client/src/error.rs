@@ -164,6 +164,14 @@ pub enum BadConditions {
     )]
     KeyPartlyRead(Shard),
     #[error(
+        "regions created the topic with different counts of shards, so a tag on one shard must be a key, on that key's shard here, which is {0}"
+    )]
+    TagElsewhere(Shard),
+    #[error(
+        "another region may have given the topic another count of shards, and this call cannot wait to ask; use `submit_if`, or look the topic up once it is settled"
+    )]
+    Unsettled,
+    #[error(
         "the bookmark is from a history that this region lost when it was restored; read again from the start"
     )]
     OtherHistory,

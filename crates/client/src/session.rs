@@ -186,7 +186,8 @@ impl Session {
         shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, &data, conditions)).await
     }
 
-    /// Like [`Self::submit_if`], but does nothing if one of the lanes has no room.
+    /// Like [`Self::submit_if`], but does nothing if one of the lanes has no room. It is [refused](crate::BadConditions::Unsettled)
+    /// where that would first look a topic up, as for a guard on part of one that is not [settled](crate::Topic::is_settled).
     pub fn try_submit_if(
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
-use crate::{AppendError, Client, Conditions, Refused, Topic, TopicError};
+use crate::{AppendError, BadConditions, Client, Conditions, Refused, Topic, TopicError};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
@@ -157,37 +157,52 @@ impl Client {
         None
     }
 
-    /// Refuses conditions that rival counts of shards would defeat. If that turns on a count which the client may not
-    /// have heard of, it looks the topic up first.
+    /// Refuses conditions that rival counts of shards would defeat (K2). If that turns on a count which the client may
+    /// not have heard of, it looks the topic up first.
     pub(crate) async fn check_counts(
         &self,
         conditions: &Conditions,
         shards: &[Shard],
         chooser: Chooser<'_>,
     ) -> Result<(), AppendError> {
-        for (index, shard) in shards.iter().enumerate() {
-            let Some(id) = shard.topic().filter(|_| !conditions.is_empty()) else { continue };
-            let is_in_doubt = shards[..index].iter().all(|it| it.topic() != Some(id)) && {
-                let machine = &self.shared().state.lock().machine;
-                match machine.known_topic(id) {
-                    Some(topic) if topic.is_settled_among(machine.origins()) || topic.has_fixed_count() => {
-                        false
-                    }
-                    Some(topic) if !conditions.has_keys_shard(topic, shards, chooser) => true,
-                    _ => conditions.has_read_part_of(id),
-                }
-            };
-            if is_in_doubt {
-                // The box keeps the future of every append small.
-                let lookup = Box::pin(self.shared().run(FindTopics::fresh(id)));
-                lookup.await.map_err(|error| self.refuse_for(error))?;
-            }
+        for id in self.topics_in_doubt(conditions, shards, chooser) {
+            // The box keeps the future of every append small.
+            let lookup = Box::pin(self.shared().run(FindTopics::fresh(id)));
+            lookup.await.map_err(|error| self.refuse_for(error))?;
         }
-        self.check_known_counts(conditions, shards, chooser)
+        self.check_last_counts(conditions, shards, chooser)
     }
 
-    /// Like [`Self::check_counts`], for an append that cannot wait for a lookup.
+    /// Like [`Self::check_counts`], for an append that cannot wait. It is refused where that would look a topic up.
     pub(crate) fn check_known_counts(
+        &self,
+        conditions: &Conditions,
+        shards: &[Shard],
+        chooser: Chooser<'_>,
+    ) -> Result<(), AppendError> {
+        let doubt = self.topics_in_doubt(conditions, shards, chooser).pop();
+        self.check_last_counts(conditions, shards, chooser)?;
+        doubt.map_or(Ok(()), |_| Err(AppendError::Refused(Refused::BadConditions(BadConditions::Unsettled))))
+    }
+
+    /// Those whose last lookups are not enough to judge the conditions by.
+    fn topics_in_doubt(&self, conditions: &Conditions, shards: &[Shard], chooser: Chooser) -> Vec<TopicId> {
+        let machine = &self.shared().state.lock().machine;
+        let is_final = |topic: &Topic| topic.is_settled_among(machine.origins()) || topic.has_fixed_count();
+        let mut topics = Vec::new();
+        for id in shards.iter().filter_map(|shard| shard.topic()) {
+            let known = machine.known_topic(id);
+            if !known.is_some_and(is_final)
+                && !topics.contains(&id)
+                && conditions.depends_on_counts(id, known, shards, chooser)
+            {
+                topics.push(id);
+            }
+        }
+        topics
+    }
+
+    fn check_last_counts(
         &self,
         conditions: &Conditions,
         shards: &[Shard],

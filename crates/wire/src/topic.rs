@@ -49,8 +49,8 @@ pub struct TopicDefinition {
     pub name: String,
     pub shards: u32,
     pub retention: TopicRetention,
-    /// If regions created it with different counts of shards, the greatest common divisor of those. Otherwise zero,
-    /// as it always is at version 4. Each region places keys by its own count, so a key's shards are a multiple of
+    /// If regions created it with different counts of shards, the greatest common divisor of those. Otherwise zero.
+    /// Version 0.3 passes over it. Each region places keys by its own count, so a key's shards are a multiple of
     /// this apart.
     pub key_stride: u32,
 }
@@ -95,6 +95,16 @@ pub struct TopicListing {
     /// The count by which this region places keys. Zero stands for the count of shards.
     #[wire(since = 5)]
     pub key_modulus: u32,
+}
+
+impl TopicListing {
+    /// Whether an SDK of 0.3 may be given it, in a cluster at this version. That SDK places keys by the count of shards, and
+    /// neither its guards nor its groups know that a key can have several shards. Until an upgrade is finalized it is refused
+    /// only where it would move keys, so that what worked before the upgrade goes on working.
+    pub fn suits_old_clients(&self, version: u32) -> bool {
+        [0, self.definition.shards].contains(&self.key_modulus)
+            && (version < 5 || self.definition.key_stride == 0)
+    }
 }
 
 /// A name or a count of shards that no topic can have.
@@ -392,21 +402,40 @@ impl NewTopic {
     }
 }
 
+impl TopicDefinition {
+    /// Encodes it with one more field, which a reader of a plain definition passes over.
+    pub fn encode_with<T: Wire + Default + PartialEq>(&self, extra: T, out: &mut Encoder) {
+        let fields = ((self.name.clone(), self.shards), self.retention.clone());
+        if extra == T::default() {
+            (fields, Trailing(self.key_stride)).to_bytes().encode(out);
+        } else {
+            ((fields, self.key_stride), extra).to_bytes().encode(out);
+        }
+    }
+
+    pub fn decode_with<T: Wire + Default + PartialEq>(input: &mut Decoder) -> Result<(Self, T), Malformed> {
+        let input = &mut Decoder::new(Wire::decode(input)?);
+        Ok((Self::decode_fields(input)?, Trailing::decode(input)?.0))
+    }
+
+    fn decode_fields(input: &mut Decoder) -> Result<Self, Malformed> {
+        let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
+        Ok(Self { name, shards, retention, key_stride })
+    }
+}
+
 impl Wire for TopicDefinition {
-    /// It leaves out the trailing field, which version 4 neither writes nor reads.
+    /// It leaves out the trailing field, which version 0.3 passes over.
     fn describe(schema: &mut Schema) {
         schema.group("sized", "TopicDefinition", <((String, u32), TopicRetention)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        let fields = ((self.name.clone(), self.shards), self.retention.clone());
-        (fields, Trailing(self.key_stride)).to_bytes().encode(out);
+        self.encode_with(false, out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let (((name, shards), retention), Trailing(key_stride)) =
-            Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
-        Ok(Self { name, shards, retention, key_stride })
+        Self::decode_fields(&mut Decoder::new(Wire::decode(input)?))
     }
 }
 

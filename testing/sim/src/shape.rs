@@ -38,6 +38,8 @@ pub struct Shape {
     pub trims_shards: bool,
     /// Whether the cluster speaks the oldest protocol version, as after an upgrade that is not finalized.
     pub is_unfinalized: bool,
+    /// Whether a raised count of shards moves keys until then, as in version 0.3.
+    pub moves_keys: bool,
 }
 
 impl Shape {
@@ -92,6 +94,7 @@ impl Shape {
             entry_bytes: 64,
             trims_shards: false,
             is_unfinalized: false,
+            moves_keys: false,
         }
     }
 
@@ -186,6 +189,7 @@ impl fmt::Display for Shape {
             entry_bytes,
             trims_shards,
             is_unfinalized: _,
+            moves_keys: _,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;

@@ -49,6 +49,11 @@ fn unfinalized() -> Shape {
     Shape { is_unfinalized: true, ..Shape::plain(2) }
 }
 
+/// Its count is raised as by version 0.3.
+fn before_the_upgrade() -> Shape {
+    Shape { moves_keys: true, ..unfinalized() }
+}
+
 fn finalize(world: &mut World, processes: &[Process]) {
     for process in processes {
         let command = AdminCommand::Finalize(PROTOCOL_VERSION);
@@ -259,7 +264,7 @@ fn a_group_keeps_the_order_of_a_key_that_two_regions_put_on_different_shards() {
 
 #[test]
 fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_keep_order() {
-    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    let (mut world, processes, topics) = split(before_the_upgrade(), [4, 6]);
     heal(&mut world);
     let before = describe(&mut world, &processes[0]);
     finalize(&mut world, &processes);
@@ -275,7 +280,7 @@ fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_k
     });
 
     // West never had the smaller count, and hears of it only once the upgrade is finalized.
-    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    let (mut world, processes, topics) = split(before_the_upgrade(), [4, 6]);
     heal(&mut world);
     finalize(&mut world, &processes);
     let members = [(); 2].map(|()| hire(&mut world, WEST));
@@ -283,12 +288,43 @@ fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_k
 }
 
 #[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
+fn before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
     let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
     heal(&mut world);
     let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
     assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
+}
+
+#[test]
+fn a_count_that_is_raised_before_an_upgrade_is_finalized_moves_no_key_at_a_restart_or_afterwards() {
+    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    heal(&mut world);
+    // The second start finds the counts only in the checkpoint of the first.
+    for is_finalized in [false, false, true, true] {
+        if is_finalized {
+            finalize(&mut world, &processes);
+        }
+        for node in [EAST, WEST].map(|region| world.nodes_of(region)).concat() {
+            world.crash(node);
+            world.start(node);
+        }
+        world.run_for(ms(10_000));
+        for (process, before) in processes.iter().zip(&topics) {
+            let after = describe(&mut world, process);
+            for key in keys_apart(&after, [4, 6]).take(20) {
+                assert_eq!(after.shard_for(&key), before.shard_for(&key));
+                assert_eq!(after.shards_for(&key).count(), 3);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_group_keeps_each_keys_order_before_an_upgrade_is_finalized() {
+    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+    heal(&mut world);
+    let members = [(); 2].map(|()| hire(&mut world, WEST));
+    check_order_across_regions(&mut world, &processes, &topics, &members);
 }
 
 /// Withdraws 100 if these shards show that much, and says whether it did.
@@ -309,7 +345,11 @@ fn is_appended<T>(outcome: Result<T, sennit::AppendError>) -> bool {
 /// West is paid 100, east spends it, and then the account moves to west. No client there has looked the topic up since the split.
 #[test]
 fn an_account_that_moves_between_regions_is_not_overdrawn_by_a_reader_of_one_shard() {
-    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    [Shape::plain(2), unfinalized()].into_iter().for_each(move_an_account);
+}
+
+fn move_an_account(shape: Shape) {
+    let (mut world, [east, west], [narrow, wide]) = split(shape, [4, 12]);
     let key = keys_apart(&wide, [4, 12]).next().unwrap();
     let (topic, account) = (wide.clone(), key.clone());
     run(&mut world, &west, async move |it| {
@@ -357,9 +397,48 @@ fn a_guard_needs_a_key_on_a_topic_with_rival_counts() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_a_guard_holds_though_its_tag_names_another_regions_shard() {
+fn a_guard_holds_though_its_tag_names_another_regions_shard() {
     assert!(withdraw_on_both_shards(|shard, key| Conditions::new().tag_on(shard, key), true) < 2);
+}
+
+/// A transfer has one key, and its other account's shard is from east's lookup.
+#[test]
+fn a_guard_holds_though_a_transfer_has_another_regions_shard_for_its_second_account() {
+    let (mut world, [_, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    run(&mut world, &west, async move |session| {
+        let payer = keys_apart(&wide, [4, 12]).next().unwrap();
+        let is_unrelated = |key: &String| narrow.shard_for(key) != narrow.shard_for(&payer);
+        let payee = keys_apart(&wide, [4, 12]).find(is_unrelated).unwrap();
+        let (read, mut appended) = (session.read([&wide], Start::End, Until::End).await.unwrap(), 0);
+        let unchanged = Conditions::new().tag(&payer).unless_changed(&read.bookmark());
+        for (key, shards) in [
+            (&payee, vec![wide.shard_for(&payee), narrow.shard_for(&payer)]),
+            (&payer, vec![wide.shard_for(&payer)]),
+        ] {
+            let entry = NewEntry::new("-100").key(key);
+            appended += usize::from(is_appended(session.append_if(shards, entry, &unchanged).await));
+        }
+        assert_eq!(appended, 1);
+    });
+}
+
+#[test]
+fn an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettled_topic() {
+    let (mut world, [east, _], [topic, _]) = split(Shape::plain(2), [6, 6]);
+    for is_settled in [false, true] {
+        let topic = topic.clone();
+        run(&mut world, &east, async move |session| {
+            for (read, is_whole) in [(ShardSet::from(&topic), true), (topic.shard_for("ann").into(), false)] {
+                let read = session.read([read], Start::End, Until::End).await.unwrap();
+                let unchanged = Conditions::new().tag("ann").unless_changed(&read.bookmark());
+                let pending = session.try_submit_if([&topic], NewEntry::new("0").key("ann"), &unchanged);
+                assert_eq!(is_appended(pending.unwrap().await), is_settled || is_whole);
+            }
+        });
+        heal(&mut world);
+        describe(&mut world, &east);
+    }
 }
 
 #[test]
@@ -378,7 +457,7 @@ fn open_bug_a_keys_shard_has_its_entries_from_every_region() {
 #[test]
 fn guards_meet_though_a_count_was_raised_before_an_upgrade_was_finalized() {
     for (is_finalized, is_by_id) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
+        let (mut world, processes, [narrow, _]) = split(before_the_upgrade(), [4, 12]);
         heal(&mut world);
         let late = world.new_process(EAST);
         if is_finalized {
@@ -575,8 +654,7 @@ fn guards_on_one_shard_of_an_ordinary_topic_are_never_refused() {
 
 /// West is paid 100 and east spends it. West's client has not looked the topic up since the split.
 #[test]
-#[ignore = "open bug: BUG-670"]
-fn open_bug_an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
+fn an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
     let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
     let key = keys_apart(&wide, [4, 12]).next().unwrap();
     let (topic, account) = (wide.clone(), key.clone());

@@ -125,7 +125,7 @@ fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
 }
 
 fn check_guards_by_key(is_unfinalized: bool) {
-    let mut world = World::healthy(Shape { is_unfinalized, ..Shape::plain(2) });
+    let mut world = World::healthy(Shape { is_unfinalized, moves_keys: true, ..Shape::plain(2) });
     let processes = [EAST, Origin(1)].map(|region| world.new_process(region));
     world.isolate(Origin(1));
     let [narrow, _] = [(0, 4), (1, 12)].map(|(region, shards)| {

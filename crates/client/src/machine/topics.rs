@@ -95,6 +95,11 @@ impl Topic {
         self.id.shard_for(key, self.listing.first_shards)
     }
 
+    /// The same, for the key that has this checksum.
+    pub(crate) fn first_shard_of(&self, checksum: u32) -> Shard {
+        self.id.shard(checksum % self.listing.first_shards)
+    }
+
     /// Whether every region had heard of it when it was looked up. Until then another may create it with
     /// more shards. That moves no key, and readers of the topic miss nothing either way.
     pub fn is_settled(&self) -> bool {

@@ -9,6 +9,7 @@ mod fixture;
 mod groups;
 mod http;
 mod links;
+mod old_clients;
 mod raw;
 mod relay;
 mod security;

@@ -104,10 +104,14 @@ impl Raw {
 
     /// Returns nothing once the node has closed the connection.
     pub async fn receive<T: Wire>(&mut self) -> Option<T> {
+        self.receive_at(PROTOCOL_VERSION).await
+    }
+
+    pub async fn receive_at<T: Wire>(&mut self, version: u32) -> Option<T> {
         loop {
             if let Front::Message(message) = frame::take(&mut self.received, frame::MAX_FRAME_BYTES).unwrap()
             {
-                return Some(T::from_bytes_at(message, PROTOCOL_VERSION).unwrap());
+                return Some(T::from_bytes_at(message, version).unwrap());
             }
             patiently(self.stream.read_buf(&mut self.received)).await.ok().filter(|bytes| *bytes > 0)?;
         }

@@ -91,7 +91,7 @@ pub(super) fn merge(
     let known = builder.state.catalogue.topics.get(&id);
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
     let mut merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
-    if let Some(topic) = known.filter(|_| ctx.version() >= 5) {
+    if let Some(topic) = known.filter(|_| !ctx.moves_keys()) {
         merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
     }
     if known.is_none_or(|topic| topic.definition != merged) {
@@ -112,14 +112,21 @@ pub(super) fn merge(
     }
 }
 
-/// Version 4 moved a region's keys when its count was raised, and told no other region where they had been.
+/// Version 0.3 moved a region's keys when its count was raised, and told no other region where they had been. It also
+/// drops what newer nodes log of rival counts. So each head logs those again, until one has done so at version 5.
 pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let amended = |topic: &CatalogueEntry| {
-        Some(topic.definition.clone().with_keys_placed_by(topic.first_shards))
-            .filter(|it| *it != topic.definition)
+    let amended = |(id, topic): (&TopicId, &CatalogueEntry)| {
+        let definition = topic.definition.clone().with_keys_placed_by(topic.first_shards);
+        (definition.key_stride != 0 && !topic.has_logged_moduli).then_some((*id, definition))
     };
-    let definitions: Vec<_> = builder.state.catalogue.topics.values().filter_map(amended).collect();
-    definitions.into_iter().for_each(|definition| log(ctx, builder, definition));
+    let definitions: Vec<_> = builder.state.catalogue.topics.iter().filter_map(amended).collect();
+    for (id, definition) in definitions {
+        log(ctx, builder, definition);
+        if ctx.version() >= 5 {
+            let moduli = builder.state.catalogue.topics[&id].key_moduli.clone();
+            change(ctx, builder, CatalogueChange::KeyModuli(id, moduli));
+        }
+    }
 }
 
 /// Folds in another region's setting for a topic, if this one knows the topic.
@@ -197,8 +204,9 @@ impl Catalogue {
             key_modulus: topic.key_moduli.get(&ctx.origin).copied().unwrap_or(0),
             settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
         };
-        let topics =
-            self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();
+        // A lookup is given no other topic, which might not suit its client.
+        let page = self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize);
+        let topics = page.filter(|(id, _)| limit != 1 || **id == from).map(listing).collect();
         Response::Topics { id, clock, topics }
     }
 }

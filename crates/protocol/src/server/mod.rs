@@ -114,6 +114,7 @@ impl Server {
             cluster,
             batching: Batching::new(now, tuning.round),
             tuning,
+            plays_old_catalogue: false,
             map: Arc::new(map),
             regions: RemoteRegions::default(),
             addresses: AddressBook::default(),
@@ -289,6 +290,13 @@ impl Server {
     /// The protocol version that the cluster runs at, as far as this node has heard.
     pub fn version(&self) -> u32 {
         self.ctx.version()
+    }
+
+    /// For a simulator, which cannot run version 0.3: until an upgrade is finalized, a raised count of shards moves keys.
+    #[doc(hidden)]
+    pub fn move_keys_as_0_3(mut self, moves_keys: bool) -> Self {
+        self.ctx.plays_old_catalogue = moves_keys;
+        self
     }
 
     /// The bucket on which to run each [`Output::Bucket`].

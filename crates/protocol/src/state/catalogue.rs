@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, MAX_ORIGINS, Origin, Principal, Retain, Shard, TopicDefinition, TopicId, Wire};
+use sennit_wire::{
+    Decoder, Encoder, Epoch, MAX_ORIGINS, Malformed, Origin, Principal, Retain, Schema, Shard,
+    TopicDefinition, TopicId, Wire,
+};
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
@@ -24,12 +27,18 @@ impl Catalogue {
                     first_shards: definition.shards,
                     retain_since: Epoch(0),
                     key_moduli: BTreeMap::new(),
+                    has_logged_moduli: false,
                 });
                 if topic.definition.key_stride != 0 || definition.key_stride != 0 {
                     topic.fix_key_moduli(origin, definition.shards);
                 }
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
+            }
+            CatalogueChange::KeyModuli(id, moduli) => {
+                if let Some(topic) = self.topics.get_mut(&id) {
+                    (topic.key_moduli, topic.has_logged_moduli) = (moduli, true);
+                }
             }
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
             CatalogueChange::CreatedBy(principal) => *self.created_by.entry(principal).or_default() += 1,
@@ -70,7 +79,7 @@ impl Catalogue {
     }
 }
 
-#[derive(Clone, Debug, Wire)]
+#[derive(Clone, Debug)]
 pub(crate) struct CatalogueEntry {
     pub definition: TopicDefinition,
     /// One bit for each origin that has logged it.
@@ -78,12 +87,66 @@ pub(crate) struct CatalogueEntry {
     /// Its count of shards when this region first logged it. Another region may have raised that since.
     pub first_shards: u32,
     /// The epoch in which its retention last changed here. An age counts from then. Only committed state has it.
-    #[wire(since = 5)]
     pub retain_since: Epoch,
     /// Once regions are known to disagree on the count of shards, the count by which each places keys (K1). Those of
     /// the other regions are for a restore.
-    #[wire(since = 5)]
     pub key_moduli: BTreeMap<Origin, u32>,
+    /// Whether every replica is sure to have those. One that ran version 0.3 has dropped them.
+    pub has_logged_moduli: bool,
+}
+
+/// An entry as it is encoded. Its `key_moduli` end its definition, where version 0.3 passes over them. So they are kept
+/// before an upgrade is finalized too.
+mod encoded {
+    use super::*;
+
+    #[derive(Wire)]
+    pub struct CatalogueEntry {
+        pub definition: WithModuli,
+        pub logged_by: u16,
+        pub first_shards: u32,
+        #[wire(since = 5)]
+        pub retain_since: Epoch,
+        #[wire(since = 5)]
+        pub has_logged_moduli: bool,
+    }
+
+    pub struct WithModuli(pub TopicDefinition, pub BTreeMap<Origin, u32>);
+
+    impl Wire for WithModuli {
+        fn describe(schema: &mut Schema) {
+            TopicDefinition::describe(schema);
+        }
+
+        fn encode(&self, out: &mut Encoder) {
+            self.0.encode_with(self.1.clone(), out);
+        }
+
+        fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+            TopicDefinition::decode_with(input).map(|(definition, moduli)| Self(definition, moduli))
+        }
+    }
+}
+
+impl Wire for CatalogueEntry {
+    fn describe(schema: &mut Schema) {
+        encoded::CatalogueEntry::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        let Self { definition, logged_by, first_shards, retain_since, key_moduli, has_logged_moduli } =
+            self.clone();
+        let definition = encoded::WithModuli(definition, key_moduli);
+        encoded::CatalogueEntry { definition, logged_by, first_shards, retain_since, has_logged_moduli }
+            .encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let encoded::CatalogueEntry { definition, logged_by, first_shards, retain_since, has_logged_moduli } =
+            Wire::decode(input)?;
+        let encoded::WithModuli(definition, key_moduli) = definition;
+        Ok(Self { definition, logged_by, first_shards, retain_since, key_moduli, has_logged_moduli })
+    }
 }
 
 impl CatalogueEntry {
@@ -101,6 +164,8 @@ pub(crate) enum CatalogueChange {
     Logged(Origin, TopicDefinition),
     LoggedFor(u8),
     CreatedBy(Principal),
+    #[wire(since = 5)]
+    KeyModuli(TopicId, BTreeMap<Origin, u32>),
 }
 
 /// The topics that one lane has heard of. It may be behind the catalogue, so it can only prove that a shard exists.

@@ -145,7 +145,8 @@ impl World {
         let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
         node.process = Some(Process {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
-                .expect("whatever passes its checksum decodes"),
+                .expect("whatever passes its checksum decodes")
+                .move_keys_as_0_3(self.shape.moves_keys),
             inbox: Vec::new(),
             jobs: Vec::new(),
             transfers: Vec::new(),

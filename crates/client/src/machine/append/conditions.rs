@@ -1,7 +1,8 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, TopicId, has_shard,
+    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, TopicId, checksum,
+    has_shard,
 };
 
 use super::key;
@@ -54,11 +55,20 @@ pub(crate) enum Chooser<'a> {
     Caller(Option<&'a [u8]>),
 }
 
-/// A name's hash. None if the name is empty, which is never meant.
-type TagName = Option<u64>;
+/// None if the name is empty, which is never meant.
+type TagName = Option<NameHashes>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct NameHashes {
+    /// What a lane compares.
+    tag: u64,
+    /// What chooses its shard of a topic, if the name is a key.
+    checksum: u32,
+}
 
 fn hash(name: impl AsRef<[u8]>) -> TagName {
-    Some(name.as_ref()).filter(|name| !name.is_empty()).map(|name| key::hash(name).0)
+    let name = Some(name.as_ref()).filter(|name| !name.is_empty())?;
+    Some(NameHashes { tag: key::hash(name).0, checksum: checksum(name) })
 }
 
 impl Conditions {
@@ -73,6 +83,8 @@ impl Conditions {
     }
 
     /// Tags the entry on one of its shards. A bookmark for [`Self::unless_changed`] must then have that shard.
+    ///
+    /// If regions created the shard's topic with different counts, the name must be a key, and be on that key's shard.
     pub fn tag_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>) -> Self {
         self.tags.push((Some(shard.into()), hash(name)));
         self
@@ -148,13 +160,13 @@ impl Conditions {
     }
 
     /// Whether the bookmark has some of the topic's shards, and not the whole topic.
-    pub(crate) fn has_read_part_of(&self, topic: TopicId) -> bool {
+    fn has_read_part_of(&self, topic: TopicId) -> bool {
         let (first, last) = topic.shard_range();
         let mut ranges = self.bookmark.iter().flat_map(|it| &it.shards);
         ranges.any(|read| read.0 <= last && first <= read.1 && (first < read.0 || read.1 < last))
     }
 
-    /// Where regions gave a topic different counts of shards, a key has several. This refuses a guard whose reader
+    /// K2. Where regions gave a topic different counts of shards, a key has several. This refuses a guard whose reader
     /// saw only some of them, and a shard on which the key's other guards in this region may not look.
     pub(crate) fn check_counts(
         &self,
@@ -165,23 +177,58 @@ impl Conditions {
         if topic.key_stride() == topic.shard_count() {
             return Ok(());
         }
-        if !self.has_keys_shard(topic, shards, chooser) {
-            let Chooser::Caller(Some(key)) = chooser else { return Err(BadConditions::NoKey) };
-            if topic.shards_for(key).any(|it| shards.contains(&it)) {
-                return Err(BadConditions::KeyElsewhere(topic.first_shard_for(key)));
-            }
-        }
+        self.check_placement(topic, topic.key_stride(), shards, chooser)?;
         let is_read = |shard: &Shard| self.bookmark.as_ref().is_some_and(|it| has_shard(&it.shards, *shard));
         let guarded = shards.iter().filter(|it| it.topic() == Some(topic.id()) && is_read(it));
         let unread = guarded.flat_map(|it| topic.key_class(*it)).find(|it| !is_read(it));
         unread.map_or(Ok(()), |shard| Err(BadConditions::KeyPartlyRead(shard)))
     }
 
-    /// Whether the entry is on the shard at which its key's guards meet, or has no need to be.
-    pub(crate) fn has_keys_shard(&self, topic: &Topic, shards: &[Shard], chooser: Chooser) -> bool {
-        let is_on_all_shards = self.tags.iter().any(|(shard, _)| shard.is_none()) || !self.guards.is_empty();
-        let Chooser::Caller(key) = chooser else { return true };
-        !is_on_all_shards || key.is_some_and(|key| shards.contains(&topic.first_shard_for(key)))
+    /// Whether [`Self::check_counts`] would refuse them under some count that another region may yet give the topic.
+    /// The worst has a stride of one, at which any shard may be any key's.
+    pub(crate) fn depends_on_counts(
+        &self,
+        id: TopicId,
+        known: Option<&Topic>,
+        shards: &[Shard],
+        chooser: Chooser,
+    ) -> bool {
+        self.has_read_part_of(id)
+            || known.map_or(
+                self.tags.iter().any(|(shard, _)| shard.is_some_and(|it| it.topic() == Some(id))),
+                |topic| self.check_placement(topic, 1, shards, chooser).is_err(),
+            )
+    }
+
+    /// A key's guards meet at the shard that it had first in this region. A shard that the caller chose may be from any
+    /// lookup, and for the entry's key or for a name. So each of those that could have chosen one must be at its own.
+    fn check_placement(
+        &self,
+        topic: &Topic,
+        stride: u32,
+        shards: &[Shard],
+        chooser: Chooser,
+    ) -> Result<(), BadConditions> {
+        let is_of_topic = |shard: &Shard| shard.topic() == Some(topic.id());
+        for (_, name) in self.tags.iter().filter(|(shard, _)| shard.as_ref().is_some_and(is_of_topic)) {
+            let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.checksum);
+            let is_everywhere = self.tags.contains(&(None, *name)) && shards.contains(&home);
+            if !is_everywhere && !self.tags.contains(&(Some(home), *name)) {
+                return Err(BadConditions::TagElsewhere(home));
+            }
+        }
+        let on_all_shards = self.tags.iter().filter(|(shard, _)| shard.is_none()).map(|(_, name)| name);
+        let mut names = on_all_shards.chain(&self.guards).flatten().peekable();
+        let (Chooser::Caller(key), Some(_)) = (chooser, names.peek()) else { return Ok(()) };
+        let keys =
+            std::iter::once(checksum(key.ok_or(BadConditions::NoKey)?)).chain(names.map(|it| it.checksum));
+        let is_bypassed = |home: &Shard| {
+            let is_alike =
+                |shard: &Shard| is_of_topic(shard) && shard.number() % stride == home.number() % stride;
+            shards.iter().any(is_alike) && !shards.contains(home)
+        };
+        let bypassed = keys.map(|key| topic.first_shard_of(key)).find(is_bypassed);
+        bypassed.map_or(Ok(()), |home| Err(BadConditions::KeyElsewhere(home)))
     }
 
     /// What they come to for an append to `shards`, in the region `here`.
@@ -191,7 +238,8 @@ impl Conditions {
         here: Origin,
         shards: &[Shard],
     ) -> Result<Tagging, BadConditions> {
-        let tag = |shard, name: TagName| name.map(|hash| Tag { shard, hash }).ok_or(BadConditions::EmptyTag);
+        let tag =
+            |shard, name: TagName| name.map(|it| Tag { shard, hash: it.tag }).ok_or(BadConditions::EmptyTag);
         let mut tagging = Tagging::default();
         for (shard, name) in &self.tags {
             for shard in shard.as_ref().map_or(shards, std::slice::from_ref) {
