@@ -26,16 +26,18 @@ makes its other checks of the new bucket.
 - Each head lists its manifests every 5 s, before it commits an object, and before it writes a manifest. Each follower does after its lane commits one, at most once a second.
 - Inventories and reports have a new field at version 5. A manifest's name is longer, and 0.3.0 still reads it.
 
-**Two later fixes.**
+**Later fixes.**
 
 - Until an upgrade was finalized, only an overruled lane's own nodes knew, and the other lanes' retention could destroy the backup. Its head now tells them, in a field that version 4 has. A node that has just started waits until each
   lane that it is not in has served for 5 s. The tests are `an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized` and `a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalized`, with mutant 752.
+- If that head could not reach the bucket, it said nothing, and silence counted as good. It now says that it has no verdict, and the other lanes stop within 5 s. So until an upgrade is finalized, one head without the bucket stops its region's uploads.
+  The test is `an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized`, with mutant 1241.
 - A copy of an idle region's disks accounted for the bucket however old it was. The epoch lane now commits a record each minute, and writes its manifest as of that. So a region that is started from disk snapshots over a minute old needs a new bucket, even if it was idle.
   The test is `a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone`, with mutant 753.
 
 **What is left.**
 
-- Until an upgrade is finalized, nodes that still run 0.3.0 heed none of this. Nor do the others hear of it if the overruled lane's head cannot reach the bucket.
+- A head that still runs 0.3.0 heeds none of this. It deletes its own lane's manifests and objects, and asks no other node first, so no newer code can stop it.
 - A copy that is started within a minute of being made, or of the region's stopping, has the same disks and sees the same bucket as that region after a power cut. Nothing can tell the two apart, and the region must go on uploading.
   So the copy takes the bucket, and the live region then stops using it and says so. The runbook therefore gives a copy read-only access.
 

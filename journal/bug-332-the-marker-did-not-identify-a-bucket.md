@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Severity | Critical: lost data |
-| Status | Fixed, but for a perfect copy |
+| Status | Fixed, but for a perfect copy that every node sees |
 
 **How it showed.** Two restores to one prefix both succeeded, and the rehearsal's retention deleted the real history. Nodes that mounted an old copy of the bucket evicted to it, with `status` healthy.
 
@@ -24,12 +24,17 @@
 **The cost.** Moving a folder to a new file server under the same path needs `mark-bucket`. So does the loss of an object in the seconds between its commit and the next manifest. One node on an old copy stops the region's uploads.
 A failed restore must be run again with the same `--dir`, or with a new prefix. There are two new kinds of file in a bucket, which 0.3.0 ignores. Each job on a folder reads one more file.
 
-**What is left.** A block-level snapshot or an S3 replica that lacks nothing is the same as the original in every way that a node can see. If a lane's head sees it, the region uses it, and the original becomes the old copy.
-No fix is possible while nodes evict. A node knows a bucket only by its answers, and the copy gives the same answers as the original would, to reads and to writes. Writing to the original more often does not help, since the copy can be made after any write.
-Any node that sees the original then says so. A folder of 0.3.0 has no record of its inode until this version has written a manifest there.
+**A later fix.** A block-level snapshot or an S3 replica that lacks nothing answers as the original does. A lane whose members all saw one evicted to it, though the region's other nodes saw the original.
+A new object is in only one of the two. So before a head commits an object, it now asks every node that is up to look for it (O15). If one misses it, nothing is committed, and `status` names that node.
+The test is `nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original`, with mutant 1240. It costs one small GET for each node and object, and two messages at version 5.
+Uploads stop while most nodes cannot reach the bucket, and one node whose bucket hangs delays each object by 2 s.
+
+**What is left.** The region uses such a copy if every node that answers sees it. No fix is possible while nodes evict: the nodes know a bucket only by its answers, and all of them get the answers that the original would give,
+to reads and to writes. Any node that sees the original afterwards says so. Until an upgrade is finalized the other nodes are not asked, since version 4 has no such message.
+A folder of 0.3.0 has no record of its inode until this version has written a manifest there.
 
 **Review.** An independent review ran the reproductions again, and they passed. A copy from before an upgrade got through, which is [BUG-491](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
 The simulator's operator gave `mark-bucket` again and again, which could have hidden a lost order. It now gives it once. `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing` shows what is left.
 
 A second review ran the reproductions again, and checked the argument above. It holds for a copy that every node sees from the same moment on. While some node still sees the original, only a check by several nodes
-before each eviction could tell them apart in time. That would narrow the bug, and has not been tried.
+before each eviction could tell them apart in time. That check is the later fix above.

@@ -51,9 +51,9 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - An append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why. The SDK refuses such an append before it is sent ([192](192-lanes-know-which-topics-exist.md)).
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
-- BUG-331, in part: until an upgrade from 0.3.0 is finalized, other lanes' retention can destroy the backup after an overrule if some node still runs 0.3.0, or if the overruled lane's head cannot reach the bucket (`open_bug_an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized`).
+- BUG-331, in part: an overrule can destroy the backup while some head still runs 0.3.0. Only that release's code is involved, so it has no fix and no test.
 - BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
-- A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
+- A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing, if every node that answers sees it, or before an upgrade is finalized (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.

@@ -490,9 +490,9 @@ fn a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalize
     assert_same(world.bucket(), &backup);
 }
 
+/// BUG-331.
 #[test]
-#[ignore = "open bug: BUG-331"]
-fn open_bug_an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized() {
+fn an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized() {
     let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
     overrule_lane_0(&mut world, false);
     assert_retention_spares_the_backup(&mut world);
@@ -547,6 +547,34 @@ fn a_restore_does_not_mix_the_lanes_of_two_histories() {
     mixed.objects().extend(of_the_region.objects().clone());
     let lane_0 = restored(&mut world, &mixed);
     assert_eq!(lane_0, [early, world.replay(EAST, &[1])].concat(), "atomic entries were torn");
+}
+
+/// BUG-332. Some nodes share an exact copy: the members of lane 0, or every node but one.
+#[test]
+fn nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original() {
+    for originals in [6, 1] {
+        let mut world = world_with(Shape::of(&[9], 1, 1), Some(0));
+        let mut appends = append(&mut world, 0, 20);
+        await_uploads(&mut world);
+        world.run_for(SECOND);
+        let (original, first) = (world.bucket().clone(), tip(&world) + 1);
+        // The simulator's bucket stands for the copy from here on. The nodes that lead no lane keep the original first.
+        let members = [STREAM.lane, Lane(1)].map(|lane| world.replicas(EAST, lane));
+        let mut others =
+            Vec::from_iter(world.nodes_of(EAST).into_iter().filter(|it| !members[0].contains(it)));
+        others.sort_by_key(|it| members[1].contains(it));
+        others[..originals].iter().for_each(|node| world.give_bucket(*node, original.clone()));
+        appends.extend(append(&mut world, 0, 200));
+        world.run_for(5 * SECOND);
+        assert_eq!(holders(&world, first), 3, "only the copy has those entries");
+        assert_problem(&world, "does not bear");
+
+        world.take_other_buckets();
+        replace_contents(&mut world, &original);
+        await_uploads(&mut world);
+        let backup = world.bucket().clone();
+        assert_eq!(restored(&mut world, &backup), appends);
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{
-    Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Standing, Store, Ticket, Upload,
+    Archive, BucketOutcome, MAX_OBJECT_BYTES, Object, Publication, Standing, Store, Ticket, Upload,
 };
 use sennit_wire::{
     Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
@@ -18,10 +18,11 @@ use sennit_wire::{
 
 use super::marker::is_marker_shared;
 use super::surveyor::{Surveyor, expectation};
+use super::witness::{Poll, PollResult};
 use super::{LaneManifest, losses, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
-use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
+use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
 use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
 use crate::timeouts::{
     MANIFEST_REWRITE_INTERVAL, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
@@ -63,13 +64,19 @@ enum ArchiveStage {
         node: NodeId,
         heard: Time,
     },
-    /// The head makes sure that it sees the same bucket as the uploader.
+    /// The head makes sure that it sees the same bucket as the uploader, and asks the other nodes whether they do (O15).
     Checking {
         upload: Box<Upload>,
         ticket: Option<Ticket>,
         since: Time,
+        poll: Poll,
     },
-    Checked(Box<Upload>),
+    /// It does, and waits for their answers.
+    Checked {
+        upload: Box<Upload>,
+        since: Time,
+        poll: Poll,
+    },
 }
 
 #[derive(Default)]
@@ -169,14 +176,24 @@ impl Archivist {
         }
     }
 
-    pub fn handle_progress(&mut self, now: Time, stream: Stream, id: u64, progress: UploadProgress) {
+    pub fn handle_progress(
+        &mut self,
+        ctx: &mut NodeContext,
+        stream: Stream,
+        id: u64,
+        progress: UploadProgress,
+    ) {
+        let now = ctx.now;
         let Some(uploads) = self.streams.get_mut(&stream.origin) else { return };
-        let ArchiveStage::Uploading { request, heard, .. } = &mut uploads.stage else { return };
+        let ArchiveStage::Uploading { request, node, heard } = &mut uploads.stage else { return };
         match progress {
             _ if request.id != id => {}
             UploadProgress::Working => *heard = now,
             UploadProgress::Uploaded(upload) => {
-                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: now };
+                let mut poll = Poll::default();
+                poll.record(*node, Sighting::Found);
+                poll.ask_if_due(ctx, stream, upload.object);
+                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: now, poll };
                 uploads.retry_at = now;
             }
             UploadProgress::Failed => {
@@ -186,15 +203,27 @@ impl Archivist {
         }
     }
 
+    pub fn handle_sighting(&mut self, node: NodeId, stream: Stream, object: &Object, sighting: Sighting) {
+        if let Some(ArchiveStage::Checking { upload, poll, .. } | ArchiveStage::Checked { upload, poll, .. }) =
+            self.streams.get_mut(&stream.origin).map(|it| &mut it.stage)
+            && upload.object == *object
+        {
+            poll.record(node, sighting);
+        }
+    }
+
     /// Returns whether the job was its own.
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
         let has_succeeded = matches!(outcome, BucketOutcome::Surveyed(Standing::Accounted { .. }));
         for uploads in self.streams.values_mut() {
-            if let ArchiveStage::Checking { upload, ticket: awaited, .. } = &mut uploads.stage
+            if let ArchiveStage::Checking { upload, ticket: awaited, since, poll } = &mut uploads.stage
                 && awaited.take_if(|awaited| *awaited == ticket).is_some()
             {
                 match has_succeeded {
-                    true => uploads.stage = ArchiveStage::Checked(upload.clone()),
+                    true => {
+                        let (upload, since, poll) = (upload.clone(), *since, std::mem::take(poll));
+                        uploads.stage = ArchiveStage::Checked { upload, since, poll };
+                    }
                     false => uploads.retry_at = now + UPLOAD_RETRY_INTERVAL,
                 }
                 return true;
@@ -207,7 +236,18 @@ impl Archivist {
 impl StreamUploads {
     /// Commits an object that has been checked. Returns since when its records have waited.
     fn commit(&mut self, ctx: &NodeContext, log: &Log, builder: &mut RecordBuilder) -> Option<Time> {
-        let ArchiveStage::Checked(upload) = &self.stage else { return None };
+        let ArchiveStage::Checked { upload, since, poll } = &mut self.stage else { return None };
+        match poll.result(ctx) {
+            PollResult::Shared => {}
+            PollResult::Open => return None,
+            // The object may only have been lost since the head read it.
+            PollResult::Disputed => {
+                let (upload, since, poll) = (upload.clone(), *since, Poll::after_dispute());
+                self.stage = ArchiveStage::Checking { upload, ticket: None, since, poll };
+                self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
+                return None;
+            }
+        }
         let (Stream { lane, origin }, object, upload) = (self.stream, upload.object, upload.clone());
         (self.stage, self.retry_at) = (ArchiveStage::Idle, ctx.now);
         // O7: the check may have found the object in a folder that was mounted since the upload began.
@@ -270,7 +310,8 @@ impl StreamUploads {
                 send(ctx, *node, ArchiveMessage::Upload(request.clone()));
                 self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
             }
-            ArchiveStage::Checking { upload, ticket: None, since }
+            ArchiveStage::Checking { upload, ticket: None, since, .. }
+            | ArchiveStage::Checked { upload, since, .. }
                 if ctx.now - *since >= UPLOAD_CHECK_TIMEOUT
                     || upload.object.last() <= trimmed
                     || ctx.ranges.verdicts.mismatch().is_some() =>
@@ -281,7 +322,8 @@ impl StreamUploads {
                 let expected = expectation(ctx, log);
                 *ticket = Some(ctx.store.check_upload(stream, upload.object, expected));
             }
-            ArchiveStage::Idle | ArchiveStage::Checking { .. } | ArchiveStage::Checked(_) => {}
+            ArchiveStage::Checked { upload, poll, .. } => poll.ask_if_due(ctx, stream, upload.object),
+            ArchiveStage::Idle | ArchiveStage::Checking { .. } => {}
         }
     }
 

@@ -3,13 +3,13 @@
 //! ```text
 //! head ──Upload──▶ a holder: reads the records, stores an object, reads it back
 //! head ◀─Uploaded─ holder
-//! head reads the object's directory, and commits the object ──▶ a node that reads it too may evict those records
+//! head reads the object's directory, the other nodes look for it too, and the head commits it ──▶ a node that reads it too may evict those records
 //! head writes the lane's manifest, and deletes what is trimmed
 //! head scrubs the objects, and has those that are lost uploaded again
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O14 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O15 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
 mod losses;
@@ -18,6 +18,7 @@ pub mod restore;
 mod scrubber;
 mod surveyor;
 mod uploader;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -33,6 +34,7 @@ use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::{Scrubber, committed_losses};
 use self::surveyor::Surveyor;
 use self::uploader::Uploader;
+use self::witness::{Question, Witness};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
 use crate::log::RecordBuilder;
@@ -88,6 +90,7 @@ pub(crate) struct Archiver {
     scrubber: Scrubber,
     marker: MarkerWatch,
     surveyor: Surveyor,
+    witness: Witness,
 }
 
 impl Archiver {
@@ -102,7 +105,17 @@ impl Archiver {
             ArchiveMessage::Upload(request) => self.uploader.handle_request(ctx, replicas, from, *request),
             ArchiveMessage::Progress { stream, id, progress } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
-                    archivist.handle_progress(ctx.now, stream, id, progress);
+                    archivist.handle_progress(ctx, stream, id, progress);
+                }
+            }
+            ArchiveMessage::LookFor { stream, object, marker, is_disputed } => self.witness.handle_question(
+                ctx,
+                stream,
+                Question { head: from, object, marker, is_disputed },
+            ),
+            ArchiveMessage::Sighting { stream, object, sighting } => {
+                if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
+                    archivist.handle_sighting(from, stream, &object, sighting);
                 }
             }
         }
@@ -121,6 +134,7 @@ impl Archiver {
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.uploader.handle_outcome(ctx, ticket, outcome);
         self.marker.handle_outcome(ctx, ticket);
+        self.witness.handle_outcome(ctx, ticket, outcome);
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);
         for (lane, archivist) in &mut self.archivists {
@@ -141,6 +155,7 @@ impl Archiver {
             return;
         }
         self.uploader.tick(ctx.now);
+        self.witness.tick(ctx.now);
         follow_eviction_pause(ctx);
         self.surveyor.tick(ctx, replicas);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {
@@ -210,7 +225,10 @@ impl Archiver {
             accepted: accepted.collect(),
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
             is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
-            lacks_identity: self.scrubber.may_be_emptied() || is_marker_disputed(ctx) || mismatch.is_some(),
+            lacks_identity: self.scrubber.may_be_emptied()
+                || is_marker_disputed(ctx)
+                || self.witness.disagrees()
+                || mismatch.is_some(),
             mismatch,
             scrub_age_ms: scrubbed.map(|since| (ctx.now - since).as_millis() as u64),
             lost_records: lost_records(ctx).max(unchecked.map(|(first, last)| last + 1 - first).sum()),

@@ -208,7 +208,8 @@ impl LaneSurvey {
 /// Takes the worst that any node says of each lane. If none says anything, as during a failover, the last word stands.
 /// A good one soon lapses once the lane serves again, since it may have been overruled and its head may see no bucket.
 ///
-/// Before version 5 nodes say only that a bucket is foreign, so there a lane that serves in silence counts as good.
+/// Before version 5 nodes cannot send a good verdict. So there a lane that serves in silence counts as good, unless its
+/// head says that it has none.
 fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) {
     let own = &ctx.ranges.own_verdicts;
     let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
@@ -221,7 +222,6 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
     }
     ctx.ranges.verdicts.claimed.extend(claimed);
     let before = ctx.ranges.verdicts.mismatch();
-    let is_silence_good = ctx.version() < 5;
     for lane in ctx.layout.all_lanes() {
         let (local, marker) = (ctx.local(lane), ctx.ranges.verdicts.marker);
         let others =
@@ -231,6 +231,9 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
             heard.insert(lane, Some(BucketMismatch::Foreign));
         }
         drop(holdings);
+        let is_unsurveyed = |it: &Holding| it.lost_in_bucket.first() == Some(&Holding::UNSURVEYED_BUCKET);
+        let is_silence_good =
+            ctx.version() < 5 && !RangeMap::holdings(ctx, local).any(|(_, it)| is_unsurveyed(it));
         if heard.contains_key(&lane)
             || ctx.ranges.verdicts.is_accounted(lane) == is_silence_good
             || !RangeMap::is_serving(ctx, lane)

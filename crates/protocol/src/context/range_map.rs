@@ -135,7 +135,7 @@ impl RangeMap {
     /// Whether some node has found the bucket to have lost an object.
     pub fn has_loss_in_bucket(ctx: &NodeContext) -> bool {
         let mut holdings = Self::live(ctx).flat_map(|(_, holder)| holder.inventory.streams.values());
-        holdings.any(|holding| !holding.lost_in_bucket.is_empty())
+        holdings.any(|holding| holding.lost_in_bucket.iter().any(|it| *it != Holding::UNSURVEYED_BUCKET))
     }
 
     /// O8: whether the lane accounts for the bucket, and no lane is known not to.

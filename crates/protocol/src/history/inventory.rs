@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Archive, HeldRange, Store};
-use sennit_wire::{BucketMismatch, Index, Stamp, Stream, StreamState};
+use sennit_wire::{BucketMismatch, Index, Lane, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::replica::Replica;
@@ -24,6 +24,8 @@ impl Inventory {
                     && verdict == Some(&Some(BucketMismatch::Foreign))
                 {
                     holding.lost_in_bucket.insert(0, Holding::FOREIGN_BUCKET);
+                } else if ctx.version() < 5 && origin == ctx.origin && is_unsurveyed(ctx, stream.lane) {
+                    holding.lost_in_bucket.insert(0, Holding::UNSURVEYED_BUCKET);
                 }
                 if !holding.ranges.is_empty() || !holding.evicted.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
@@ -39,6 +41,12 @@ impl Inventory {
             settings_revision: ctx.store.settings().revision,
         }
     }
+}
+
+fn is_unsurveyed(ctx: &NodeContext, lane: Lane) -> bool {
+    ctx.store.options().has_bucket
+        && ctx.map.placement(lane).is_some_and(|it| it.head() == ctx.me)
+        && !ctx.ranges.own_verdicts.is_accounted(lane)
 }
 
 fn holding(

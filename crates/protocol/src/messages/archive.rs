@@ -1,12 +1,39 @@
 //! Between a head and the node that uploads its records to the bucket.
 
-use sennit_storage::{Archive, Upload};
+use sennit_storage::{Archive, Marker, Object, Upload};
 use sennit_wire::{Epoch, Index, Stream, Wire};
 
 #[derive(Clone, Debug, Wire)]
 pub enum ArchiveMessage {
     Upload(Box<UploadRequest>),
-    Progress { stream: Stream, id: u64, progress: UploadProgress },
+    Progress {
+        stream: Stream,
+        id: u64,
+        progress: UploadProgress,
+    },
+    /// Is this object, which the head is about to commit, in the bucket that has this marker?
+    #[wire(since = 5)]
+    LookFor {
+        stream: Stream,
+        object: Box<Object>,
+        marker: Marker,
+        is_disputed: bool,
+    },
+    #[wire(since = 5)]
+    Sighting {
+        stream: Stream,
+        object: Box<Object>,
+        sighting: Sighting,
+    },
+}
+
+/// Of two answers from one node, the later in this order counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) enum Sighting {
+    /// Its bucket has failed, or has another marker.
+    Unknown,
+    Found,
+    Missing,
 }
 
 #[derive(Clone, Debug, Wire)]

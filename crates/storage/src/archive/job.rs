@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Record};
+use sennit_wire::{Index, Record, Stream};
 
 use super::marker::write_marker;
+use super::standing::exists;
 use super::{
     ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, Object, Publication, RegionFolder,
     Standing, Upload, Verified, upload,
@@ -33,6 +34,7 @@ pub(crate) enum Task {
         records: Vec<Record>,
     },
     Check(ArchiveReader, Object, Expectation),
+    FindObject(Stream, Object),
     Survey(Expectation),
     FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
@@ -49,6 +51,7 @@ pub(crate) enum Product {
     Upload(Upload),
     Verified(Verified),
     Surveyed(Standing),
+    Found(bool),
     Unlisted(Vec<RangeInclusive<Index>>),
     Nothing,
 }
@@ -104,6 +107,10 @@ impl Task {
                 }
                 Ok(Product::Surveyed(standing))
             }
+            Self::FindObject(stream, object) => match exists(bucket, &folder.path_of(stream, &object))? {
+                true => Ok(Product::Found(true)),
+                false => marker.expect(bucket, folder).map(|()| Product::Found(false)),
+            },
             Self::Survey(expected) => {
                 marker.expect(bucket, folder)?;
                 expected.survey(bucket, folder, *marker).map(Product::Surveyed)
@@ -178,6 +185,7 @@ impl fmt::Debug for BucketJob {
             Task::Sample(..) => "sample",
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",
+            Task::FindObject(..) => "find",
             Task::Verify(..) => "verify",
             Task::FindMarker | Task::WriteMarker(..) => "marker",
             Task::Survey(..) => "standing",

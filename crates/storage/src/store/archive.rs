@@ -94,6 +94,8 @@ pub enum BucketOutcome {
     /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
     /// bucket is accounted for.
     Surveyed(Standing),
+    /// Of [`Store::find_object`].
+    Found(bool),
     /// Of [`Store::find_unlisted`].
     Unlisted(Vec<RangeInclusive<Index>>),
     /// Of [`Store::check_marker`].
@@ -263,6 +265,11 @@ impl Store {
     /// Finds out whether this node can read an object that another has uploaded.
     pub fn check_upload(&mut self, stream: Stream, object: Object, expected: Expectation) -> Ticket {
         self.submit_for_caller(Task::Check(self.archive_reader(stream), object, expected))
+    }
+
+    /// Finds out whether the bucket that this node sees has an object. It reads none of it.
+    pub fn find_object(&mut self, stream: Stream, object: Object) -> Ticket {
+        self.submit_for_caller(Task::FindObject(stream, object))
     }
 
     /// Finds out whether a lane's log accounts for the bucket.
@@ -460,6 +467,7 @@ impl Store {
             }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
+            (_, Ok(Product::Found(is_found))) => BucketOutcome::Found(is_found),
             (_, Ok(Product::Unlisted(records))) => BucketOutcome::Unlisted(records),
             (_, Ok(_)) => BucketOutcome::Succeeded,
             (Purpose::Read(..), Err(error)) if self.accepted_in(&error).is_some() => {
