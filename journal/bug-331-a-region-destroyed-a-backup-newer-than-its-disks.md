@@ -31,7 +31,7 @@ makes its other checks of the new bucket.
 - Until an upgrade was finalized, only an overruled lane's own nodes knew, and the other lanes' retention could destroy the backup. Its head now tells them, in a field that version 4 has. A node that has just started waits until each
   lane that it is not in has served for 5 s. The tests are `an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized` and `a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalized`, with mutant 752.
 - If that head could not reach the bucket, it said nothing, and silence counted as good. It now says that it has no verdict, and the other lanes stop within 5 s. So until an upgrade is finalized, one head without the bucket stops its region's uploads.
-  The test is `an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized`, with mutant 1241.
+  The test is `an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized`, with mutant 1259.
 - A copy of an idle region's disks accounted for the bucket however old it was. The epoch lane now commits a record each minute, and writes its manifest as of that. So a region that is started from disk snapshots over a minute old needs a new bucket, even if it was idle.
   The test is `a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone`, with mutant 753.
 

@@ -26,7 +26,7 @@ A failed restore must be run again with the same `--dir`, or with a new prefix. 
 
 **A later fix.** A block-level snapshot or an S3 replica that lacks nothing answers as the original does. A lane whose members all saw one evicted to it, though the region's other nodes saw the original.
 A new object is in only one of the two. So before a head commits an object, it now asks every node that is up to look for it (O15). If one misses it, nothing is committed, and `status` names that node.
-The test is `nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original`, with mutant 1240. It costs one small GET for each node and object, and two messages at version 5.
+The test is `nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original`, with mutant 1258. It costs one small GET for each node and object, and two messages at version 5.
 Uploads stop while most nodes cannot reach the bucket, and one node whose bucket hangs delays each object by 2 s.
 
 **What is left.** The region uses such a copy if every node that answers sees it. No fix is possible while nodes evict: the nodes know a bucket only by its answers, and all of them get the answers that the original would give,

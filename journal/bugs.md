@@ -848,3 +848,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-611, low** (open). [A mended node is set aside again, and a slow one then keeps its lanes](bug-611-a-mended-node-is-set-aside-again.md).
 - **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
 - **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
+- **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).

@@ -172,13 +172,14 @@ impl Archivist {
         if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
             builder.prove_leadership();
         } else if revisions(&builder.state) == revisions(&log.state) {
-            self.publisher.tick(ctx, log);
+            self.publisher.tick(ctx, log, surveyor.has_heard_all);
         }
     }
 
     pub fn handle_progress(
         &mut self,
         ctx: &mut NodeContext,
+        log: &Log,
         stream: Stream,
         id: u64,
         progress: UploadProgress,
@@ -193,7 +194,8 @@ impl Archivist {
                 let mut poll = Poll::default();
                 poll.record(*node, Sighting::Found);
                 poll.ask_if_due(ctx, stream, upload.object);
-                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: now, poll };
+                let ticket = Some(ctx.store.check_upload(stream, upload.object, expectation(ctx, log)));
+                uploads.stage = ArchiveStage::Checking { upload, ticket, since: now, poll };
                 uploads.retry_at = now;
             }
             UploadProgress::Failed => {
@@ -424,8 +426,13 @@ impl Publisher {
         *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
     }
 
-    fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
-        if self.running.is_some() || ctx.now < self.next_at {
+    /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
+    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool) {
+        let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
+        if self.running.is_some()
+            || ctx.now < self.next_at
+            || (!may_trim && ctx.cluster.origins().any(is_trimmed))
+        {
             return;
         }
         let lane = log.lane;

@@ -105,7 +105,13 @@ impl Archiver {
             ArchiveMessage::Upload(request) => self.uploader.handle_request(ctx, replicas, from, *request),
             ArchiveMessage::Progress { stream, id, progress } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
-                    archivist.handle_progress(ctx, stream, id, progress);
+                    archivist.handle_progress(
+                        ctx,
+                        replicas[usize::from(stream.lane.0)].log(),
+                        stream,
+                        id,
+                        progress,
+                    );
                 }
             }
             ArchiveMessage::LookFor { stream, object, marker, is_disputed } => self.witness.handle_question(

@@ -36,6 +36,8 @@ pub(super) struct Surveyor {
     lanes: BTreeMap<Lane, LaneSurvey>,
     /// For each lane that is serving, and of which no node says anything: since when.
     silent_since: BTreeMap<Lane, Time>,
+    /// Whether every lane's verdict is its present members', and not merely the last that was heard.
+    pub has_heard_all: bool,
 }
 
 #[derive(Default)]
@@ -114,7 +116,7 @@ impl Surveyor {
         let own = Verdicts { marker: ctx.ranges.verdicts.marker, lanes, claimed };
         ctx.ranges.is_stale |= own != ctx.ranges.own_verdicts;
         ctx.ranges.own_verdicts = own;
-        hear_verdicts(ctx, &mut self.silent_since);
+        self.has_heard_all = hear_verdicts(ctx, &mut self.silent_since);
     }
 
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
@@ -210,7 +212,9 @@ impl LaneSurvey {
 ///
 /// Before version 5 nodes cannot send a good verdict. So there a lane that serves in silence counts as good, unless its
 /// head says that it has none.
-fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) {
+///
+/// Returns whether it has heard of every lane.
+fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) -> bool {
     let own = &ctx.ranges.own_verdicts;
     let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
     let all = others.map(|(_, it)| &it.inventory.verdicts).filter(|it| it.marker == own.marker).chain([own]);
@@ -221,7 +225,7 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
         heard.entry(*lane).and_modify(|worst| *worst = (*worst).max(*verdict)).or_insert(*verdict);
     }
     ctx.ranges.verdicts.claimed.extend(claimed);
-    let before = ctx.ranges.verdicts.mismatch();
+    let (before, mut has_heard_all) = (ctx.ranges.verdicts.mismatch(), true);
     for lane in ctx.layout.all_lanes() {
         let (local, marker) = (ctx.local(lane), ctx.ranges.verdicts.marker);
         let others =
@@ -234,6 +238,7 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
         let is_unsurveyed = |it: &Holding| it.lost_in_bucket.first() == Some(&Holding::UNSURVEYED_BUCKET);
         let is_silence_good =
             ctx.version() < 5 && !RangeMap::holdings(ctx, local).any(|(_, it)| is_unsurveyed(it));
+        has_heard_all &= heard.contains_key(&lane) || (is_silence_good && RangeMap::is_serving(ctx, lane));
         if heard.contains_key(&lane)
             || ctx.ranges.verdicts.is_accounted(lane) == is_silence_good
             || !RangeMap::is_serving(ctx, lane)
@@ -254,4 +259,5 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
         }
         None => tracing::info!("the log accounts for the bucket again"),
     }
+    has_heard_all
 }

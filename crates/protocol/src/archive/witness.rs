@@ -102,8 +102,10 @@ impl Witness {
     pub fn handle_question(&mut self, ctx: &mut NodeContext, stream: Stream, question: Question) {
         if !ctx.store.options().has_bucket || ctx.store.marker() != question.marker {
             question.answer(ctx, stream, Sighting::Unknown);
-        } else if !self.running.contains_key(&stream) {
-            self.running.insert(stream, (ctx.store.find_object(stream, *question.object), question));
+        } else {
+            self.running
+                .entry(stream)
+                .or_insert_with(|| (ctx.store.find_object(stream, *question.object), question));
         }
     }
 
