@@ -32,7 +32,7 @@ use super::kept::{Entry, Trim};
 use crate::{Death, Restored, World};
 
 /// A node evicts on the strength of a read for this long.
-const JUST_READ: Duration = Duration::from_secs(1);
+pub const JUST_READ: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Archives {

@@ -45,6 +45,8 @@ struct SeenDisk {
     is_flipped: bool,
     /// When it was last replaced or destroyed, or may have found out about a flipped bit.
     lost_at: Option<Time>,
+    /// Records in its tail that counted as copies when another node let go of them. To drop one is a release too.
+    relied_on: BTreeSet<(Stream, Index)>,
 }
 
 /// Records that a node had at its last step, and that it has neither kept, trimmed nor found to be damaged, and
@@ -60,7 +62,9 @@ impl Holdings {
     }
 
     pub fn record_lost(&mut self, now: Time, node: NodeId) {
-        self.disks.entry(node).or_default().lost_at = Some(now);
+        let disk = self.disks.entry(node).or_default();
+        disk.lost_at = Some(now);
+        disk.relied_on.clear();
     }
 
     pub fn record_stopped(&mut self, now: Time, node: NodeId) {
@@ -121,6 +125,17 @@ impl Holdings {
                     releases.push(Release { stream, indexes });
                 }
             }
+            let mut dropped = Vec::new();
+            let is_settled = |&(_, index): &(Stream, Index)| {
+                let is_kept = index <= *trimmed || disk.is_flipped || store.holds(stream, index..=index);
+                let is_dropped = !is_kept && !has_record(world, store, stream, index);
+                dropped.extend(is_dropped.then_some(index));
+                is_kept || is_dropped
+            };
+            disk.relied_on.extract_if((stream, 0)..=(stream, Index::MAX), is_settled).for_each(drop);
+            if !dropped.is_empty() {
+                releases.push(Release { stream, indexes: dropped });
+            }
             if stream.origin != region && !disk.is_flipped && server.is_member(stream.lane) {
                 judge_gaps(world, node, store, stream);
             }
@@ -129,9 +144,10 @@ impl Holdings {
     }
 
     /// H2. A copy with a flipped bit counts until its node notices, since it may have flipped after it was read back.
-    fn judge_release(&self, world: &World, node: NodeId, Release { stream, indexes }: &Release) {
+    fn judge_release(&mut self, world: &World, node: NodeId, Release { stream, indexes }: &Release) {
         let (region, last) = (world.region_of(node), indexes[indexes.len() - 1]);
         let (mut copies, wanted) = (vec![Vec::new(); indexes.len()], world.shape.tuning.replicas.into());
+        let mut in_tails = Vec::new();
         for other in world.all_nodes().filter(|other| *other != node && world.region_of(*other) == region) {
             let is_excused = self.has_lost_within(world.now(), other, VOUCH_TIMEOUT);
             let store = world.server(other).map(Server::store);
@@ -151,12 +167,18 @@ impl Holdings {
                 let has_evicted = store.is_some_and(|it| it.evicted(*stream).any(|it| it.contains(index)));
                 let has_it = is_excused || has_evicted || (believes(*index) && durable[*index as usize - 1]);
                 copies.extend(has_it.then_some(other));
+                let is_only_in_tail =
+                    store.is_some_and(|it| !has_or_trimmed(it, *stream, *index) && is_in_tail(it, *index));
+                in_tails.extend((has_it && is_only_in_tail).then_some((other, *index)));
             }
         }
         if let Some((index, copies)) = indexes.iter().zip(&copies).find(|(_, it)| it.len() < wanted) {
             panic!(
                 "H2: a needed copy was released: n{node} dropped {index} of {stream:?}, left on {copies:?}"
             );
+        }
+        for (other, index) in in_tails {
+            self.disks.entry(other).or_default().relied_on.insert((*stream, index));
         }
     }
 

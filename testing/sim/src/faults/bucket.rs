@@ -14,7 +14,7 @@ use sennit_storage::MemoryBucket;
 use sennit_wire::{Index, NodeId, Origin, Stream, Time};
 
 use super::Faults;
-use crate::check::archives::{self, Archives, Snapshot};
+use crate::check::archives::{self, Archives, JUST_READ, Snapshot};
 use crate::rng::{RngExt, ms};
 use crate::{BucketFault, ObjectHarm, Shape, World, liveness};
 
@@ -182,6 +182,7 @@ impl Losses {
             world.harm_object(&path, self.random.pick(&ObjectHarm::ALL));
             self.count("objects harmed and replaced");
         }
+        let harmed_at = world.now();
         world.outwait(|world| {
             world.run_for(ms(500));
             // An idle node may meet an injected sync failure only now.
@@ -191,7 +192,8 @@ impl Losses {
                 if !has_copy && world.put_back_object(path) {
                     self.count("objects put back because their last copy was being evicted");
                 }
-                has_copy
+                // No read from before the harm is of use any longer, so a later eviction is the node's fault.
+                has_copy && world.now() - harmed_at <= JUST_READ
             });
             let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
             archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
