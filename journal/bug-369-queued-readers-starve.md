@@ -1,15 +1,21 @@
-# BUG-369: many readers from bookmarks starve
+# BUG-369: many readers from bookmarks starved
 
-2027-01-02. Severity: high. Status: **open**. One fix was tried, and failed.
+2027-01-02. Severity: high. Status: fixed.
 
 **How it showed.** Among thousands of readers on a busy machine, one read waited 89 s. In the simulator, 600 reads of 400 KB behind slow links were sent nine times over, and 39 had ended well after two minutes.
 
-**Cause.** A queued read moves to another replica and is not cancelled, so both serve it. A short read is also paced as a replay (`reads/subscription.rs`).
+**Causes.** A read whose page was only queued was taken for lost, and sent to the next replica, so several served it. The queue can be the link's, since each of a client's cursors had a window of at least 128 KiB,
+or the replica's. And a reader that is a second behind is a replay, for which the scheduler may leave less than its shards gain.
 
-**Test.** `open_bug_queued_reads_are_served_once`.
+**Fix.**
 
-**What was tried.** The replica told each queued reader, once a second, that it still waited. The test still sent 7.8 times the bytes, so that was not kept.
-The queue that matters there is the link's. One node put 100 MB on a link of 5 MB/s within a second, since each of one client's 600 cursors has a window of its own. The reminders waited behind those pages.
+- A read is not repeated while its node is still delivering large pages of reads that were sent no later. There are only so many of those, so a read that really is lost is still repeated.
+- A client's cursors that are behind, and get little, share 16 MiB of window. Each can always have one page on its way.
+- A replica tells a queued reader each second that it still waits, if the queue has moved. An earlier attempt did only this, and failed, because the reminders waited behind the pages.
+- A replay that is slower than twice its stream's growth is served like a tail until it has made that up (`reads/pace.rs`). Exempting every short read would have broken `replays_take_what_appends_leave_of_a_link`.
 
-**What to try.** Bound all of a client's windows on one connection together, and repeat no read while its connection is still delivering earlier pages. Then add the reminder, for queues that are moving.
-Exempting short reads from pacing breaks `replays_take_what_appends_leave_of_a_link`.
+**Tests.** In `backlogs.rs`: `queued_reads_are_served_once` (mutant 569), `a_read_stays_in_a_queue_that_moves` (1280) and `readers_catch_up_though_the_scheduler_leaves_them_less_than_is_appended` (1281).
+
+**Cost.** A replay can now take as much of a node as two tails of its shards, whatever that does to appends. A read that is lost while earlier ones are being answered is repeated later. No message has changed.
+
+**What is left.** A replay from the bucket has no least speed. An SDK of 0.3.0 gets only the replica's half of the fix. A read with an end still fails, and can be retried, if one turn of a queue takes longer than its client's timeout.

@@ -1,11 +1,22 @@
-# BUG-384: small requests take unbounded time
+# BUG-384: small requests took unbounded time
 
-2027-01-02. Severity: high. Status: **open**. No fix has been tried.
+2027-01-02. Severity: high. Status: fixed.
 
-**How it showed.** Reads of `ADMISSIONS`, which need no grant, cut another token's appends from 701 to 6 in 20 s, and changed replica sets 49 times. One HTTP request can hold the only HTTP thread for 2 s.
+**How it showed.** Reads of `ADMISSIONS`, which need no grant, cut another token's appends from 701 to 6 in 20 s, and changed replica sets 49 times. One HTTP request held the only HTTP thread for 2 s.
 
-**Cause.** A request is charged for its size, and not for its work. A round ends by count, and not by time.
+**Causes.** A request was charged for its size, and a round ended by bytes. Each of those reads is 35 bytes long and looks through 512 records, and a round took thousands. The HTTP request had a bookmark of
+1,400 parts, for each of which `Scope::groups` looked at all of 256,000 shards.
 
-**Test.** `testing/open_bugs/bug_384.py`.
+**Fix.**
 
-**What to try.** End a round by elapsed time, and charge a request for its work.
+- The store counts the lookups that each answer from memory takes, and ends a page at 16,384. A round has 32,768 for all readers, shared among tokens. Reads beyond that wait for a later round, in a queue for each
+  token (`memory_reads`). That covers a window's later pages, and the reads that one record wakes, which no charge on a request could.
+- A read counts as 2 KiB in the node's inbox, so few can be ahead of an append. A round also stops taking requests after 10 ms, whatever they were charged.
+- Each part finds its shards by binary search.
+
+**Tests.** `the_time_of_a_round` (mutant 584) and `a_bookmark_of_very_many_parts_is_quick_to_group`. The script that showed the flood on real processes compared two rates, so it was not kept.
+No test fails without the inbox's charge or its 10 ms. `waiting_reads` and `waiting_reads_of_many_shards` now let several rounds pass before they count the same pages.
+
+**Cost.** A record that wakes over 2,000 reads on one node answers them in several rounds. A connection has at most about 450 reads waiting for the protocol thread. Speed has not been measured.
+
+**What is left.** A flood still keeps the protocol thread busy, so it slows others a little, and slows its own token's reads. Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.

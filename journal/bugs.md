@@ -788,10 +788,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-341, critical.** [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-349, critical** (open, and now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
 - **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
-- **BUG-369, high** (open). [Many readers from bookmarks starve](bug-369-queued-readers-starve.md).
+- **BUG-369, high** (stall). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
 - **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
 - **BUG-371, medium**. [After a panic in one of a client's tasks, its calls waited out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
-- **BUG-384, high** (open). [Small requests take unbounded time](bug-384-small-requests-take-unbounded-time.md).
+- **BUG-384, high** (stall). [Small requests took unbounded time](bug-384-small-requests-take-unbounded-time.md).
 - **BUG-387, high**. [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
 - **BUG-392, medium** (open). [One lane catches up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
 - **BUG-393, medium** (open). [The pacer takes jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).

@@ -15,14 +15,11 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Stalls and other bugs
 
-- [BUG-371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md), in part: after a panic in a client, a request for nodes' reports waits out its timeout, and a panic in a group member's background task goes unnoticed. It has no test, and nothing is known to cause such a panic.
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md): once a very fast head's records are dropped, reads from a time fail on its lane until the true time has passed its clock.
 - [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
 - BUG-334, in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
 - [BUG-610](bug-610-a-damaged-read-named-no-stamp.md), in part: a read from a time that meets lost records may name no stamp to go on from.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
-- [BUG-369](bug-369-queued-readers-starve.md): many readers from bookmarks starve, since a queued read is served by several replicas.
-- [BUG-384](bug-384-small-requests-take-unbounded-time.md): a token with no grants stalls a region with small reads.
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
 - [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
 - [BUG-461](bug-461-heals-over-thin-links-are-late.md): heals over thin links miss their second.

@@ -17,6 +17,9 @@ use super::view::{Reach, SHORT_WAIT, View};
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
 const WAITING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A link may take a while to carry a page of this size.
+const LARGE_PAGE_BYTES: usize = 16 << 10;
+
 /// Names the calls and the alarm of one operation or reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mailbox(u64);
@@ -54,6 +57,7 @@ struct Call {
     request: Option<Request>,
     answer: Option<Response>,
     sent_to: Option<NodeId>,
+    sent_at: Time,
     sends: u32,
     due: Time,
     /// For a read whose next page is [delayed](ReadAnswer::Delayed): it is not repeated before this, however often it is renewed.
@@ -67,10 +71,18 @@ struct Call {
     read_stream: ReadStream,
 }
 
+/// A large page that a node has lately sent, for the oldest read that it has.
+#[derive(Clone, Copy)]
+struct Delivery {
+    asked: Time,
+    arrived: Time,
+}
+
 pub struct Calls {
     owners: BTreeMap<Mailbox, Owner>,
     calls: BTreeMap<CallId, Call>,
     alarms: BTreeSet<(Time, Mailbox)>,
+    deliveries: BTreeMap<NodeId, Delivery>,
     /// No call is due before this.
     next_due: Time,
     last_id: u64,
@@ -106,7 +118,7 @@ impl Call {
             return;
         };
         self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
-        self.sends += 1;
+        (self.sent_at, self.sends) = (now, self.sends + 1);
         if let Request::Read(read) = request {
             self.read_stream.serial += u64::from(holder != Some(node));
             read.id.serial = self.read_stream.serial;
@@ -126,6 +138,7 @@ impl Calls {
             owners: BTreeMap::new(),
             calls: BTreeMap::new(),
             alarms: BTreeSet::new(),
+            deliveries: BTreeMap::new(),
             next_due: Time::NEVER,
             last_id: view.random.u32(..).into(),
         }
@@ -172,6 +185,7 @@ impl Calls {
             request,
             answer,
             sent_to,
+            sent_at: Time::default(),
             sends: 0,
             due,
             patient_until: Time::default(),
@@ -207,6 +221,11 @@ impl Calls {
     /// A read's next answer, and who gave it.
     pub fn take_read(&mut self, id: CallId) -> Option<Answered> {
         self.calls.get_mut(&id)?.read_stream.answers.pop_front()
+    }
+
+    /// How many calls and cursors the client has.
+    pub fn count(&self) -> usize {
+        self.calls.len()
     }
 
     /// Whether more pages may come without being asked for.
@@ -267,6 +286,13 @@ impl Calls {
     pub fn answer_read(&mut self, now: Time, id: ReadId, answered: Answered, view: &mut View) {
         let from = answered.node;
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
+        if matches!(&answered.answer, ReadAnswer::Page(page) if page.bytes() > LARGE_PAGE_BYTES) {
+            let delivery = Delivery { asked: call.sent_at, arrived: now };
+            let last = self.deliveries.entry(from).or_insert(delivery);
+            if delivery.asked <= last.asked || now - last.arrived >= view.tuning.resend_after / 2 {
+                *last = delivery;
+            }
+        }
         match call.read_stream.handle_answer(id.serial, answered, call.request.is_some()) {
             AnswerFate::Stale => return,
             AnswerFate::Broken => {
@@ -406,6 +432,15 @@ impl Calls {
                 self.forbid_all(view);
             }
             for call in self.calls.values_mut().filter(|call| call.due <= now) {
+                // As TCP restarts its timer: this read's page is queued behind those of earlier ones, which are still coming.
+                let delivery = call.sent_to.and_then(|node| self.deliveries.get(&node));
+                if let (Some(Request::Read(_)), Some(last)) = (&call.request, delivery)
+                    && last.asked <= call.sent_at
+                    && now < last.arrived + view.tuning.resend_after
+                {
+                    call.due = last.arrived + view.tuning.resend_after;
+                    continue;
+                }
                 call.turn += 1;
                 call.holders.retain(|node| Some(*node) != call.sent_to);
                 call.send(now, view);

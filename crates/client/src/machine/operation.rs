@@ -49,7 +49,7 @@ impl<E: Operation> PendingOp<E> {
         let mut output = self.operation.poll(ctx);
         if self.operation.take_progress() {
             self.deadline = now + self.operation.time_allowed(ctx.view.tuning.timeout);
-        } else if output.is_none() && now >= self.deadline {
+        } else if output.is_none() && (now >= self.deadline || ctx.view.has_panicked) {
             ctx.view.passing_failures += 1;
             output = self.fail_if_barred(ctx).or_else(|| Some(self.operation.timeout_error(ctx)));
         }

@@ -26,6 +26,7 @@ use crate::clock::now;
 use crate::shared::Shared;
 use crate::shared::inbox::Delivery;
 use crate::shared::io_threads::{EngineThread, Round};
+use crate::timeouts::ROUND_REQUESTS_TIMEOUT;
 
 pub struct Engine {
     shared: Arc<Shared>,
@@ -126,7 +127,8 @@ impl Engine {
 
     fn handle(&mut self, burst: &mut Vec<Delivery>) {
         let now = now(self.started);
-        for delivery in burst.drain(..) {
+        let mut deliveries = burst.drain(..);
+        while let Some(delivery) = deliveries.next() {
             match delivery {
                 Delivery::Inputs { inputs, .. } => {
                     self.bucket_jobs -= inputs.iter().filter(|it| matches!(it, Input::Bucket(_))).count();
@@ -134,6 +136,9 @@ impl Engine {
                 }
                 Delivery::Clients(mut batch) => {
                     batch.inputs.drain(..).for_each(|input| self.server.handle(now, input));
+                    if self.started.elapsed() >= now.time - Time::default() + ROUND_REQUESTS_TIMEOUT {
+                        return self.shared.inbox.put_back(deliveries);
+                    }
                 }
                 Delivery::ReportRequest(answer) => {
                     *self.shared.metrics.queues.lock() = self.queues();

@@ -55,6 +55,9 @@ const REQUEST_BYTES: usize = size_of::<Input>();
 /// engine as this many bytes of appends.
 const REPORT_BYTES: usize = 64 << 10;
 
+/// What a read is charged on top, for the work of taking it on. The server bounds the work of its pages.
+const READ_BYTES: usize = 2 << 10;
+
 /// What each topic of a list takes in the answer, at most.
 const TOPIC_LISTING_BYTES: usize = 512;
 
@@ -374,6 +377,7 @@ fn charge(request: &Request, message_bytes: usize) -> usize {
     let answer_bytes = match *request {
         Request::Report { .. } => return REPORT_BYTES,
         Request::Topics { limit, .. } => limit.min(TOPICS_PER_PAGE) as usize * TOPIC_LISTING_BYTES,
+        Request::Read(_) | Request::Cutoffs { .. } | Request::Verify { .. } => READ_BYTES,
         Request::Fence { .. } => WRITER_WINDOW as usize * size_of::<u64>(),
         _ => 0,
     };

@@ -173,6 +173,15 @@ impl Inbox {
         }
     }
 
+    /// Returns the end of a burst, for which its round had no time. Clients' batches come last in a burst.
+    pub fn put_back(&self, rest: impl DoubleEndedIterator<Item = Delivery>) {
+        let mut queues = self.queues.lock();
+        for delivery in rest.rev() {
+            let Delivery::Clients(batch) = delivery else { unreachable!("urgent deliveries come first") };
+            queues.clients.push_front(batch);
+        }
+    }
+
     fn push(&self, delivery: Delivery) {
         self.queues.lock().urgent.push(delivery);
     }
@@ -209,5 +218,27 @@ mod tests {
         assert_eq!(burst.len(), 1 + 2);
         burst.clear();
         assert_eq!(std::iter::from_fn(push).count(), 2);
+    }
+
+    #[test]
+    fn batches_that_are_put_back_keep_their_order() {
+        let (inbox, mut burst) = (Inbox::default(), Vec::new());
+        let push = |id| {
+            let inputs = vec![Input::Connected(ConnectionId(id))];
+            inbox.push_from_clients(&mut InputBatch { inputs, ..InputBatch::default() })
+        };
+        (0..3).for_each(push);
+        inbox.take(&mut burst);
+        push(3);
+        inbox.put_back(burst.drain(..).skip(1));
+        inbox.take(&mut burst);
+        let ids = burst.iter().map(|delivery| match delivery {
+            Delivery::Clients(batch) => match batch.inputs[..] {
+                [Input::Connected(id)] => id.0,
+                _ => unreachable!(),
+            },
+            _ => unreachable!(),
+        });
+        assert_eq!(Vec::from_iter(ids), [1, 2, 3]);
     }
 }

@@ -1,4 +1,5 @@
-//! The disk reads that clients may have under way, [shared](Shares) among principals.
+//! The disk reads that clients may have under way, and the work that their reads from memory may take in one round.
+//! Both are [shared](Shares) among principals.
 //!
 //! The disk serves its jobs in order, so the queue is kept here, where each principal has its own.
 //! The store allows many more reads than this, which leaves the rest to shipping and repair.
@@ -19,6 +20,12 @@ const MAX_RUNNING_REPLAYS: usize = 4;
 /// A bucket is slow to answer, and can answer many at once.
 const MAX_RUNNING_IN_BUCKET: usize = 8;
 
+/// About 2 ms of the protocol's thread, in the units of [`scan_cost`](sennit_storage::Store::scan_cost).
+const ROUND_SCAN_COST: usize = 32 << 10;
+
+/// Queues with no more reads than this are cleared of cancelled ones at every tick.
+const MAX_SWEPT_READS: usize = 1024;
+
 /// A place in a queue. It tells a queued read from a later one of the same cursor.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct QueuePlace(u64);
@@ -30,11 +37,13 @@ pub(crate) enum ReadClass {
     Replay,
     /// A replay of records that are only in the bucket. If that hangs, other replays go on.
     Bucket,
+    /// Any read for which this round has no time left. Its shares are of the round's work, and not of slots.
+    Memory,
 }
 
 #[derive(Default)]
 pub(crate) struct ReadSlots {
-    pools: [SlotPool; 3],
+    pools: [SlotPool; 4],
     /// Whose each read is, and what it has reserved with the scheduler.
     running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,
     last_place: QueuePlace,
@@ -47,6 +56,10 @@ struct SlotPool {
     queued: BTreeMap<Principal, VecDeque<(QueuePlace, ReadKey)>>,
     /// Principals with equally many running take turns.
     last_served: Option<Principal>,
+    /// How many reads have left the queues for a slot.
+    served: u64,
+    /// The fewest that have been queued at a tick since cancelled reads were last cleared.
+    swept: usize,
 }
 
 impl ReadSlots {
@@ -54,6 +67,20 @@ impl ReadSlots {
     pub fn is_free_for(&self, principal: Principal) -> bool {
         let pool = &self.pools[ReadClass::Tail as usize];
         pool.shares.admits(principal, MAX_RUNNING) && !pool.queued.contains_key(&principal)
+    }
+
+    /// Whether a read may look for a page in this round. It may not pass its own principal's queue.
+    pub fn has_time_for(&self, principal: Principal) -> bool {
+        let pool = &self.pools[ReadClass::Memory as usize];
+        pool.shares.admits(principal, ROUND_SCAN_COST) && !pool.queued.contains_key(&principal)
+    }
+
+    pub fn charge(&mut self, principal: Principal, scan_cost: usize) {
+        self.pools[ReadClass::Memory as usize].shares.add(principal, scan_cost);
+    }
+
+    pub fn begin_round(&mut self) {
+        self.pools[ReadClass::Memory as usize].shares = Shares::default();
     }
 
     pub fn acquire(&mut self, class: ReadClass, principal: Principal, ticket: Ticket, reserved_bytes: u64) {
@@ -77,12 +104,13 @@ impl ReadSlots {
 
     /// The waiting principal with the fewest reads running, if there is a slot for it.
     fn next_principal(&self, class: ReadClass) -> Option<Principal> {
-        let SlotPool { shares, queued, last_served } = &self.pools[class as usize];
+        let SlotPool { shares, queued, last_served, .. } = &self.pools[class as usize];
         let next = queued.keys().min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
         let capacity = match class {
             ReadClass::Tail => MAX_RUNNING,
             ReadClass::Replay => MAX_RUNNING_REPLAYS,
             ReadClass::Bucket => MAX_RUNNING_IN_BUCKET,
+            ReadClass::Memory => ROUND_SCAN_COST,
         };
         shares.admits(*next, capacity).then_some(*next)
     }
@@ -93,6 +121,10 @@ impl ReadSlots {
 
     pub fn queued(&self, class: ReadClass) -> usize {
         self.pools[class as usize].queued.values().map(VecDeque::len).sum()
+    }
+
+    pub fn served(&self, class: ReadClass) -> u64 {
+        self.pools[class as usize].served
     }
 
     pub fn can_dequeue(&self, class: ReadClass) -> bool {
@@ -107,16 +139,23 @@ impl ReadSlots {
         if queue.is_empty() {
             pool.queued.remove(&principal);
         }
-        pool.last_served = Some(principal);
+        (pool.last_served, pool.served) = (Some(principal), pool.served + 1);
         next
     }
 
+    /// Long queues are left until they have doubled, so that this costs a constant for each read that joins one.
     pub fn retain_queued(&mut self, keep: impl Fn(QueuePlace, ReadKey) -> bool) {
+        let length = |pool: &SlotPool| pool.queued.values().map(VecDeque::len).sum::<usize>();
         for pool in &mut self.pools {
+            pool.swept = pool.swept.min(length(pool));
+            if (MAX_SWEPT_READS..2 * pool.swept).contains(&length(pool)) {
+                continue;
+            }
             pool.queued.retain(|_, queue| {
                 queue.retain(|(place, key)| keep(*place, *key));
                 !queue.is_empty()
             });
+            pool.swept = length(pool);
         }
     }
 }

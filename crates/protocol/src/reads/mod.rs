@@ -5,10 +5,14 @@
 //! |---|---|
 //! | is new, and finds it in memory | at once |
 //! | has reached the end before, or is near it (class 3) | in its connection's [turn](turns) |
-//! | is further behind, and so a replay (class 4) | when the [scheduler](crate::scheduler) allows |
+//! | is further behind, and so a replay (class 4) | when the [scheduler](crate::scheduler) allows, or its [pace] demands |
+//!
+//! A round has time for only so much looking for pages. The reads beyond that wait for a later one, in a queue for each
+//! principal, since a read of a few bytes can take as long as a thousand appends (BUG-384).
 //!
 //! See journal/60.
 
+mod pace;
 mod queue;
 mod subscription;
 mod turns;
@@ -68,7 +72,7 @@ impl ReadService {
                 if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM) {
                     return answer(ctx, from, read.id, ReadAnswer::Elsewhere);
                 }
-                queue.insert(ctx, key, Subscription::new(ctx.now, from, principal, read));
+                queue.insert(ctx, key, Subscription::new(ctx, from, principal, read));
                 queue.update(ctx, &mut self.turns, key, |read, ctx| read.take_turn(ctx, Duration::ZERO));
             }
         }
@@ -110,6 +114,10 @@ impl ReadService {
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext) {
+        ctx.read_slots.begin_round();
+        while let Some((place, key)) = ctx.read_slots.dequeue(ReadClass::Memory) {
+            self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
+        }
         self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns));
         for turn in self.turns.take_due(ctx.now) {
             self.take_turn(ctx, turn);
@@ -119,6 +127,9 @@ impl ReadService {
         }
         self.advance_replays(ctx, ReadClass::Bucket);
         self.advance_replays(ctx, ReadClass::Replay);
+        if ctx.read_slots.has_queue(ReadClass::Memory) {
+            ctx.scheduler.wake_by(ctx.now);
+        }
     }
 
     /// A page from memory takes this thread's time, so a round has one at most.

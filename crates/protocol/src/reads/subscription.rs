@@ -13,12 +13,13 @@ use sennit_wire::{
 };
 
 use super::answer;
+use super::pace::Pace;
 use super::queue::{SearchKey, Searches};
 use super::turns::Turns;
 use crate::context::{NodeContext, QueuePlace, RangeMap, ReadClass, ReadKey, ReadWaiter};
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
-use crate::timeouts::READ_LEASE;
+use crate::timeouts::{QUEUED_READ_INTERVAL, READ_LEASE, READ_REMINDER_INTERVAL};
 
 const MAX_PAGE_BYTES: u32 = 4 << 20;
 const MAX_WINDOW_BYTES: u32 = 8 << 20;
@@ -38,6 +39,10 @@ const MAX_FEW_SHARDS: usize = 64;
 /// This many shards of a selection take about as much memory as the rest of a read.
 const SHARDS_PER_WEIGHT: usize = 128;
 
+/// In the units of [`Store::scan_cost`]: what any attempt costs, and how many bytes of a page cost one more.
+const ATTEMPT_COST: usize = 16;
+const BYTES_PER_COST: usize = 512;
+
 /// What a read is waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Wait {
@@ -52,6 +57,15 @@ pub(super) enum Wait {
     /// One of the [read slots](crate::context::NodeContext::read_slots).
     Slot(QueuePlace),
     Disk(Ticket),
+}
+
+/// A read's stay in a queue for a slot.
+#[derive(Clone, Copy)]
+struct Stay {
+    class: ReadClass,
+    /// When it joined or its reader was last reminded, and how many reads the queue had served by then.
+    reminded: Time,
+    served: u64,
 }
 
 pub(super) struct Subscription {
@@ -80,14 +94,20 @@ pub(super) struct Subscription {
     is_untried: bool,
     /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
     is_replay: bool,
+    pace: Pace,
+    /// It is a replay that the scheduler has kept below its pace, and counts as a tail until it has made that up.
+    is_hurried: bool,
+    stay: Stay,
+    /// When it began, or a tick last looked at it in a queue.
+    checked: Time,
     is_crowded: bool,
     /// How long its connection waited for its present turn.
     lingered: Duration,
 }
 
 impl Subscription {
-    pub fn new(now: Time, from: ConnectionId, principal: Principal, read: Read) -> Self {
-        let after = read.seek.after;
+    pub fn new(ctx: &NodeContext, from: ConnectionId, principal: Principal, read: Read) -> Self {
+        let (now, after) = (ctx.now, read.seek.after);
         let closed = Epoch(after.epoch().0.saturating_sub((after < Stamp::end_of(after.epoch())).into()));
         Self {
             from,
@@ -95,6 +115,7 @@ impl Subscription {
             wait: Wait::Window,
             next: read.seek.from,
             search: Searches::of(&read),
+            pace: Pace::new(&ctx.store, read.stream),
             read,
             closed,
             quiet_through: None,
@@ -105,6 +126,9 @@ impl Subscription {
             is_warned: false,
             is_untried: true,
             is_replay: false,
+            is_hurried: false,
+            stay: Stay { class: ReadClass::Tail, reminded: now, served: 0 },
+            checked: now,
             is_crowded: false,
             lingered: Duration::ZERO,
         }
@@ -233,7 +257,39 @@ impl Subscription {
         if ctx.read_slots.has_queue(self.class(ctx)) {
             self.warn(ctx, ReadAnswer::Queued);
         }
-        self.wait = Wait::Slot(ctx.read_slots.enqueue(self.class(ctx), self.principal, self.key()));
+        self.enqueue(ctx, self.class(ctx));
+    }
+
+    fn enqueue(&mut self, ctx: &mut NodeContext, class: ReadClass) {
+        self.stay = Stay { class, reminded: ctx.now, served: ctx.read_slots.served(class) };
+        self.wait = Wait::Slot(ctx.read_slots.enqueue(class, self.principal, self.key()));
+    }
+
+    /// Its reader would otherwise join the back of the next replica's queue too, and each would send the same page.
+    /// If the queue has not moved, as on a disk that hangs, the reader had better do that.
+    fn remind(&mut self, ctx: &mut NodeContext) {
+        // It was not warned as it joined this queue, which mostly takes a round or two.
+        if self.stay.class == ReadClass::Memory && ctx.now - self.stay.reminded >= QUEUED_READ_INTERVAL {
+            self.warn(ctx, ReadAnswer::Delayed);
+        }
+        if ctx.now - self.stay.reminded >= READ_REMINDER_INTERVAL {
+            let served = ctx.read_slots.served(self.stay.class);
+            if served > self.stay.served {
+                answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
+            }
+            (self.stay.reminded, self.stay.served) = (ctx.now, served);
+        }
+    }
+
+    /// Returns whether the read goes on.
+    fn tick_in_queue(&mut self, ctx: &mut NodeContext) -> bool {
+        self.checked = ctx.now;
+        if self.stay.class == ReadClass::Replay && self.pace.is_too_slow(&ctx.store, self.read.stream) {
+            (self.is_hurried, self.is_replay, self.wait) = (true, false, Wait::Window);
+            return self.attempt(ctx);
+        }
+        self.remind(ctx);
+        true
     }
 
     fn class(&self, ctx: &NodeContext) -> ReadClass {
@@ -256,12 +312,18 @@ impl Subscription {
 
     /// Whether [`Self::tick`] has anything to do.
     pub fn is_tick_due(&self, now: Time, is_serving: bool) -> bool {
-        !matches!(self.wait, Wait::Turn | Wait::Slot(_) | Wait::Disk(_))
-            && (!is_serving || now - self.renewed >= READ_LEASE)
+        match self.wait {
+            Wait::Turn | Wait::Disk(_) => false,
+            Wait::Slot(_) => now - self.checked >= QUEUED_READ_INTERVAL,
+            _ => !is_serving || now - self.renewed >= READ_LEASE,
+        }
     }
 
     /// Returns whether the read goes on.
     pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: bool) -> bool {
+        if matches!(self.wait, Wait::Slot(_)) {
+            return self.tick_in_queue(ctx);
+        }
         // A replica that is not up to date finishes what it has, and then sends the reader on.
         if !is_serving && (self.is_at_tip(&ctx.store) || self.awaits_admission(ctx)) {
             let redirect = RangeMap::redirect(ctx, self.read.stream, self.read.seek);
@@ -278,6 +340,16 @@ impl Subscription {
     }
 
     fn attempt(&mut self, ctx: &mut NodeContext) -> bool {
+        if ctx.read_slots.has_time_for(self.principal) {
+            return self.attempt_now(ctx);
+        }
+        self.enqueue(ctx, ReadClass::Memory);
+        true
+    }
+
+    /// Looks for a page, with leave to use this round's time. Returns whether the read goes on.
+    pub fn attempt_now(&mut self, ctx: &mut NodeContext) -> bool {
+        ctx.read_slots.charge(self.principal, ATTEMPT_COST * self.weight());
         let is_tail = self.is_tail(&ctx.store, self.read.seek.from);
         let may_use_disk = is_tail && ctx.read_slots.is_free_for(self.principal);
         if !self.needs_bucket(ctx) && (may_use_disk || !ctx.store.needs_disk(&self.query(ctx, 0))) {
@@ -290,7 +362,7 @@ impl Subscription {
 
     fn is_tail(&self, store: &Store, from: Index) -> bool {
         let Read { stream, seek, is_tailing, .. } = self.read;
-        is_tailing || store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
+        is_tailing || self.is_hurried || store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
     }
 
     fn query(&self, ctx: &NodeContext, max_bytes: u32) -> Query {
@@ -310,8 +382,9 @@ impl Subscription {
         let paced_bytes = (REPLAY_PAGE_QUANTA * ctx.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
         let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
         let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
-        let query = self.query(ctx, max_bytes);
+        let (query, cost_before) = (self.query(ctx, max_bytes), ctx.store.scan_cost());
         let found = ctx.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
+        ctx.read_slots.charge(self.principal, (ctx.store.scan_cost() - cost_before) as usize);
         match ctx.await_found(found, ReadWaiter::Reader(self.key())) {
             Ok(answer) => self.handle_answer(ctx, answer),
             Err(ticket) => {
@@ -345,6 +418,8 @@ impl Subscription {
                 chunks.any(|chunk| chunk.newest > *after && selection.contains(chunk.shard))
             });
             self.closed = self.closed.max(page.through.closed);
+            self.pace.record(page);
+            self.is_hurried &= self.pace.is_too_slow(&ctx.store, stream);
             self.is_replay = !page.at_end && !self.is_tail(&ctx.store, page.next_after(self.read.seek.from));
         }
         let last_word = match found {
@@ -397,6 +472,7 @@ impl Subscription {
         }
         (self.is_answered, page.is_crowded) = (true, self.is_crowded);
         page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
+        ctx.read_slots.charge(self.principal, page.bytes() / BYTES_PER_COST);
         ctx.totals.read_bytes += page.bytes() as u64;
         ctx.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
         answer(ctx, self.from, *id, ReadAnswer::Page(page));

@@ -69,6 +69,7 @@ impl Server {
         let mut queues = vec![
             QueueSize::bytes("unsynced", ctx.store.unsynced_bytes()),
             QueueSize::items("running_reads", ctx.read_waiters.len()),
+            QueueSize::items("memory_reads", ctx.read_slots.queued(ReadClass::Memory)),
             QueueSize::items("tail_reads", ctx.read_slots.queued(ReadClass::Tail)),
             QueueSize::items("replay_reads", ctx.read_slots.queued(ReadClass::Replay)),
             QueueSize::items("bucket_reads", ctx.read_slots.queued(ReadClass::Bucket)),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, ChunksBuilder, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer, ReadId,
-    Record, Request, Response, Selection, Shard, Stamp, Stream, StreamState, TopicId,
+    Anchor, Append, ChunksBuilder, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer,
+    ReadId, Record, Request, Response, Selection, Shard, Stamp, Stream, StreamState, TopicId,
 };
 
 use super::process::Event;
@@ -41,6 +41,7 @@ fn waiting_reads() {
     (0..20_000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor, Stamp::MAX)));
     region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
     region.stamp(&batch(0, 0));
+    (0..20).for_each(|_| end_round(&mut region));
     assert!(paged(&region).contains(&MARKED));
     assert_eq!(paged(&region).len(), (1 << 14) + 1);
 }
@@ -58,8 +59,27 @@ fn waiting_reads_of_many_shards() {
     }
     region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
     region.stamp(&batch(0, 0));
+    (0..20).for_each(|_| end_round(&mut region));
     assert!(paged(&region).contains(&MARKED));
     assert_eq!(paged(&region).len(), 128 + 1);
+}
+
+/// BUG-384: each of these reads is a few bytes long, needs no grant, and looks through 500 records.
+#[test]
+fn the_time_of_a_round() {
+    const RECORDS: u64 = 500;
+    let mut region = Region::new(&[&[0, 1]]);
+    (0..RECORDS).for_each(|serial| _ = region.stamp(&Append { confirmed: serial, ..batch(0, serial) }));
+    let Request::Read(read) = read(0, Selection::Only(vec![Shard::ADMISSIONS])) else { unreachable!() };
+    let read_as =
+        |cursor| Request::Read(Box::new(Read { id: ReadId { cursor, serial: 1 }, ..(*read).clone() }));
+    (0..5000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor)));
+    region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED));
+    region.happen(0, Event::Wait(Duration::ZERO));
+    assert!(paged(&region).len() < 150, "one round answered {} reads", paged(&region).len());
+    assert!(paged(&region).contains(&MARKED));
+    (0..100).for_each(|_| region.happen(0, Event::Wait(Duration::ZERO)));
+    assert_eq!(paged(&region).len(), 5001);
 }
 
 #[test]

@@ -15,8 +15,12 @@ use crate::{Answer, Found, Lsn, Query, Ticket, Want};
 
 const MAX_READS: usize = 1024;
 
-/// Bounds the time that one query takes from the protocol's thread.
+/// These bound the time that one query takes from the protocol's thread. See [`scan_cost`].
 const MAX_CACHED_RECORDS: usize = 512;
+const MAX_SCAN_COST: usize = 16 << 10;
+
+/// No chunk is smaller than this.
+const MIN_CHUNK_BYTES: usize = 16;
 
 /// Bundling records from memory takes a job, which a feed that is keeping up should not wait for.
 const CACHED_RECORDS_TO_BUNDLE: usize = 48;
@@ -34,10 +38,13 @@ pub struct Reads {
     early: VecDeque<(Lsn, DiskRead)>,
     /// How many indexes have been rebuilt.
     pub rebuilds: u64,
+    /// What all the answers from memory have cost.
+    scan_cost: u64,
 }
 
 enum ReadPlan {
     Answer(Answer),
+    Scanned { answer: Answer, cost: usize },
     Read { spans: Vec<Span>, after_gap: bool },
     Bundle(Vec<Record>),
 }
@@ -93,7 +100,12 @@ impl Store {
 
     /// Whether [`Self::find`] would make a job of this query.
     pub fn needs_disk(&self, query: &Query) -> bool {
-        !matches!(self.plan(query), ReadPlan::Answer(_))
+        !matches!(self.plan(query), ReadPlan::Answer(_) | ReadPlan::Scanned { .. })
+    }
+
+    /// The work of all the answers from memory so far. Looking for one shard in one record counts as 1.
+    pub fn scan_cost(&self) -> u64 {
+        self.reads.scan_cost
     }
 
     pub(super) fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
@@ -105,6 +117,10 @@ impl Store {
         let is_busy = self.reads.count >= MAX_READS;
         let (spans, after_gap, cached) = match plan {
             ReadPlan::Answer(answer) => return Some(self.complete(&query, answer)),
+            ReadPlan::Scanned { answer, cost } => {
+                self.reads.scan_cost += cost as u64;
+                return Some(self.complete(&query, answer));
+            }
             ReadPlan::Read { .. } if is_busy => return Some(Answer::Missing),
             ReadPlan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
             ReadPlan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
@@ -315,12 +331,28 @@ impl Store {
 fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {
     let is_small = |record: &&Record| record.bytes().len() < LARGE_RECORD_BYTES;
     let most = if query.want == Want::Bundles { MAX_BUNDLED_RECORDS } else { MAX_CACHED_RECORDS };
-    match (query.answer_from(records.take(most)), &query.want) {
+    let mut cost = 0;
+    let affordable = records.take(most).take_while(|record| {
+        let is_affordable = cost < MAX_SCAN_COST;
+        cost += if is_affordable { scan_cost(query, record) } else { 0 };
+        is_affordable
+    });
+    match (query.answer_from(affordable), &query.want) {
         (Answer::Records(records), Want::Bundles)
             if records.iter().filter(is_small).count() >= CACHED_RECORDS_TO_BUNDLE =>
         {
             ReadPlan::Bundle(records)
         }
-        (answer, _) => ReadPlan::Answer(answer),
+        (answer, _) => ReadPlan::Scanned { answer, cost },
+    }
+}
+
+/// At most how many lookups it takes to find a query's chunks in a record. A bundle that it begins in is first rebuilt.
+fn scan_cost(query: &Query, record: &Record) -> usize {
+    let chunks = record.bytes().len() / MIN_CHUNK_BYTES;
+    match &query.want {
+        Want::Chunks(_) if record.first_index() < query.seek.from => 1 + chunks,
+        Want::Chunks(Selection::Only(shards)) => shards.len().min(chunks).max(1),
+        _ => 1,
     }
 }

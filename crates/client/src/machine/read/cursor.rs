@@ -32,6 +32,9 @@ use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 const WINDOW_PERIOD: Duration = Duration::from_millis(125);
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 
+/// A client's cursors share this while they are behind and get little. Hundreds of least windows would be a long queue.
+const CLIENT_WINDOW_BYTES: usize = 16 << 20;
+
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
 /// How many ordinary pages go into each of a search's.
@@ -254,6 +257,9 @@ impl Cursor {
                 limit_bytes.saturating_sub(self.buffer.bytes()).min(carried_bytes),
             ),
         };
+        let share_bytes = CLIENT_WINDOW_BYTES / ctx.calls.count();
+        let is_shared = self.first_end.is_none() && carried_bytes == MIN_WINDOW_BYTES;
+        let window_bytes = if is_shared { window_bytes.min(share_bytes.max(1)) } else { window_bytes };
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);

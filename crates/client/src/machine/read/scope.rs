@@ -51,7 +51,7 @@ impl Scope {
         for part in bookmark.parts() {
             let mut place = part.place();
             place.merge(&start);
-            let own = shards.iter().copied().filter(|shard| has_shard(&part.shards, *shard));
+            let own = part.shards.iter().flat_map(|range| within(&shards, *range)).copied();
             let lanes = select(view.layout, own).into_iter();
             groups.extend(lanes.map(|(lane, selection)| Group { lane, selection, start: place }));
         }
@@ -76,6 +76,12 @@ impl Scope {
     }
 }
 
+/// Those of some ascending shards that are in an inclusive range.
+fn within(shards: &[Shard], (first, last): (Shard, Shard)) -> &[Shard] {
+    let from_first = &shards[shards.partition_point(|shard| *shard < first)..];
+    &from_first[..from_first.partition_point(|shard| *shard <= last)]
+}
+
 /// Groups ascending shards by lane.
 fn select(layout: Layout, shards: impl Iterator<Item = Shard>) -> Vec<(Lane, Selection)> {
     let mut lanes = BTreeMap::<Lane, Vec<Shard>>::new();
@@ -85,4 +91,35 @@ fn select(layout: Layout, shards: impl Iterator<Item = Shard>) -> Vec<(Lane, Sel
         false => Selection::Only(shards),
     };
     lanes.into_iter().map(|(lane, shards)| (lane, selection(lane, shards))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sennit_wire::{Cluster, ClusterId, Epoch, Origin, Region, TopicId};
+
+    use super::*;
+    use crate::machine::Tuning;
+
+    /// BUG-384. Looking at every shard for every part would take hours.
+    #[test]
+    fn a_bookmark_of_very_many_parts_is_quick_to_group() {
+        let regions = vec![Region { name: "east".into(), nodes: Vec::new() }];
+        let (id, authority) = (ClusterId(1), None);
+        let cluster = Cluster { id, shards: 1, lanes: 1, stagger: 0, max_entry_bytes: 1, authority, regions };
+        let view = View::new(Arc::new(cluster), Origin(0), Tuning::default(), 0);
+        let shards =
+            Vec::from_iter((0..1024).flat_map(|topic| (0..1024).map(move |it| TopicId(topic).shard(it))));
+        let parts = shards.chunks(16).zip(1..).map(|(shards, epoch)| {
+            let mut part = BookmarkPart { shards: shard_ranges(shards), ..BookmarkPart::default() };
+            part.began[Origin(0)] = Stamp::end_of(Epoch(epoch));
+            part
+        });
+        let bookmark = Bookmark::from_parts(id, parts).unwrap();
+        let scope = Scope(shards.iter().copied().map(ShardSet::One).collect());
+        let groups = scope.groups(&view, &bookmark, PerOrigin::default());
+        let wanted = shards.chunks(16).map(|shards| Selection::Only(shards.to_vec()));
+        assert!(groups.into_iter().map(|group| group.selection).eq(wanted));
+    }
 }
