@@ -1,6 +1,6 @@
 # BUG-334: snapshots and groups were often unusable after a restore
 
-2027-01-02. Severity: critical. Status: fixed, but for three cases.
+2027-01-02. Severity: critical. Status: fixed, but for two refusals.
 
 **How it showed.** With default settings and a snapshot every second, state machines could not start after 10 of 28 restores, and groups after 9. If the log was trimmed behind the snapshot, that state was gone. In the audit's scenario `restores`, all five restores under load left snapshots unusable.
 
@@ -13,6 +13,9 @@
 3. *Every region got the source's retention,* and deleted what it had been set to keep. The others now keep everything, and `restore` says so (T9).
 4. *A trim could overtake the uploads.* Compaction dropped the trimmed entries, the tombstones were uploaded, and the snapshot was beyond the cut. Compaction now waits for the bucket (O13).
    The restore also took a bundle's tombstones for a loss when the object before had those entries, and so trimmed them itself.
+5. *A bucket that is being filled again gets the disks' tombstones,* and one of 0.3.0 can have such too. Until its cut has passed their trims, a restore has neither those entries nor the snapshot that they were trimmed behind.
+   The entries are nowhere, so `restore` now refuses, and says to wait for the uploads or use another region's bucket. With `--accept-loss` it goes on, and names the shards
+   (`a_refilled_bucket_is_not_restored_until_its_cut_has_the_trims_that_it_was_given` in `testing/sim/tests/buckets.rs`).
 
 I considered having clients drop the anchors of places that they find in the log. That needs no format, but would also hide a loss after an overrule or a rollback.
 
@@ -26,9 +29,13 @@ With a bucket that is down, a trim frees no disk. Retention still does. An opera
 
 **What is left.**
 
-- The SDK of 0.3.0 does not name its places, so it is refused as before (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`). So are the places that a restore *by* 0.3.0 has voided.
-- A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`). Nothing in the backup tells such an anchor from a rehearsal's.
-- A bucket that is being filled again from the disks gets their tombstones. Until it has caught up, a restore from it can lack entries that only a later snapshot has, as from a bucket of 0.3.0. `restore` names those shards (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
+Both are refusals, and lose nothing in the log.
+
+- The SDK of 0.3.0 is refused as before (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`). Its `Verify` has an anchor and no local place, and one anchor serves places on both sides of the cut. So a server that took the one would take the other.
+  The places that a restore *by* 0.3.0 has voided are refused too, since it kept no restore point.
+- A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
+  A region that was started from old disks can issue the same stamp and anchor for another entry, and leave the same backup. So no restore can take that bookmark safely.
+  A reader could avoid it, by anchoring each entry in that entry's own record. Pages do not say which that is, and it was not built.
 
 **Review.** An independent review found no new fault. In 40 seeds, readers in two regions took bookmarks and contexts while uploads lagged, through two restores. Of 1,440 uses of a bookmark, 511 were taken, and none of those hid a lost entry, or skipped or repeated one. Three of the seeds are now a test.
 Sixty seeds of restores passed with state machines that save by themselves, and so finish each other's trims. A trim that waited for a bucket that was down freed the disks once it was back, after a restart too. Restores past an accepted loss were only read.

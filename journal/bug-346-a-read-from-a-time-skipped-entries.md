@@ -11,15 +11,20 @@ against promise 13. No clock had stepped.
 
 That holds for a difference of up to five minutes. Without a limit, one head whose clock was a year fast would give its lane that time for a year, and every read from a time, and the lag in `status`,
 would be wrong for as long. So over a larger difference the time does go back, and from then on each record also has the *peak* that it went back from. The client bisects by the later of the two, which bounds every entry so far.
-A header cannot gain a field, so the peak is in the 22 high bits of the time, which were zero, and is rounded up by at most 18 minutes. Until an upgrade is finalized there is no peak, and time stands still however large the difference.
+A header cannot gain a field, so the peak is in the 22 high bits of the time, which were zero, and is rounded up by at most 35 minutes. Until an upgrade is finalized there is no peak, and time stands still however large the difference.
 
-**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the three after it in `testing/sim/tests/clocks.rs`, and mutants 546 and 774. Seeds no longer excuse any clock.
+The times of records that 0.3 wrote may go back with nothing to say so. So every record of version 5 has a peak, if only one in 1970, whose lowest bit says whether all before it have one too.
+The client reads all of its shards' entries among the records that have none, and bisects only the rest.
 
-**Cost.** After a head with a slightly fast clock, the lane's entries all have one time until the next head's clock has passed it. Meanwhile `status` understates that lane's lag. At protocol version 4 that holds for any fast clock.
-After a very fast one, a read from a time before the peak searches from that head's records, and fails as trimmed once they are gone. For a clock that was a year fast, that lasts a year: use another kind of start.
+**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the like in `testing/sim/tests/clocks.rs`, and mutants 546 and 774. Seeds no longer excuse any clock.
+
+**Cost.** In a cluster that began before version 5, each read from a time first replays what its shards had before the upgrade was finalized, from the bucket if need be, until that is trimmed. A header grows by a byte.
+
+After a head with a slightly fast clock, the lane's entries all have one time until the next head's clock has passed it. Meanwhile `status` understates that lane's lag. At protocol version 4 that holds for any fast clock.
+After a very fast one that most nodes shared, a read from a time before the peak searches from that head's records, and fails as trimmed once they are gone. For a clock that was a year fast, that lasts a year: use another kind of start.
 That is [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md). Times end in the year 2109.
 
-**What is left.** Records that 0.3 wrote, whose times may go back with nothing to say so. Only a read of the whole stream could find those (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
+**What is left.** An SDK of 0.3.0 still bisects the old records. If old records are trimmed or lost, only the time of the last, or of the next, is known. A read from a later time than that is not told of a fast clock's entries among them, since nothing records those.
 
 **Review.** Of the first half only: an independent review saw the test fail with mutant 546, and found the seeds' new excuse narrower than the old. It found no other case by reading.
 

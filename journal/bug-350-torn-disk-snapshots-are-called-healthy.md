@@ -8,22 +8,31 @@
 
 **The client: fixed.** It keeps the furthest record of each lane, and verifies them all when the controller epoch changes (`machine/history.rs`).
 
-**The region: fixed for snapshots that are over a second apart.** Every node already hears how far each lane has committed, in inventories. It now saves that twice a second, and gives it with its promise.
+**The region: fixed, but for one race.** Each node remembers how far it has heard each lane to have committed, and gives that with its promise.
 A new controller puts the furthest in the map, and a head whose log is shorter waits, as if no disk were intact (C10). An operator finds better disks, or overrules the lane. A lane with an excluded or forgotten member is exempt, since that loss was accepted.
 
-**Tests.** `testing/sim/tests/torn_snapshots.rs`, and planted bugs 550.
+At first nodes heard that from inventories, and saved it twice a second, which left snapshots that were under a second apart. Now a head also tells every node of each record with entries, as it sends the receipts (`Committed`).
+A record with entries logs what its head has heard of the other lanes (`Follows`). So a disk that has an effect also says where its cause is. The steps of an atomic append carry the same news, so half of one is always noticed.
+Only heads' words count, so an ordinary power cut makes no lane wait, whatever a client has sent. It works for any SDK, and for HTTP.
 
-**Cost.** A node makes two more small writes a second while the region commits, unless its disk is full. After a cold start, a client waits for every lane that it has seen, so one that cannot serve holds up its appends to the others. A new client does not wait.
-Version 5 has a new field in the hard state, a promise and a placement. A cluster at version 4 has only the client's check.
+**Two histories with one number: fixed.** A controller epoch has only 16 random bits, and records of 0.3.0 fix its width. But a new controller now also begins its count of generations at one of 2^27 *bases*.
+Two such histories then have different positions, which is what regions, buckets and replicas compare. Nodes compare the bases in their ancestries, and clients get the base in their routes.
+A check that was skipped for an anchor of the same controller epoch is now skipped only for the same block of 1,024 generations. So two histories pass for one about once in 2^33 times, and it was once in 2^16.
+Taking the number from the clock was rejected: machines that resume from one snapshot have the same time.
+
+**Tests.** `testing/sim/tests/torn_snapshots.rs`, `no_two_children_of_one_controller_epoch_are_taken_for_one`, and planted bugs 550.
+
+**Cost.** Each record with entries costs one small message to each other node of the region, and grows by about three bytes for each lane that has committed entries since the last. The speed was not measured.
+A node makes two more small writes a second while the region commits, unless its disk is full. After a cold start, a client waits for every lane that it has seen, so one that cannot serve holds up its appends to the others. A new client does not wait.
+Snapshots of a busy region are never of one moment, so a start from them will now nearly always need an overrule. An SDK of 0.3.0 spends a round trip on verifying each local context, bookmark and guard.
+Version 5 has a new message and two new changes, and new fields in the hard state, a lane's state, an ancestry, a promise and a placement. A cluster at version 4 has only the client's check.
 
 **What is left.**
 
-- *Snapshots under a second apart* (`open_bug_snapshots_that_are_milliseconds_apart_are_not_called_healthy`). No scheme can find every tear. If nothing that survives came after the lost entry, the disks are those of a run in which it was never sent.
-  But a tear that breaks a session's order could be found, if each append carried its client's anchors of all lanes, and lanes logged them. That changes every append and record, and was not tried. Contexts and bookmarks still have one anchor for each origin.
-- *16 random bits* (`open_bug_two_children_of_one_controller_epoch_never_share_a_number`). A region on old disks knows nothing of the other history, so only chance or a clock can make their numbers differ. A generation has 36 bits for that and for the count of controllers, and records of 0.3.0 fix that layout.
-  Taking the count from the clock would part histories that began an hour apart or more. But it puts every generation above 2^53, where metrics and JSON readers round it, and a wrong clock would spend the count for good. Taking random bits from the count would leave a region a few thousand cold starts.
-  So neither was built. It needs a wider generation, in a new format of records.
+- *A lost entry that nothing follows.* No scheme can find that tear: the disks are those of a run in which the entry was never sent. The region is then consistent, as after any rollback.
+- *News that is overtaken.* The news has one hop to go, and an effect has two, by way of a client. If the link between the two heads is slower than that, or cut, the effect's record does not name its cause.
+  Snapshots that also fall between the two, and within a second of each other, are then called healthy (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
 
 **Review.** An independent review could not make a whole lane wait: not in 240 power cuts under load, in regions of one to seven nodes, nor with power cuts around an overrule. The lab's `restore_region` passed six runs of six.
 It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md), [BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) and [BUG-652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
-It built nothing for the 16 bits. A new controller could begin its count of generations at random, which needs no new format. But clients and admissions compare only the controller epoch, so that would tell just some of those who must know.
+That was before the news of commits and the bases were added.

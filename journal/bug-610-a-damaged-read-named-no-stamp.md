@@ -1,6 +1,6 @@
 # A reader of lost records was sometimes not told where to go on
 
-2027-01-02. Severity: low. Status: **fixed**, but for a read from a time.
+2027-01-02. Severity: low. Status: fixed.
 
 **How it showed.** After `accept-loss`, 3 of 12 identical reads failed as damaged with no stamp, though intact entries followed.
 
@@ -8,7 +8,7 @@
 
 **The fix.** It searches in either case. There is no cost.
 
-**The test.** `every_reader_of_an_accepted_loss_is_told_where_to_go_on`, which failed before the fix.
+A search for a start by time failed at any lost record that it met, even one from long before that time, and named no stamp. It now asks for the time of the next intact record, and goes on if that is early enough.
+Otherwise it fails as a reader does, with a stamp. The search for that stamp now passes further losses too.
 
-**What is left.** A search for a start by time that meets the loss still names no stamp (`open_bug_a_search_for_a_start_that_meets_an_accepted_loss_says_where_to_go_on`).
-Nor does a reader that meets a second loss while it searches, which has no test.
+**The tests.** `every_reader_of_an_accepted_loss_is_told_where_to_go_on`, `a_search_for_a_start_that_meets_an_accepted_loss_says_where_to_go_on` and `a_read_from_a_time_fails_only_for_a_loss_after_that_time_and_can_go_on_past_two`, and planted bug 810.

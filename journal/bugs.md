@@ -829,7 +829,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).
 - **BUG-630, medium**. [A client of 0.3 took a record's peak for a time in the far future](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md).
-- **BUG-631, medium** (open). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).
+- **BUG-631, medium** (partly fixed). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).
 - **BUG-620, critical**. [A guard rested on part of a key's shards](bug-620-a-guard-rested-on-part-of-a-keys-shards.md).
 - **BUG-621, critical**. [Guards on a chosen shard missed each other](bug-621-guards-on-a-chosen-shard-missed-each-other.md).
 - **BUG-622, low**. [A restore gave tagged entries a second shard](bug-622-a-restore-gave-tagged-entries-a-second-shard.md).
@@ -849,3 +849,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
 - **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
 - **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
+- **BUG-1020, low.** [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).

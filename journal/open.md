@@ -6,19 +6,16 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Losses and wrong answers
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. A fix is proved to let only one member work at a time, and none was built. The entry at which the order starts anew is marked (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
-- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md): disk snapshots that are under a second apart give a torn region that calls itself healthy. Two controller epochs with one parent are told apart by only 16 random bits. A repeated atomic append may be anchored in only one of its lanes ([BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md), from reading).
-- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: a bucket that is being filled again gets tombstones from beyond its cut (`open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took`).
+- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md), in part: disk snapshots that are under a second apart give a torn region that calls itself healthy, if an effect reached its lane before the news of its cause did (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
+- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and its SDK's guards and groups go unchecked on a topic that it looked up before the counts met. Those have no test.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
-- [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in old data: among records that 0.3 wrote, a read from a time can skip entries if a lane's times went back (`open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
 
 ## Stalls and other bugs
 
-- [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md): once a very fast head's records are dropped, reads from a time fail on its lane until the true time has passed its clock.
+- [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
-- BUG-334, in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
-- [BUG-610](bug-610-a-damaged-read-named-no-stamp.md), in part: a read from a time that meets lost records may name no stamp to go on from.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
 - [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
@@ -32,7 +29,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
-- A head's one wait for a full member can hold an atomic append for over 0.5 s if syncs are slow: 0.55 s with syncs of 40 ms (`longest_wait` in `testing/sim/tests/full_disks.rs`).
+- A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs are very slow. It was 0.48 s with syncs of 40 ms ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md)).
 - [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md), with the next two lines: the balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
 - On links of 2 MB/s or less, one entry of 1 MiB can cost a healthy node its lanes ([186](186-a-node-that-is-receiving-is-not-silent.md#what-is-left), `open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second`).
 - A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
@@ -88,7 +85,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
 - A restore needs one of the two copies of each lane's newest manifest. Lost manifests are noticed within 5 s, and written again.
 - A bucket that has any history cannot be removed, even while the disks have all of it.
-- A new head may answer an inherited atomic append with an anchor that is a record or two too old. That matters only if a snapshot of every disk falls between them.
 - A former member's suspect end (`doubtful_end`) may be needless now that successions are saved. No script fails without it alone.
 - Replays of one lane pick a replica at random, so twelve of them can take twice as long as an even spread would.
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).

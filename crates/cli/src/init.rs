@@ -45,7 +45,8 @@ pub struct Restore {
     /// The new cluster's bucket, to which the history is copied; {region} stands for a region's name
     #[arg(long, value_name = "URL")]
     bucket: String,
-    /// If the bucket has lost objects, restore only the last consistent point before them
+    /// If the bucket has lost objects, restore only the last consistent point before them. If it lacks entries that a later
+    /// trim took, go on without those
     #[arg(long)]
     accept_loss: bool,
     /// The folder to write to

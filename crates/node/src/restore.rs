@@ -43,7 +43,8 @@ pub struct RestoreOptions<'a> {
     pub folder: &'a Path,
     /// Each region that was not retired, with its new nodes.
     pub regions: &'a [(String, Vec<Site>)],
-    /// Whether to go on if the bucket has lost objects, to the last consistent point before them.
+    /// Whether to go on if the bucket has lost objects, to the last consistent point before them, or if a shard is
+    /// [overtaken](Restored::overtaken).
     pub accepts_loss: bool,
 }
 

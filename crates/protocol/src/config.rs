@@ -65,6 +65,10 @@ pub struct Tuning {
     /// How many bytes of copied records a node may have waiting for its disk. A local append can
     /// queue behind this much, and behind the other regions' share of a disk that is overloaded.
     pub unsynced_copy_bytes: u64,
+    /// For tests: controller epochs get no random bits, so that all children of one share a number.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub numbers_controllers_alike: bool,
 }
 
 impl Default for Tuning {
@@ -85,6 +89,7 @@ impl Default for Tuning {
             key_window: Duration::from_secs(600),
             max_keys: 12_000_000,
             unsynced_copy_bytes: 2 << 20,
+            numbers_controllers_alike: false,
         }
     }
 }

@@ -44,7 +44,7 @@ impl Verification {
         let tip = ctx.store.tip(stream);
         let has_diverged = if tip.closed < stamp.epoch() {
             None
-        } else if tip.position.generation.controller_epoch() == position.generation.controller_epoch() {
+        } else if tip.position.generation.block() == position.generation.block() {
             Some(false)
         } else if tip.position.index < position.index {
             // Generations rise along a log. A later one may yet come, or may be of another history.

@@ -53,7 +53,7 @@ pub struct Append {
     pub after: Stamp,
     /// For a named writer, the application's number for the last entry here. Otherwise zero.
     pub number: u64,
-    /// The controller epoch under which the client has checked all that it has seen, or zero. A head
+    /// The [controller](crate::Routes::version) under which the client has checked all that it has seen, or zero. A head
     /// of any other says "retry", since its region may have been restored from a backup in between.
     pub controller_epoch: u64,
     pub body: Body,

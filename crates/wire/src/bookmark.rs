@@ -287,15 +287,14 @@ impl Bookmark {
         Context { cluster: self.cluster, seen: all.delivered, anchors: Trailing(all.anchors) }
     }
 
-    /// Enough of its anchors to say which history every place is in: the furthest of each origin and controller
-    /// epoch, each with its place.
+    /// Enough of its anchors to say which history every place is in: the furthest of each origin and block of
+    /// generations, each with its place.
     pub fn anchors_to_verify(&self) -> Vec<(Origin, Stamp, Anchor)> {
         let mut furthest = BTreeMap::new();
         for part in self.parts() {
             for (origin, stamp) in part.place().iter() {
                 let anchor = part.anchors[origin];
-                let known =
-                    furthest.entry((origin, anchor.position.generation.controller_epoch())).or_default();
+                let known = furthest.entry((origin, anchor.position.generation.block())).or_default();
                 *known = (stamp, anchor).max(*known);
             }
         }

@@ -212,8 +212,14 @@ impl Generation {
     /// The low bits count one controller's generations, and the others name that controller.
     pub const COUNT_BITS: u32 = 28;
 
-    /// The incarnation of the controller that issued it. No two histories of a region share a new one.
+    /// The controller epoch that issued it. One time in 65,536, two histories of a region share a new one.
     pub fn controller_epoch(self) -> u64 {
         self.0 >> Self::COUNT_BITS
+    }
+
+    /// Generations of one block have one controller. From protocol version 5 each controller begins its count at random,
+    /// so this tells two apart even if they share a controller epoch.
+    pub fn block(self) -> u64 {
+        self.0 >> 10
     }
 }

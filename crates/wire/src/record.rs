@@ -42,7 +42,7 @@ pub struct StreamState {
 
 impl StreamState {
     /// The latest time that a record can have. It is in the year 2109.
-    pub const MAX_WALL_MS: u64 = (1 << WALL_BITS) - TimePeak::UNIT_MS;
+    pub const MAX_WALL_MS: u64 = (1 << WALL_BITS) - 2 * TimePeak::UNIT_MS;
 
     /// No entry so far has a later time than this.
     pub fn latest_ms(&self) -> u64 {
@@ -53,7 +53,14 @@ impl StreamState {
 /// A record's header cannot gain a field, so the peak is encoded in the bits of the time above these.
 const WALL_BITS: u32 = 42;
 
-/// A time, rounded up by at most 18 minutes so that it fits in 22 bits. It is zero before protocol version 5.
+/// A time, rounded up by at most 35 minutes so that it fits in 22 bits. It also says which records' times are known to be
+/// bounded by their successors':
+///
+/// | Value | The record was written | Its [latest time](StreamState::latest_ms) bounds |
+/// |---|---|---|
+/// | Zero | Before protocol version 5 | Only its own entries, since version 0.3 let times go back |
+/// | Even | At version 5, after some of those | All entries since them |
+/// | Odd | At version 5, like all before it | All entries so far |
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TimePeak(u32);
 
@@ -62,6 +69,21 @@ impl TimePeak {
 
     pub fn covering(time_ms: u64) -> Self {
         Self(time_ms.min(StreamState::MAX_WALL_MS).div_ceil(Self::UNIT_MS) as u32)
+    }
+
+    /// The lowest that is no lower than this one, and is set.
+    pub fn marked(self, is_from_first_record: bool) -> Self {
+        let units = self.0.max(1);
+        Self(units + u32::from(Self(units).is_from_first_record() != is_from_first_record))
+    }
+
+    pub fn is_set(self) -> bool {
+        self.0 > 0
+    }
+
+    /// Whether every earlier record of the stream has a peak too.
+    pub fn is_from_first_record(self) -> bool {
+        self.0 % 2 == 1
     }
 }
 

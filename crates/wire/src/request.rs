@@ -307,7 +307,10 @@ pub enum AdminCommand {
 /// Where a region's lanes are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Routes {
-    /// Higher is newer. Zero until the node has heard from a controller.
+    /// The controller, and its count of maps. Higher is newer. Zero until the node has heard from a controller.
+    ///
+    /// One that was formed at protocol version 5 is named by the generation that it counts from, and any other by its
+    /// controller epoch. The former are all higher.
     pub version: (u64, u64),
     pub nodes: Vec<NodeInfo>,
     /// Indexed by lane, the epoch lane last. Empty until the lanes have been placed.
@@ -316,6 +319,21 @@ pub struct Routes {
     pub origins: u8,
     /// Why the node takes no appends, if the cause is the whole region's.
     pub outage: Option<Outage>,
+}
+
+impl Routes {
+    pub fn controller_epoch(&self) -> u64 {
+        let is_generation = self.version.0 > Generation(u64::MAX).controller_epoch();
+        if is_generation { Generation(self.version.0).controller_epoch() } else { self.version.0 }
+    }
+
+    /// Whether the record is sure to be from this controller, and so from the region's present history.
+    pub fn has_issued(&self, Anchor { lane, position }: Anchor) -> bool {
+        let is_near = |route: &Route| route.generation.block() == position.generation.block();
+        position.generation.controller_epoch() == self.controller_epoch()
+            && (self.controller_epoch() == self.version.0
+                || self.lanes.get(usize::from(lane.0)).is_some_and(is_near))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

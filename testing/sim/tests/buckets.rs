@@ -7,7 +7,7 @@ use sennit::{Start, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_sim::{AppendId, BucketFault, ObjectHarm, Shape, World};
 use sennit_storage::Bucket;
-use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Shard, Stream};
+use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -279,8 +279,8 @@ fn a_restore_leaves_out_a_trim_whose_snapshot_was_not_uploaded() {
     }
 }
 
-/// Returns the world after its restore, the entry that was not trimmed, and the shards that the restore named.
-fn restore_a_replaced_object() -> (World, AppendId, Vec<Shard>) {
+/// Returns a world whose bucket has tombstones from beyond its cut, and the entry that was not trimmed.
+fn replace_an_object() -> (World, AppendId) {
     let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
     (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(200)), 0);
     shape.storage.local_bytes = None;
@@ -309,24 +309,26 @@ fn restore_a_replaced_object() -> (World, AppendId, Vec<Shard>) {
     world.run_until("a replacement", |world| world.paths_of(EAST).iter().any(|path| path.contains("/1/0/")));
     world.run_for(Duration::from_secs(10));
     world.clear_filter();
-
-    let restored = world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
-    await_uploads(&mut world);
-    (world, kept, Vec::from_iter(restored.overtaken))
+    (world, kept)
 }
 
 #[test]
 fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
-    let (mut world, kept, overtaken) = restore_a_replaced_object();
+    let (mut world, kept) = replace_an_object();
+    let overtaken = Vec::from_iter(world.restore_cluster(&world.bucket().clone(), EAST).unwrap().overtaken);
+    await_uploads(&mut world);
     assert_eq!(read_what_is_left(&mut world, 1).0, [kept]);
     assert_eq!(overtaken, [1.into()]);
 }
 
+/// BUG-334. The restored cluster would have neither the entry nor its trim.
 #[test]
-#[ignore = "open bug: BUG-334"]
-fn open_bug_a_refilled_bucket_has_what_only_a_trim_beyond_the_cut_took() {
-    let (mut world, ..) = restore_a_replaced_object();
-    assert_eq!(read_what_is_left(&mut world, 1).0.len(), 2, "the restore has neither the entry nor its trim");
+fn a_refilled_bucket_is_not_restored_until_its_cut_has_the_trims_that_it_was_given() {
+    let (mut world, _) = replace_an_object();
+    let refusal = world.rehearse_restore(EAST).unwrap_err().to_string();
+    assert!(refusal.contains("shard 1 lacks entries") && refusal.contains("--accept-loss"), "{refusal}");
+    await_uploads(&mut world);
+    world.rehearse_restore(EAST).unwrap();
 }
 
 #[test]

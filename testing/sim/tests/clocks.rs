@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use sennit::{Client, Entry, Start, Until};
 use sennit_sim::{Fate, Message, Process, Shape, World};
-use sennit_wire::{Lane, Origin, ReadAnswer, Response, TimePeak};
+use sennit_wire::{AdminCommand, Lane, Origin, ReadAnswer, Response, TimePeak};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -27,9 +27,16 @@ fn assert_nothing_is_skipped(skew_ms: i64) {
     assert_nothing_is_skipped_in(Shape::of(&[3], 1, 1), skew_ms);
 }
 
-/// No clock steps while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
+/// No clock steps back while its node leads: the next head's is simply slower. A bisection goes wrong only if a probe lands
 /// among the slow records, so the failover is not at the very middle.
+///
+/// A head distrusts a clock that is far ahead of most others, so all are fast until the failover.
 fn after_a_failover(shape: Shape, skew_ms: i64) -> (World, Process) {
+    after_a_failover_from(shape, skew_ms, 3)
+}
+
+/// The clocks of so many replicas are fast, from the head on. The followers' are set right as it fails.
+fn after_a_failover_from(shape: Shape, skew_ms: i64, fast: usize) -> (World, Process) {
     let mut world = World::healthy(shape);
     let replicas = world.replicas(EAST, Lane(0));
     // They are made equal by steps forward. A step back would leave a peak, and no search would bisect at all.
@@ -37,14 +44,17 @@ fn after_a_failover(shape: Shape, skew_ms: i64) -> (World, Process) {
     for (node, wall_ms) in replicas.iter().zip(&walls_ms) {
         world.jump_wall_clock(*node, (walls_ms.iter().max().unwrap() - wall_ms) as i64);
     }
-    world.jump_wall_clock(replicas[0], skew_ms);
+    replicas[..fast].iter().for_each(|node| world.jump_wall_clock(*node, skew_ms));
     world.run_for(SECOND);
-    let wall_ms = |node| world.server(node).unwrap().report().wall_ms as i64;
-    assert!(wall_ms(replicas[0]) - wall_ms(replicas[1]) > skew_ms / 2, "the clocks do not differ");
     let process = world.new_process(EAST);
     for number in 0..100 {
         if number == 40 {
+            let wall_ms = |world: &World, node| world.server(node).unwrap().report().wall_ms as i64;
+            let before = wall_ms(&world, replicas[0]);
             world.crash(replicas[0]);
+            replicas[1..fast].iter().for_each(|node| world.jump_wall_clock(*node, -skew_ms));
+            world.run_for(SECOND / 10);
+            assert!(before - wall_ms(&world, replicas[1]) > skew_ms / 2, "the clocks do not differ");
         }
         run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
         world.run_for(SECOND / 10);
@@ -116,19 +126,42 @@ fn a_client_of_version_4_skips_nothing_though_it_is_told_no_peak() {
     assert_nothing_is_skipped_without_peaks(Response::remove_peaks);
 }
 
-/// Their times went back just so, and they have no peak.
+/// BUG-346. Their times went back just so, and they have no peak.
 #[test]
-#[ignore = "open bug: BUG-346"]
-fn open_bug_a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
+fn a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
     assert_nothing_is_skipped_without_peaks(|_| {});
 }
 
+/// The older records are all read, and the newer bisected.
+#[test]
+fn a_read_from_a_time_skips_nothing_on_either_side_of_a_finalized_upgrade() {
+    let (mut world, process) =
+        after_a_failover(Shape { is_unfinalized: true, ..Shape::of(&[3], 1, 1) }, 3_600_000);
+    world.order(EAST, AdminCommand::Finalize(5));
+    for _ in 0..40 {
+        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
+        world.run_for(SECOND / 10);
+    }
+    run(&mut world, &process, check_every_time);
+}
+
+/// BUG-631.
+#[test]
+fn a_read_from_a_recent_time_works_once_a_year_fast_heads_entries_are_dropped() {
+    assert_a_recent_time_is_read_after_year_fast_clocks(1);
+}
+
+/// Nothing in the region knew better.
 #[test]
 #[ignore = "open bug: BUG-631"]
-fn open_bug_a_read_from_a_recent_time_works_once_a_year_fast_heads_entries_are_dropped() {
+fn open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast() {
+    assert_a_recent_time_is_read_after_year_fast_clocks(3);
+}
+
+fn assert_a_recent_time_is_read_after_year_fast_clocks(fast: usize) {
     let mut shape = Shape::of(&[3], 1, 1);
     shape.storage.retain_age = Some(20 * SECOND);
-    let (mut world, process) = after_a_failover(shape, 365 * 86_400_000);
+    let (mut world, process) = after_a_failover_from(shape, 365 * 86_400_000, fast);
     for _ in 0..60 {
         run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
         world.run_for(SECOND);

@@ -56,8 +56,9 @@ fn restore_under_places(it: &mut Restores) -> [Bookmark; 3] {
         session.append(1, "cut off").await.unwrap();
         let mut reader = session.read([1], Start::Beginning, Until::End).await.unwrap();
         reader.next().await.unwrap().unwrap();
-        let inside = reader.bookmark();
         let beyond = read_on(&session, 1, Start::Beginning).await.unwrap().1;
+        // Its own anchor is the same, unless its first page happened to end sooner.
+        let inside = Bookmark { anchors: beyond.anchors, ..reader.bookmark() };
         [inside.clone(), Bookmark { began: beyond.delivered, ..inside }, beyond]
     });
     it.world.run_for(3 * SECOND);

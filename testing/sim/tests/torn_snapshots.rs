@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use sennit_sim::{AppendId, Death, SessionId, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin};
+use sennit::ContextError;
+use sennit_protocol::messages::{ControlMessage, Message};
+use sennit_sim::{AppendId, Death, Envelope, Fate, SessionId, Shape, World};
+use sennit_wire::{AdminCommand, Lane, Origin, Response};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -168,10 +170,9 @@ fn a_client_is_told_if_half_of_its_atomic_append_is_lost() {
     }
 }
 
-/// Nodes hear of each other's commits twice a second, and save that as often.
+/// BUG-350.
 #[test]
-#[ignore = "open bug: BUG-350"]
-fn open_bug_snapshots_that_are_milliseconds_apart_are_not_called_healthy() {
+fn snapshots_that_are_milliseconds_apart_are_not_called_healthy() {
     let (world, ..) = tear(Duration::ZERO);
     assert!(!world.status().healthy, "the region has a spend without its deposit, and half of a transfer");
 }
@@ -254,4 +255,132 @@ fn a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automa
         let session = world.new_session(EAST);
         (0..3).for_each(|shard| drop(world.append_in_turn(session, shard, 1)));
     }
+}
+
+/// Does `work`, and starts the region again at once, with one lane on disks from just before it. Returns its status.
+fn tear_around(lost: Lane, work: impl FnOnce(&mut World)) -> String {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, lost));
+    work(&mut world);
+    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
+    let snapshots =
+        snapshots.map(|(earlier, later)| if members.contains(&earlier.0) { earlier } else { later });
+    world.clear_filter();
+    world.roll_back(&Vec::from_iter(snapshots));
+    world.run_for(10 * SECOND);
+    world.status().to_string()
+}
+
+fn assert_waits(status: String) {
+    assert!(status.contains("no replica has every committed record"), "{status}");
+}
+
+/// Whether it tells a node how far lanes have committed.
+fn is_news(envelope: &Envelope) -> bool {
+    matches!(envelope.peer(), Some(Message::History(_) | Message::Control(ControlMessage::Committed(_))))
+}
+
+/// BUG-350. No client has seen both entries, and no context passes between them.
+#[test]
+fn a_lane_waits_if_it_lacks_an_entry_that_was_acknowledged_just_before_one_that_survives() {
+    assert_waits(tear_around(Lane(0), |world| {
+        let processes = [(); 2].map(|()| world.new_process(EAST));
+        for (shard, process) in (0..).zip(&processes) {
+            let session = process.client().session();
+            world.block_on(process, async move { session.append(shard, "entry").await.unwrap() });
+        }
+    }));
+}
+
+/// BUG-350.
+#[test]
+fn half_of_an_atomic_append_is_noticed_though_no_news_of_commits_arrives() {
+    for lost in [0, 1] {
+        assert_waits(tear_around(Lane(lost), |world| {
+            world.drop_messages(is_news);
+            let session = world.new_session(EAST);
+            let transfer = world.append(session, &[0, 1]);
+            world.await_append(transfer).unwrap();
+        }));
+    }
+}
+
+/// BUG-651. The first receipts are lost, and so perhaps is the coordinator's head.
+#[test]
+fn the_receipt_of_a_repeated_atomic_append_names_a_record_in_each_lane() {
+    for fails_over in [false, true] {
+        let mut world = World::healthy(Shape::of(&[9], 3, 3));
+        world.run_for(30 * SECOND);
+        let session = world.new_session(EAST);
+        world.filter(|it| match it.response() {
+            Some(Response::Receipt { .. }) => Fate::Hold,
+            _ if is_news(it) => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        world.append(session, &[0, 1]);
+        let next_receipt = |world: &mut World| {
+            world.run_until("a receipt", |world| !world.held().is_empty());
+            match world.take_held()[0].response() {
+                Some(Response::Receipt { lane, parts, .. }) => (*lane, parts.clone()),
+                _ => unreachable!(),
+            }
+        };
+        let (coordinator, first) = next_receipt(&mut world);
+        world.run_for(SECOND / 20);
+        if fails_over {
+            world.crash(world.replicas(EAST, coordinator)[0]);
+        }
+        let (_, second) = next_receipt(&mut world);
+        assert_eq!((first.len(), second.len()), (1, 1));
+        assert!(second[0].lane == first[0].lane && second[0].position >= first[0].position);
+    }
+}
+
+/// A cold start, an entry, and a second cold start from disks that lack both. The two controllers get one number.
+/// Returns the entry's session.
+fn fork_under_one_number() -> (World, SessionId) {
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.tuning.numbers_controllers_alike = true;
+    let mut world = World::healthy(shape);
+    world.run_for(SECOND);
+    let (snapshots, mut numbers) = (world.back_up_region(EAST), Vec::new());
+    let mut start_from_snapshots = |world: &mut World| {
+        world.roll_back(&snapshots);
+        world.run_for(10 * SECOND);
+        numbers.push(world.server(snapshots[0].0).unwrap().report().routes.controller_epoch());
+    };
+    start_from_snapshots(&mut world);
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 0, 1);
+    start_from_snapshots(&mut world);
+    assert_eq!(numbers[0], numbers[1]);
+    (world, session)
+}
+
+/// BUG-350.
+#[test]
+fn a_client_and_a_context_tell_apart_two_histories_whose_controllers_share_a_number() {
+    let (mut world, session) = fork_under_one_number();
+    let (context, process) = (world.context_of(session), world.new_process(EAST));
+    let other = process.client().session();
+    let followed = world.block_on(&process, async move {
+        for _ in 0..20 {
+            other.append(0, "of the second history").await.unwrap();
+        }
+        other.follow(&context).await
+    });
+    assert!(matches!(followed, Err(ContextError::OtherHistory { .. })), "{followed:?}");
+    let next = world.append(session, &[0]);
+    assert!(world.await_append(next).is_err(), "the client went on, though its entry is gone");
+}
+
+#[test]
+#[ignore = "open bug: BUG-350"]
+fn open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost() {
+    assert_waits(tear_around(Lane(0), |world| {
+        world.drop_messages(is_news);
+        let session = world.new_session(EAST);
+        (0..2).for_each(|shard| drop(world.append_in_turn(session, shard, 1)));
+    }));
 }

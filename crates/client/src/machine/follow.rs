@@ -118,8 +118,7 @@ impl Follow {
         for mut claim in std::mem::take(&mut self.claims) {
             let (Claim { stamp, anchor, .. }, view) = (&claim, &ctx.view);
             let (origin, is_bound) = (stamp.origin(), *stamp == lowest_stamp(stamp.origin()));
-            if origin == view.origin && anchor.position.generation.controller_epoch() == view.routes.version.0
-            {
+            if origin == view.origin && view.routes.has_issued(*anchor) {
                 continue;
             } else if view.has_pong && (origin == view.origin || is_bound || admits(&view.deps, *stamp)) {
                 let (stamp, place, anchor) = (*stamp, claim.place, *anchor);

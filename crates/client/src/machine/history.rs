@@ -110,7 +110,7 @@ impl View {
     #[inline]
     pub(super) fn see_record(&mut self, stamp: Stamp, Anchor { lane, position }: Anchor) {
         self.history.see(stamp, Anchor { lane, position });
-        let is_checked = position.generation.controller_epoch() <= self.routes.version.0;
+        let is_checked = position.generation.controller_epoch() <= self.routes.controller_epoch();
         if is_checked && position.index > 0 && self.history.is_verified() {
             let furthest = self.history.lanes.entry(lane).or_default();
             if position > furthest.1 {
@@ -127,7 +127,7 @@ impl View {
     /// Whether the region has the history that a local anchor is in. None has that asked, unless it has been.
     pub(super) fn has_history_of(&mut self, place: Stamp, anchor: Anchor) -> Option<bool> {
         match self.history.guards.get(&(place, anchor)) {
-            _ if anchor.position.generation.controller_epoch() == self.routes.version.0 => Some(true),
+            _ if self.routes.has_issued(anchor) => Some(true),
             _ if anchor.lane > self.layout.epoch_lane() => Some(false),
             Some(CheckState::Verified) => Some(true),
             Some(CheckState::RolledBack) => Some(false),

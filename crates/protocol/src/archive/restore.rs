@@ -47,6 +47,8 @@ pub struct Backup {
     manifests: Vec<LaneManifest>,
     /// For each stream that has lost an object, the last record before that.
     intact_ends: BTreeMap<Stream, StreamState>,
+    /// An operator will take less than a whole consistent point.
+    accepts_loss: bool,
 }
 
 /// A backup, and the point that it is to be restored to.
@@ -96,7 +98,7 @@ impl Backup {
             let Some(bytes) = read_manifest(bucket, folder, lane)? else { return Ok(Err((folder, lane))) };
             manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
         }
-        Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new() }))
+        Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))
     }
 
     pub fn folder(&self) -> RegionFolder {
@@ -189,7 +191,9 @@ impl Backup {
     }
 
     /// Leaves each stream's first loss, and all that follows it, out of the backup. A stream's losses must ascend.
+    /// It also accepts that a shard may be [overtaken](RestoredStream::overtaken).
     pub fn end_before(&mut self, bucket: &dyn Bucket, losses: &[Lost]) -> io::Result<()> {
+        self.accepts_loss = true;
         for &Lost { stream, ref records, .. } in losses {
             if !self.intact_ends.contains_key(&stream) {
                 let (reader, trimmed) =
@@ -330,7 +334,8 @@ impl Backup {
         }
         let ends = || self.streams().map(|stream| self.uploaded_end(stream));
         let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();
-        let generation = ControllerEpoch::of(newest).next(random.u16(..)).generation_after(newest);
+        let generation =
+            Generation(ControllerEpoch::of(newest).next(random.u16(..)).base(random.u32(..)).0 + 1);
         // A cutoff can be newer than all that was uploaded, and must not take new entries.
         let cutoffs = self.manifests.iter().flat_map(|manifest| manifest.retention.cutoffs.values());
         let cutoffs = cutoffs.flat_map(|it| {
@@ -418,11 +423,6 @@ impl Restore {
             }
             // A bundle may begin in the object before, and have tombstones for entries that that one has.
             let record = record.tail_from(next).expect("a scan goes forward");
-            for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
-                if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
-                    overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
-                }
-            }
             is_cut |= record.stream_state().newest_entry > cut
                 || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
             if is_cut {
@@ -432,6 +432,14 @@ impl Restore {
             }
             if is_cut && copier.last.closed >= cut {
                 return Ok(false);
+            }
+            for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
+                if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
+                    if !self.backup.accepts_loss {
+                        return Err(overtaken_error(shard));
+                    }
+                    overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
+                }
             }
             progress(record.index() + 1 - next);
             next = record.index() + 1;
@@ -710,6 +718,15 @@ impl Copier<'_> {
         let Self { archive, generation_history, newest, newest_entry_ms, .. } = self;
         Ok(RestoredStream { last, archive, generation_history, points, newest, newest_entry_ms, overtaken })
     }
+}
+
+/// O5: the restored cluster would have neither those entries nor, perhaps, the snapshot that they were trimmed behind.
+fn overtaken_error(shard: Shard) -> io::Error {
+    io::Error::other(format!(
+        "shard {shard} lacks entries that were trimmed after the backup's last consistent point. If the old cluster \
+         still runs, restore once `sennit status` says that its bucket has everything. Otherwise restore from \
+         another region's bucket, or add --accept-loss to go on without those entries"
+    ))
 }
 
 /// Notes who wrote a record that does not keep its position, or each of those in such a bundle.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Anchor, Body, Lane, Layout, Position, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{Anchor, Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
 use super::guards::{TagQueue, Verdict, Waiter};
@@ -37,8 +37,6 @@ pub(crate) struct Coordinator {
     attempts_by_stamp: FxHashMap<Stamp, Attempt>,
     /// When each lane last answered.
     heard: FxHashMap<Lane, Time>,
-    /// How far each lane had committed by then.
-    positions: FxHashMap<Lane, Position>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Backoff>,
 }
@@ -86,6 +84,17 @@ fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
         unreachable!("only atomic appends are decided")
     };
     (shards, data)
+}
+
+/// For each other lane among these, a record that has all of this lane's finished appends. A participant names one as it
+/// finishes, and the record that logs the finish [follows](crate::state::Change::Follows) it, so a later head knows it too.
+fn anchors(ctx: &NodeContext, builder: &RecordBuilder, lanes: impl Iterator<Item = Lane>) -> Vec<Anchor> {
+    let others = lanes.filter(|lane| *lane != builder.stream.lane);
+    let mut anchors =
+        Vec::from_iter(others.filter_map(|lane| Some(Anchor { lane, position: *ctx.commits.get(&lane)? })));
+    anchors.sort_unstable();
+    anchors.dedup();
+    anchors
 }
 
 impl Coordinator {
@@ -177,12 +186,6 @@ impl Coordinator {
         self.suspects.remove(&lane).is_some()
     }
 
-    /// To be called before the steps that came with it.
-    pub fn record_position(&mut self, lane: Lane, position: Position) {
-        let known = self.positions.entry(lane).or_default();
-        *known = position.max(*known);
-    }
-
     pub fn handle(
         &mut self,
         ctx: &mut NodeContext,
@@ -240,7 +243,7 @@ impl Coordinator {
         let pending = &undecided.pending;
         self.release(pending);
         match pending.lookup(builder) {
-            DedupStatus::Duplicate(receipt) => self.answer_retry(builder, pending.reply_to(), receipt),
+            DedupStatus::Duplicate(receipt) => self.answer_retry(ctx, builder, pending, receipt),
             DedupStatus::KeyReused(stamp) => pending.refuse(ctx, builder, Refusal::KeyReused(stamp)),
             _ => pending.refuse(ctx, builder, refusal),
         }
@@ -330,7 +333,7 @@ impl Coordinator {
             DedupStatus::Duplicate(receipt) => {
                 reached!("an attempt lost to another of the same append");
                 undecided.abort(outbox, attempt);
-                return self.answer_retry(builder, pending.reply_to(), receipt);
+                return self.answer_retry(ctx, builder, pending, receipt);
             }
             DedupStatus::OutOfOrder => unreachable!("only a batch waits for an earlier one"),
             DedupStatus::KeysUnavailable => unreachable!("a head that had all of its keys never loses one"),
@@ -379,7 +382,14 @@ impl Coordinator {
     }
 
     /// Answers a retry, though not before the entry is in all of its shards.
-    pub fn answer_retry(&mut self, builder: &mut RecordBuilder, reply_to: ReplyTo, receipt: Receipt) {
+    pub fn answer_retry(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        pending: &PendingAppend,
+        receipt: Receipt,
+    ) {
+        let reply_to = pending.reply_to();
         let attempt =
             if let Receipt::Stamped(stamp) = receipt { self.attempts_by_stamp.get(&stamp) } else { None };
         match attempt.and_then(|attempt| self.unfinished.get_mut(attempt)).map(|it| &mut it.reply_tos) {
@@ -387,7 +397,11 @@ impl Coordinator {
                 reply_tos.truncate(MAX_WAITING_RETRIES - 1);
                 reply_tos.insert(0, reply_to);
             }
-            None => builder.on_commit(reply_to.on_commit(receipt)),
+            None => {
+                let shards = parts(pending).0.iter().filter(|_| matches!(receipt, Receipt::Stamped(_)));
+                let parts = anchors(ctx, builder, shards.map(|shard| ctx.layout.lane_of(*shard)));
+                builder.on_commit(reply_to.on_commit_with_parts(receipt, parts))
+            }
         }
     }
 
@@ -403,10 +417,14 @@ impl Coordinator {
         if unfinished.get().awaited.is_empty() {
             let Unfinished { decision: Decision { entry, reservations }, logged, reply_tos, .. } =
                 &*unfinished.remove();
-            let part = |&(lane, _): &(Lane, _)| Some(Anchor { lane, position: *self.positions.get(&lane)? });
             for reply_to in reply_tos {
-                let parts = reservations.iter().filter_map(part).collect();
-                reply_to.respond_with_parts(ctx, Receipt::Stamped(entry.stamp), parts);
+                let receipt = Receipt::Stamped(entry.stamp);
+                let parts = anchors(ctx, builder, reservations.iter().map(|(lane, _)| *lane));
+                // A new head's tip may be before the decision that it has inherited.
+                match builder.has_committed(ctx, *logged) {
+                    true => reply_to.respond_with_parts(ctx, receipt, parts),
+                    false => builder.on_commit(reply_to.on_commit_with_parts(receipt, parts)),
+                }
             }
             self.bytes -= entry.data.len();
             let decided = self.attempts_by_stamp.remove(&entry.stamp);

@@ -159,13 +159,13 @@ impl RemoteRegions {
             && !ctx.map.lanes.iter().any(|placement| placement.includes(ctx.me))
             && let Some(placement) = ctx.map.placement(ctx.layout.epoch_lane())
         {
-            Self::send_ping(ctx, placement.head().node, ctx.map.version.as_pair());
+            Self::send_ping(ctx, placement.head().node, ctx.map.routes_version());
         }
         let peers: Vec<_> = ctx.map.present_nodes().filter(|node| *node != ctx.me.node).collect();
         if Self::is_split(ctx) && !peers.is_empty() {
             ctx.regions.home_turn += 1;
             let peer = peers[(ctx.regions.home_turn + usize::from(ctx.me.node.0)) % peers.len()];
-            Self::send_ping(ctx, peer, ctx.map.version.as_pair());
+            Self::send_ping(ctx, peer, ctx.map.routes_version());
         }
     }
 
@@ -202,7 +202,7 @@ impl RemoteRegions {
         // Until a lane has committed something, a power cut could make the region forget its region UUID.
         if ctx.map.has_history() {
             let routes =
-                supersedes(ctx.map.version.as_pair(), known_routes).then(|| ctx.map.routes(&ctx.cluster));
+                supersedes(ctx.map.routes_version(), known_routes).then(|| ctx.map.routes(&ctx.cluster));
             let answer = RegionPong {
                 origin: ctx.origin,
                 region_uuids: ctx.map.region_uuids,

@@ -49,7 +49,7 @@ impl Balance {
                     .filter(|it| !members.contains(it));
                 members.extend(others.min_by_key(|it| map.zone_clashes(it.node, &members)));
             }
-            let mut placement = Placement::first(map.version.controller_epoch, members, map.present_nodes());
+            let mut placement = Placement::first(map.base(), members, map.present_nodes());
             // Every node has just said that it has nothing of the lane, so none need be asked again.
             if nodes.iter().all(|member| view.detector.status(member.node, lane).is_none()) {
                 placement.earlier.clear();
@@ -126,7 +126,7 @@ impl Balance {
             self.move_for_zones(view, &planned).or_else(|| self.move_for_load(view, &planned))
         {
             let members = nodes.iter().map(|node| view.alive[node]).collect();
-            planned.lanes[usize::from(lane.0)].reconfigure(map.version.controller_epoch, members);
+            planned.lanes[usize::from(lane.0)].reconfigure(map.base(), members);
             moved.push(lane.0);
         }
         let now = view.ctx.now;

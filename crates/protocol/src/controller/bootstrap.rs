@@ -162,7 +162,8 @@ impl Controller {
     }
 
     fn begin_round(&mut self, ctx: &mut NodeContext, last: Bootstrap) {
-        let controller_epoch = self.promised.next(ctx.random.u16(..));
+        let controller_epoch =
+            self.promised.next(if ctx.tuning.numbers_controllers_alike { 0 } else { ctx.random.u16(..) });
         assert!(controller_epoch > self.promised, "C1: a new controller epoch is above every promise");
         self.promise(ctx, controller_epoch);
         self.bootstrap =
@@ -220,6 +221,9 @@ impl Controller {
             if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
                 placement.require(position, &ancestry, |node| promised_by.contains(&node));
             }
+        }
+        if ctx.version() >= 5 {
+            ancestry.draw_base(ctx.random.u32(..));
         }
         map.ancestry = ancestry;
         map.controllers = vec![ctx.me];

@@ -214,6 +214,7 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
+            ControlMessage::Committed(record) => ctx.hear_of_commit(record),
             ControlMessage::Receiving => ctx.transfers.record_progress(ctx.now, from),
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
@@ -440,11 +441,13 @@ impl Controller {
     }
 }
 
-/// C10: saves how far the other nodes' inventories show each lane to have committed. A full disk is spared the writes.
+/// C10: saves how far heads' news and the other nodes' inventories show each lane to have committed. A full disk is spared the writes.
 fn note_commits(ctx: &mut NodeContext) {
-    for lane in
-        ctx.layout.all_lanes().filter(|_| ctx.version() >= 5 && !ctx.is_disk_full()).collect::<Vec<_>>()
-    {
+    if ctx.version() < 5 || ctx.is_disk_full() {
+        return;
+    }
+    ctx.is_hard_state_stale |= std::mem::take(&mut ctx.has_unsaved_commits);
+    for lane in ctx.layout.all_lanes() {
         let ranges = RangeMap::holdings(ctx, ctx.local(lane)).flat_map(|(_, holding)| &holding.ranges);
         let ends = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.end.position);
         if let Some(end) = ends.max().filter(|end| end.index > 0 && Some(end) > ctx.commits.get(&lane)) {

@@ -135,7 +135,7 @@ impl Planner {
                         |node| !map.is_forgotten(node) && map.excluded.get(&node) != Some(&Exclusion::Manual);
                     placement.require(*heard, &map.ancestry, is_expected);
                 }
-                placement.reconfigure(map.version.controller_epoch, members);
+                placement.reconfigure(map.base(), members);
             }
             map.lanes[usize::from(lane.0)] = placement;
         }

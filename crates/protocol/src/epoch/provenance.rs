@@ -4,7 +4,7 @@
 //! number, and the dependent region may have the other one. So the epoch lane logs each admission
 //! with its [`Sources`], and a region admits another's epoch only if those lie in its own copies.
 //!
-//! A history can fork only where a new controller was formed. So a source of the same controller epoch
+//! A history can fork only where a new controller was formed. So a source of the same block of generations
 //! as our copy's newest record needs no further check, and that is nearly always so.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stream};
 
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, ReadWaiter};
-use crate::state::{ControllerEpoch, Sources};
+use crate::state::Sources;
 
 pub(super) fn sources(ctx: &NodeContext, deps: &EpochVector) -> Sources {
     let mut sources = Sources::default();
@@ -24,8 +24,8 @@ pub(super) fn sources(ctx: &NodeContext, deps: &EpochVector) -> Sources {
 
 #[derive(Debug, Default)]
 pub(super) struct Provenance {
-    /// For earlier controller epoches of each origin: how far our copy is known to have their records.
-    confirmed: BTreeMap<(Origin, ControllerEpoch), Index>,
+    /// For earlier blocks of each origin: how far our copy is known to have their records.
+    confirmed: BTreeMap<(Origin, u64), Index>,
     lookup: Option<(Ticket, Claim)>,
     /// The regions that have admitted another history of some origin.
     disagreeing: BTreeSet<Origin>,
@@ -51,11 +51,9 @@ impl Provenance {
             else {
                 return Epoch(u64::MAX);
             };
-            // To confirm a controller epoch's last source confirms all those before it.
+            // To confirm a block's last source confirms all those before it.
             let alike = remote.sources().map(|(_, sources)| sources[origin]);
-            let position = alike
-                .filter(|it| controller_epoch(*it) == controller_epoch(first))
-                .fold(first, Position::max);
+            let position = alike.filter(|it| block(*it) == block(first)).fold(first, Position::max);
             self.investigate(ctx, Claim { region: remote.origin(), origin, position });
             if !self.is_confirmed(ctx, origin, first) {
                 return Epoch(epoch.0 - 1);
@@ -64,11 +62,8 @@ impl Provenance {
     }
 
     fn is_confirmed(&self, ctx: &NodeContext, origin: Origin, position: Position) -> bool {
-        controller_epoch(position) == controller_epoch(ctx.copy_end(ctx.layout.epoch_lane(), origin))
-            || self
-                .confirmed
-                .get(&(origin, controller_epoch(position)))
-                .is_some_and(|index| position.index <= *index)
+        block(position) == block(ctx.copy_end(ctx.layout.epoch_lane(), origin))
+            || self.confirmed.get(&(origin, block(position))).is_some_and(|index| position.index <= *index)
     }
 
     fn investigate(&mut self, ctx: &mut NodeContext, claim: Claim) {
@@ -115,7 +110,7 @@ impl Provenance {
         match generation {
             Some(generation) if generation == position.generation => {
                 reached!("a source was verified in an earlier controller epoch");
-                let index = self.confirmed.entry((origin, controller_epoch(position))).or_default();
+                let index = self.confirmed.entry((origin, block(position))).or_default();
                 *index = position.index.max(*index);
             }
             Some(_) => self.disagree(ctx, claim),
@@ -135,6 +130,6 @@ impl Provenance {
     }
 }
 
-fn controller_epoch(position: Position) -> ControllerEpoch {
-    ControllerEpoch::of(position.generation)
+fn block(position: Position) -> u64 {
+    position.generation.block()
 }

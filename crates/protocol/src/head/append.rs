@@ -138,7 +138,7 @@ impl Head {
                 match append.body {
                     Body::Batch(_) => self.builder.on_commit(pending.reply_to().on_commit(receipt)),
                     Body::Atomic { .. } => {
-                        self.coordinator.answer_retry(&mut self.builder, pending.reply_to(), receipt)
+                        self.coordinator.answer_retry(ctx, &mut self.builder, &pending, receipt)
                     }
                 }
                 return Ok(());

@@ -192,7 +192,7 @@ impl Pipeline {
     /// So a member that hovers at full is waited for once, and not each time that it fills.
     pub fn awaits_disk(&self, ctx: &NodeContext) -> bool {
         self.is_disk_full(ctx)
-            && ctx.now - self.had_room_at < ctx.tuning.failure_timeout / 2
+            && ctx.now - self.had_room_at < ctx.tuning.failure_timeout * 3 / 8
             && RangeMap::has_spare_node(ctx, self.lane)
     }
 

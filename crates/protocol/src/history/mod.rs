@@ -26,7 +26,7 @@ pub(crate) use self::plan::{Repair, admitted_clock};
 pub(crate) use self::release::Releaser;
 use crate::context::{NodeContext, NodeInventory, RangeMap};
 use crate::diagnostics::QueueSize;
-use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
+use crate::messages::{HistoryMessage, InventoryUpdate, Message, Now, Vouch, VouchRequest};
 use crate::replica::Replica;
 use crate::state::{Inventory, RangeState};
 use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT, VOUCH_TIMEOUT};
@@ -146,7 +146,8 @@ impl HistoryKeeper {
     }
 
     fn handle_inventory(&mut self, ctx: &mut NodeContext, from: NodeId, update: InventoryUpdate) {
-        let InventoryUpdate { version, room_bytes, acknowledged, inventory } = update;
+        let InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms } = update;
+        ctx.wall_clocks.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
         match acknowledged {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
             None => self.is_send_due |= self.acknowledged.remove(&from).is_some(),
@@ -259,7 +260,8 @@ impl HistoryKeeper {
             let NodeInventory { version, ref inventory, room_bytes, .. } = ctx.ranges.nodes[&ctx.me.node];
             let inventory = (self.acknowledged.get(&node) != Some(&version)).then(|| inventory.clone());
             let acknowledged = ctx.ranges.nodes.get(&node).map(|holder| holder.version);
-            let update = InventoryUpdate { version, room_bytes, acknowledged, inventory };
+            let update =
+                InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms: Some(ctx.wall_ms) };
             ctx.send(node, Message::History(HistoryMessage::Inventory(Box::new(update))));
         }
     }

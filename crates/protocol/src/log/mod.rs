@@ -12,8 +12,8 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Rope,
-    Stream, Wire,
+    Anchor, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid,
+    Rope, Stream, Wire,
 };
 
 pub(crate) use self::catch_up_parts::CatchUpParts;
@@ -29,7 +29,7 @@ use crate::messages::{
 };
 use crate::state::{
     Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState,
-    Placement, RunName,
+    Placement, RunName, raise_commit,
 };
 
 #[derive(Debug)]
@@ -87,6 +87,16 @@ impl Log {
             state.apply_record(record, &ctx.tuning).expect("a head writes only valid changes");
         }
         state
+    }
+
+    /// C10: has the node know of every commit that the state or the tail follows.
+    pub fn recall_commits(&self, ctx: &mut NodeContext) {
+        let mut commits = self.state.commits.clone();
+        let changes = ctx.store.tail(self.lane).flat_map(Change::all_in).flatten();
+        changes.for_each(|change| change.apply_to_commits(&mut commits));
+        for (lane, position) in commits {
+            raise_commit(&mut ctx.commits, Anchor { lane, position });
+        }
     }
 
     /// The region's region UUID, if the state or the tail has it.

@@ -108,11 +108,19 @@ impl ReplyTo {
     }
 
     pub fn on_commit_with_timing(self, receipt: Receipt, timing: Option<BatchTiming>) -> OnCommit {
+        self.on_commit_with(receipt, timing, Vec::new())
+    }
+
+    pub fn on_commit_with_parts(self, receipt: Receipt, parts: Vec<Anchor>) -> OnCommit {
+        self.on_commit_with(receipt, None, parts)
+    }
+
+    fn on_commit_with(self, receipt: Receipt, timing: Option<BatchTiming>, parts: Vec<Anchor>) -> OnCommit {
         // The position is filled in when the record commits.
         let position = Position::default();
         OnCommit::Respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts: Vec::new() },
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts },
         )
     }
 

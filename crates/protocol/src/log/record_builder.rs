@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_wire::{
-    AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout, Position,
-    Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time, TimePeak,
-    TopicDefinition, TopicId, Trailing, Wire, watermark,
+    Anchor, AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout,
+    Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
+    TimePeak, TopicDefinition, TopicId, Trailing, Wire, watermark,
 };
 
 use super::Log;
@@ -34,16 +34,21 @@ const BOOKKEEPING_BYTES: usize = 64;
 /// times and the lag of its lane for years. Before protocol version 5 there is no peak to say so, and it cannot.
 pub(crate) fn record_time(last: &StreamState, wall_ms: u64, version: u32) -> (u64, TimePeak) {
     let wall_ms = wall_ms.min(StreamState::MAX_WALL_MS);
-    if version >= 5 && Duration::from_millis(last.wall_ms.saturating_sub(wall_ms)) > MAX_CLOCK_SKEW {
+    let is_far_behind = Duration::from_millis(last.wall_ms.saturating_sub(wall_ms)) > MAX_CLOCK_SKEW;
+    let (wall_ms, peak) = if version >= 5 && is_far_behind {
         (wall_ms, TimePeak::covering(last.latest_ms()))
     } else {
         (wall_ms.max(last.wall_ms), last.peak)
-    }
+    };
+    let is_from_first_record = last.position.index == 0 || last.peak.is_from_first_record();
+    (wall_ms, if version >= 5 { peak.marked(is_from_first_record) } else { peak })
 }
 
 /// Something to do once the record that it waits with is committed.
 #[derive(Debug)]
 pub(crate) enum OnCommit {
+    /// Tell every node that the record is committed.
+    Announce,
     Respond(ConnectionId, Response),
     /// Encoded steps for another lane.
     SendSteps(Lane, Bytes),
@@ -316,9 +321,30 @@ impl RecordBuilder {
         }
     }
 
+    /// C10: a disk that has the draft then knows what the other lanes must have.
+    fn log_commits(&mut self, ctx: &NodeContext) {
+        for (&lane, &position) in &ctx.commits {
+            let logged = self.state.commits.get(&lane).copied();
+            if lane != self.stream.lane && Some(position) > logged {
+                let change = match logged.filter(|logged| logged.generation == position.generation) {
+                    Some(logged) => Change::FollowsFurther(lane, position.index - logged.index),
+                    None => Change::Follows(Anchor { lane, position }),
+                };
+                self.change(ctx, change);
+            }
+        }
+    }
+
     /// Encodes the draft as a record, queues that for the pipeline, and begins the next draft.
     pub fn finish(&mut self, ctx: &NodeContext) {
-        if let Some(batch) = self.agreements.take_batch() {
+        let batch = self.agreements.take_batch();
+        if ctx.version() >= 5 && (self.has_entries || batch.is_some()) {
+            self.log_commits(ctx);
+        }
+        if ctx.version() >= 5 && self.has_entries {
+            self.actions.insert(0, OnCommit::Announce);
+        }
+        if let Some(batch) = batch {
             Change::Agreements(batch).encode(&mut self.changes);
         }
         self.steps.drain(|to, steps| self.actions.push(OnCommit::SendSteps(to, steps)));
@@ -332,7 +358,7 @@ impl RecordBuilder {
             open_reservations.last().is_none_or(|it| it.stamp <= clock),
             "A3: a reservation is beyond {clock}"
         );
-        let (wall_ms, peak) = record_time(&self.stream_state, ctx.wall_ms, ctx.version());
+        let (wall_ms, peak) = record_time(&self.stream_state, ctx.checked_wall_ms(), ctx.version());
         self.stream_state = StreamState {
             position: Position { generation: self.generation, index: index + 1 },
             clock: self.clock.newest(),

@@ -19,6 +19,9 @@ pub(crate) struct InventoryUpdate {
     pub acknowledged: Option<InventoryVersion>,
     /// None if the receiver has acknowledged this version.
     pub inventory: Option<Inventory>,
+    /// The sender's wall clock.
+    #[wire(since = 5)]
+    pub wall_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Wire)]

@@ -24,7 +24,7 @@ use crate::head::Head;
 use crate::log::{Log, undo_uncommitted_trim};
 use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage, Subject};
 use crate::retention::measure;
-use crate::state::{Comparison, GenerationHistory, Placement};
+use crate::state::{Comparison, ControllerEpoch, GenerationHistory, Placement};
 use crate::timeouts::COMMIT_QUERY_INTERVAL;
 
 #[derive(Debug)]
@@ -77,6 +77,7 @@ impl Replica {
     ) -> Result<Self, OpenError> {
         let log = Log::recover(lane, recovered, ctx).map_err(|_| OpenError::State(lane))?;
         log.store_key_runs(&mut ctx.store);
+        log.recall_commits(ctx);
         let (generation, commit_query_at) = (Generation(0), ctx.now);
         Ok(Self { log, generation, role: Role::Idle, caught_up: false, deposed: false, commit_query_at })
     }
@@ -119,8 +120,8 @@ impl Replica {
     }
 
     /// Whether the client that sent an append has yet to check its history against this generation's.
-    pub fn needs_history_check(&self, append: &Append) -> bool {
-        append.controller_epoch != 0 && append.controller_epoch != self.generation.controller_epoch()
+    pub fn needs_history_check(&self, ctx: &NodeContext, append: &Append) -> bool {
+        ![0, ctx.map.controller_name(ControllerEpoch::of(self.generation))].contains(&append.controller_epoch)
     }
 
     pub fn take_deposed(&mut self) -> bool {

@@ -224,7 +224,7 @@ impl Server {
                 if self
                     .replicas
                     .get(usize::from(lane.0))
-                    .is_some_and(|it| it.needs_history_check(append)) =>
+                    .is_some_and(|it| it.needs_history_check(ctx, append)) =>
             {
                 ctx.respond(from, Response::Retry { lane })
             }

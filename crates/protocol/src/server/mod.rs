@@ -100,6 +100,7 @@ impl Server {
         let mut ctx = NodeContext {
             now: now.time,
             wall_ms: now.wall_ms,
+            wall_clocks: BTreeMap::new(),
             ticked_ms: (0, 0),
             me: Member { node, boot_id },
             boots: boots.and(boot_id),
@@ -121,6 +122,7 @@ impl Server {
             remote_copies: RemoteCopies::default(),
             successions,
             commits,
+            has_unsaved_commits: false,
             is_hard_state_stale: false,
             ranges: RangeMap::default(),
             store,

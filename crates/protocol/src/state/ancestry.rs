@@ -8,9 +8,12 @@
 //! that committed a record is on every disk of some replica set. So while promise 1 holds, it is an ancestor of
 //! every later one, and no two nodes disagree.
 //!
+//! One time in 65,536, two children also draw the same number. From protocol version 5 each therefore begins its count of
+//! generations at random too. Their records then have different positions, and their ancestries different *bases*.
+//!
 //! See journal/174.
 
-use sennit_wire::Wire;
+use sennit_wire::{Generation, Wire};
 
 use super::cluster_map::ControllerEpoch;
 
@@ -19,23 +22,45 @@ const REMEMBERED: usize = 64;
 
 /// A controller epoch and its ancestors, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(crate) struct Ancestry(Vec<ControllerEpoch>);
+pub(crate) struct Ancestry(
+    Vec<ControllerEpoch>,
+    /// The generation that each counts from, if it was formed at version 5.
+    #[wire(since = 5)]
+    Vec<Generation>,
+);
 
 impl Ancestry {
     /// For a controller epoch whose ancestors are not known.
     pub fn beginning_at(first: ControllerEpoch) -> Self {
-        Self(vec![first])
+        Self(vec![first], Vec::new())
     }
 
     /// For a controller epoch that descends from none, so that any disk with older records is of another history.
     pub fn without_ancestors(first: ControllerEpoch) -> Self {
-        Self(vec![ControllerEpoch::default(), first])
+        Self(vec![ControllerEpoch::default(), first], Vec::new())
     }
 
     pub fn with_child(mut self, child: ControllerEpoch) -> Self {
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED - 1));
         self.0.push(child);
         self
+    }
+
+    /// Has the newest count its generations from a random number.
+    pub fn draw_base(&mut self, random: u32) {
+        self.1.retain(|base| self.0.contains(&ControllerEpoch::of(*base)));
+        self.1.push(self.newest().base(random));
+    }
+
+    pub fn base_of(&self, controller_epoch: ControllerEpoch) -> Option<Generation> {
+        self.1.iter().copied().rfind(|base| ControllerEpoch::of(*base) == controller_epoch)
+    }
+
+    /// Whether both have a controller epoch of one number, and those are not the same one.
+    fn clashes_with(&self, other: &Self) -> bool {
+        let differs =
+            |ours: &Generation| other.base_of(ControllerEpoch::of(*ours)).is_some_and(|it| it != *ours);
+        self.1 != other.1 && self.1.iter().any(differs)
     }
 
     pub fn newest(&self) -> ControllerEpoch {
@@ -61,14 +86,14 @@ impl Timeline {
     pub fn has_diverged_from(&self, other: &Self) -> bool {
         let is_lower = self.ancestry.newest() < other.ancestry.newest();
         let (lower, higher) = if is_lower { (self, other) } else { (other, self) };
-        !higher.ancestry.may_include(lower.committed)
+        !higher.ancestry.may_include(lower.committed) || self.ancestry.clashes_with(&other.ancestry)
     }
 
     pub fn merge(&mut self, other: Self) {
         assert!(!self.has_diverged_from(&other), "C9: {self:?} was merged with {other:?}");
         self.committed = self.committed.max(other.committed);
-        if (other.ancestry.newest(), other.ancestry.0.len()) > (self.ancestry.newest(), self.ancestry.0.len())
-        {
+        let rank = |it: &Ancestry| (it.newest(), it.0.len(), it.1.len());
+        if rank(&other.ancestry) > rank(&self.ancestry) {
             self.ancestry = other.ancestry;
         }
     }
@@ -80,7 +105,25 @@ mod tests {
 
     fn timeline(counts: &[u16], committed: u16) -> Timeline {
         let nth = |count: u16| (0..count).fold(ControllerEpoch::default(), |it, _| it.next(0));
-        Timeline { ancestry: Ancestry(counts.iter().copied().map(nth).collect()), committed: nth(committed) }
+        Timeline {
+            ancestry: Ancestry(counts.iter().copied().map(nth).collect(), Vec::new()),
+            committed: nth(committed),
+        }
+    }
+
+    /// BUG-350. Some thirty pairs of these share a controller epoch.
+    #[test]
+    fn no_two_children_of_one_controller_epoch_are_taken_for_one() {
+        let (parent, mut random) = (timeline(&[7], 7), fastrand::Rng::with_seed(1));
+        let children = Vec::from_iter((0..2000).map(|_| {
+            let committed = parent.committed.next(random.u16(..));
+            let mut ancestry = parent.ancestry.clone().with_child(committed);
+            ancestry.draw_base(random.u32(..));
+            Timeline { ancestry, committed }
+        }));
+        for (place, child) in children.iter().enumerate() {
+            assert!(children[..place].iter().all(|other| child.has_diverged_from(other)), "{child:?}");
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use sennit_wire::{
 use super::ancestry::{Ancestry, Timeline};
 
 /// One life of a region's controller. It is the high bits of every generation that it issues: a
-/// count, and then some random bits so that two lives never share a number. The higher need not
+/// count, and then some random bits so that two lives seldom share a number. The higher need not
 /// descend from the lower: see [`Ancestry`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub(crate) struct ControllerEpoch(u64);
@@ -26,8 +26,11 @@ impl ControllerEpoch {
         Self(((self.0 >> Self::RANDOM_BITS) + 1) << Self::RANDOM_BITS | u64::from(random))
     }
 
-    pub fn generation_after(self, generation: Generation) -> Generation {
-        Generation(generation.0.max(self.0 << Generation::COUNT_BITS) + 1)
+    /// A generation to count from. It leaves at least half of the count.
+    pub fn base(self, random: u32) -> Generation {
+        Generation(
+            (self.0 << Generation::COUNT_BITS) + u64::from(random) % (1 << (Generation::COUNT_BITS - 1)),
+        )
     }
 }
 
@@ -35,12 +38,6 @@ impl ControllerEpoch {
 pub(crate) struct MapVersion {
     pub controller_epoch: ControllerEpoch,
     pub number: u64,
-}
-
-impl MapVersion {
-    pub fn as_pair(self) -> (u64, u64) {
-        (self.controller_epoch.0, self.number)
-    }
 }
 
 /// One process of one node: its id, and its boot id.
@@ -85,12 +82,8 @@ pub(crate) struct Placement {
 
 impl Placement {
     /// For a lane of which no map knows. In case a disk does, every node must be heard from.
-    pub fn first(
-        controller_epoch: ControllerEpoch,
-        members: Vec<Member>,
-        nodes: impl Iterator<Item = NodeId>,
-    ) -> Self {
-        let generation = controller_epoch.generation_after(Generation(0));
+    pub fn first(base: Generation, members: Vec<Member>, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let generation = Generation(base.0 + 1);
         let everyone = ReplicaSet {
             generation,
             members: nodes.map(|node| Member { node, boot_id: BootId(0) }).collect(),
@@ -105,9 +98,9 @@ impl Placement {
         }
     }
 
-    /// Moves the lane to its next generation.
-    pub fn reconfigure(&mut self, controller_epoch: ControllerEpoch, members: Vec<Member>) {
-        let generation = controller_epoch.generation_after(self.generation());
+    /// Moves the lane to its next generation, which is above the controller's [base](ClusterMap::base).
+    pub fn reconfigure(&mut self, base: Generation, members: Vec<Member>) {
+        let generation = Generation(self.generation().max(base).0 + 1);
         let replaced = std::mem::replace(&mut self.replica_set, ReplicaSet { generation, members });
         // Whoever vouches for the later of two like replica sets vouches for the earlier.
         self.earlier.retain(|replica_set| {
@@ -298,6 +291,21 @@ impl ClusterMap {
         }
     }
 
+    /// The generation that its controller counts from.
+    pub fn base(&self) -> Generation {
+        let controller_epoch = self.version.controller_epoch;
+        self.ancestry.base_of(controller_epoch).unwrap_or(controller_epoch.base(0))
+    }
+
+    /// The name of a controller in [`Routes::version`].
+    pub fn controller_name(&self, controller_epoch: ControllerEpoch) -> u64 {
+        self.ancestry.base_of(controller_epoch).map_or(controller_epoch.0, |base| base.0)
+    }
+
+    pub fn routes_version(&self) -> (u64, u64) {
+        (self.controller_name(self.version.controller_epoch), self.version.number)
+    }
+
     pub fn placement(&self, lane: Lane) -> Option<&Placement> {
         self.lanes.get(usize::from(lane.0))
     }
@@ -361,24 +369,11 @@ impl ClusterMap {
     pub fn routes(&self, cluster: &Cluster) -> Routes {
         let route = |it: &Placement| Route { generation: it.generation(), replicas: it.nodes().collect() };
         Routes {
-            version: self.version.as_pair(),
+            version: self.routes_version(),
             nodes: self.present_nodes().map(|node| self.nodes[&node].0.clone()).collect(),
             lanes: self.lanes.iter().map(route).collect(),
             origins: cluster.regions.len() as u8,
             outage: None,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[ignore = "open bug: BUG-350"]
-    fn open_bug_two_children_of_one_controller_epoch_never_share_a_number() {
-        let (parent, mut random) = (ControllerEpoch::default().next(7), fastrand::Rng::with_seed(1));
-        let children = BTreeSet::from_iter((0..2000).map(|_| parent.next(random.u16(..))));
-        assert_eq!(children.len(), 2000);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_wire::{BASE_VERSION, BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
+use sennit_wire::{Anchor, BASE_VERSION, BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -27,6 +27,13 @@ pub(crate) struct HardState {
 /// Disks that are restored from snapshots of different moments each look whole. But the later ones remember commits
 /// that the earlier ones lack (C10).
 pub(crate) type SeenCommits = BTreeMap<Lane, Position>;
+
+/// Returns whether the record is further than any that was known.
+pub(crate) fn raise_commit(commits: &mut SeenCommits, Anchor { lane, position }: Anchor) -> bool {
+    let is_further = position.index > 0 && Some(&position) > commits.get(&lane);
+    commits.extend(is_further.then_some((lane, position)));
+    is_further
+}
 
 /// The last few processes of a node that have used one disk, oldest first. An empty disk begins afresh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

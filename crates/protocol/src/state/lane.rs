@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Archive, RangeSet, Upload};
 use sennit_wire::{
-    Append, Decoder, Index, Malformed, Origin, Position, Principal, Receipt, Record, RegionSettings,
-    RegionUuid, Stamp, TopicId, Wire,
+    Anchor, Append, Decoder, Index, Lane, Malformed, Origin, Position, Principal, Receipt, Record,
+    RegionSettings, RegionUuid, Stamp, TopicId, Wire,
 };
 
 use super::admissions::{Admission, Admissions};
@@ -14,6 +14,7 @@ use super::catalogue::{Catalogue, CatalogueChange, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
+use super::hard_state::{SeenCommits, raise_commit};
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
@@ -51,6 +52,9 @@ pub(crate) struct LaneState {
     /// In the epoch lane: an operator has named a new bucket, in which no marker has been found yet.
     #[wire(since = 5)]
     pub is_bucket_new: bool,
+    /// The furthest records of other lanes that this lane's entries may follow from (C10).
+    #[wire(since = 5)]
+    pub commits: SeenCommits,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -86,9 +90,23 @@ pub(crate) enum Change {
     /// All the records of this origin's stream whose loss is accepted.
     #[wire(since = 5)]
     AcceptedLosses(Origin, RangeSet),
+    /// That record of another lane was committed before this one was written.
+    #[wire(since = 5)]
+    Follows(Anchor),
+    /// The same in fewer bytes, for a record that is so many after the last one named, in its generation.
+    #[wire(since = 5)]
+    FollowsFurther(Lane, u64),
 }
 
 impl Change {
+    pub fn apply_to_commits(&self, commits: &mut SeenCommits) {
+        match *self {
+            Self::Follows(record) => drop(raise_commit(commits, record)),
+            Self::FollowsFurther(lane, count) => drop(commits.entry(lane).and_modify(|it| it.index += count)),
+            _ => {}
+        }
+    }
+
     /// A record's changes, up to the first that is malformed.
     pub fn all_in(record: &Record) -> impl Iterator<Item = Result<Self, Malformed>> + use<> {
         Decoder::new(record.changes()).into_items()
@@ -142,6 +160,7 @@ impl LaneState {
             Change::AcceptedLosses(origin, records) => {
                 self.archives.entry(origin).or_default().set_accepted(records)
             }
+            Change::Follows(_) | Change::FollowsFurther(..) => change.apply_to_commits(&mut self.commits),
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
             Change::Tags(change) => self.tags.apply(change),

@@ -310,3 +310,26 @@ fn a_client_that_reads_one_shard_writes_another_and_writes_the_first_is_replayed
     let third = region.stamp(&Append { after: second, ..batch(0, 1) });
     assert!(seen < first && first < second && second < third);
 }
+
+/// BUG-651. The participant's answer to the old head reaches the new one before that has committed what it inherited.
+#[test]
+fn a_new_head_anchors_an_inherited_append_at_or_after_its_decision() {
+    let mut region = Region::new(&[&[0, 1, 2], &[3, 4]]);
+    let append = atomic(WRITER, 0, &[0, 1]);
+    region.submit(&append);
+    while !region.transcript().contains("Decide") {
+        assert!(region.step());
+    }
+    let decided = region.truth.log(Lane(0)).last().unwrap().position();
+    region.paused.extend([0, 2, 3]);
+    region.place(0, &[1, 2]);
+    region.run();
+    region.submit(&append);
+    region.run();
+    region.paused.remove(&3);
+    region.wait(MOMENT);
+    region.paused.remove(&2);
+    region.wait(MOMENT);
+    let Some(Response::Receipt { position, .. }) = region.responses.last() else { panic!("no receipt") };
+    assert!(*position >= decided, "{position:?} is before {decided:?}");
+}

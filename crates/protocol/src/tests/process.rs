@@ -66,14 +66,14 @@ pub fn member(node: u16, restarts: u8) -> Member {
 
 /// Gives the lane its next generation, or its first, as a controller would.
 pub fn place(map: &mut ClusterMap, lane: Lane, members: Vec<Member>) {
-    let incarnation = map.version.controller_epoch;
+    let base = map.base();
     map.version.number += 1;
     map.region_uuids.0[Origin(0)] = RegionUuid(1);
     match map.lanes.get_mut(usize::from(lane.0)) {
-        Some(placement) => placement.reconfigure(incarnation, members),
+        Some(placement) => placement.reconfigure(base, members),
         None => {
             let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
-            map.lanes.push(Placement::first(incarnation, members, nodes.into_iter()));
+            map.lanes.push(Placement::first(base, members, nodes.into_iter()));
         }
     }
 }

@@ -34,8 +34,13 @@ fn name(value: &impl Debug) -> String {
 }
 
 fn names(change: &Change) -> Vec<String> {
-    let Change::Agreements(batch) = change else { return vec![name(change)] };
-    batch.changes().map(|change| name(&change.unwrap()).replace("InPlace", "")).collect()
+    match change {
+        Change::Agreements(batch) => {
+            batch.changes().map(|it| name(&it.unwrap()).replace("InPlace", "")).collect()
+        }
+        Change::Follows(_) | Change::FollowsFurther(..) => Vec::new(),
+        change => vec![name(change)],
+    }
 }
 
 impl Region {

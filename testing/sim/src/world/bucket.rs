@@ -220,6 +220,17 @@ impl World {
         self.restore_with(backup, region, true)
     }
 
+    /// Whether `region`'s uploads can be restored with no loss accepted. The world goes on as it was.
+    pub fn rehearse_restore(&self, region: Origin) -> io::Result<()> {
+        let mut backups = Backup::find_all(&self.bucket)?.into_iter();
+        let found = backups.find(|it| it.folder().region == region).ok_or(io::ErrorKind::NotFound)?;
+        let restore = found.plan(&self.bucket, 0, 0)?;
+        restore
+            .backup()
+            .streams()
+            .try_for_each(|stream| restore.copy(stream, &self.bucket, &[], |_| {}).map(drop))
+    }
+
     pub(crate) fn restore_with(
         &mut self,
         backup: &MemoryBucket,

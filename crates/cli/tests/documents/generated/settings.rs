@@ -74,7 +74,9 @@ fn find_struct<'a>(source: &'a Source, name: &str) -> Option<&'a ItemStruct> {
 }
 
 fn fields<'a>(source: &'a Source, name: &str) -> impl Iterator<Item = &'a Field> + use<'a> {
-    find_struct(source, name).unwrap_or_else(|| panic!("there is no struct {name}")).fields.iter()
+    let is_hidden = |it: &syn::Attribute| it.path().is_ident("doc") && it.meta.require_list().is_ok();
+    let fields = &find_struct(source, name).unwrap_or_else(|| panic!("there is no struct {name}")).fields;
+    fields.iter().filter(move |field| !field.attrs.iter().any(is_hidden))
 }
 
 /// The struct with named fields that a type is or holds.

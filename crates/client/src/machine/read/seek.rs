@@ -20,6 +20,9 @@ use crate::machine::{OpContext, SessionState};
 /// The size of a page that is searched for a time. One whose entries are counted is no smaller.
 const SCAN_BYTES: u32 = 32 << 10;
 
+/// The size of a page of records that cannot be bisected, and are all read.
+const UNSORTED_SCAN_BYTES: u32 = 512 << 10;
+
 /// How many records the first step back covers.
 const FIRST_STEP: Index = 4;
 
@@ -32,6 +35,8 @@ const MAX_SURPLUS_BYTES: usize = 256 << 10;
 pub enum StartSearch {
     Time(Box<TimeSearch>),
     Last(Box<LastSearch>),
+    /// The start may be among lost records.
+    Failing(Box<ResumeSearch>),
 }
 
 impl StartSearch {
@@ -42,7 +47,17 @@ impl StartSearch {
         has_progressed: &mut bool,
     ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         match self {
-            Self::Time(search) => search.poll(ctx, has_progressed),
+            Self::Time(search) => {
+                let start = search.poll(ctx, has_progressed)?;
+                if let Some((damage, selection)) = search.damage.take() {
+                    ctx.cancel_all();
+                    (*self, *has_progressed) =
+                        (Self::Failing(Box::new(ResumeSearch::new(ctx, damage, selection))), true);
+                    return self.poll(ctx, has_progressed);
+                }
+                Ok(start)
+            }
+            Self::Failing(search) => search.poll(ctx).map_or(Ok(None), Err),
             Self::Last(search) => search.poll(ctx, has_progressed),
         }
     }
@@ -51,6 +66,7 @@ impl StartSearch {
         match self {
             Self::Time(search) => search.streams.first().map(|it| it.probe.stream.lane),
             Self::Last(search) => Some(search.probe.stream.lane),
+            Self::Failing(search) => Some(search.probe.stream.lane),
         }
     }
 }
@@ -65,6 +81,7 @@ enum Probed {
     Page(Box<Page>),
     /// The last record that was dropped.
     Trimmed(Box<StreamState>),
+    Damaged(Damage),
 }
 
 impl PageProbe {
@@ -97,7 +114,7 @@ impl PageProbe {
             None => Ok(None),
             Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
-            Some(ReadAnswer::Damaged(damage)) => Err(damaged(ctx, damage, None)),
+            Some(ReadAnswer::Damaged(damage)) => Ok(Some(Probed::Damaged(damage))),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
             Some(
                 ReadAnswer::Forbidden
@@ -118,7 +135,9 @@ pub struct ResumeSearch {
     damage: Damage,
     selection: Selection,
     probe: PageProbe,
-    /// The clock of that record, once it is known.
+    /// The last lost record that it has met, which may be of a later loss.
+    last_lost: Index,
+    /// The clock of the record after that, once it is known.
     intact_clock: Option<Stamp>,
     deadline: Time,
 }
@@ -127,14 +146,20 @@ impl ResumeSearch {
     pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection) -> Self {
         let probe = PageProbe::new(ctx, damage.stream);
         probe.ask_header(ctx, damage.last.saturating_add(1));
-        Self { damage, selection, probe, intact_clock: None, deadline: ctx.now + ctx.view.tuning.timeout / 2 }
+        let deadline = ctx.now + ctx.view.tuning.timeout / 2;
+        Self { damage, selection, probe, last_lost: damage.last, intact_clock: None, deadline }
     }
 
     /// The reader's error, once the search has ended in any way.
     pub fn poll(&mut self, ctx: &mut OpContext) -> Option<ReadError> {
         let page = match self.probe.take(ctx) {
             Ok(None) if !ctx.has_come(self.deadline) => return None,
-            Ok(Some(Probed::Page(page))) if page.through.position.index > self.damage.last => page,
+            Ok(Some(Probed::Page(page))) if page.through.position.index > self.last_lost => page,
+            Ok(Some(Probed::Damaged(next))) if next.last > self.last_lost && !ctx.has_come(self.deadline) => {
+                (self.last_lost, self.intact_clock) = (next.last, None);
+                self.probe.ask_header(ctx, next.last.saturating_add(1));
+                return None;
+            }
             _ => return Some(damaged(ctx, self.damage, None)),
         };
         let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
@@ -151,12 +176,24 @@ impl ResumeSearch {
 }
 
 /// Finds each origin's lowest stamp with a time no earlier than `time_ms`. In every stream it bisects the
-/// records by the latest time so far, and then reads on until nothing lower can come.
+/// records by the latest time so far, and then reads on until nothing lower can come. Records from before protocol
+/// version 5 are all read, since their times may go back with nothing to say so.
 pub struct TimeSearch {
     time_ms: u64,
     start: PerOrigin<Stamp>,
     /// Those that are unfinished.
     streams: Vec<Bisection>,
+    /// Lost records that may have had an entry which is late enough, and their lane's shards.
+    damage: Option<(Damage, Selection)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Order {
+    /// The stream's tip will say.
+    Unknown,
+    /// The record after `low` may have no [peak](sennit_wire::TimePeak).
+    Unsorted,
+    Sorted,
 }
 
 struct Bisection {
@@ -166,6 +203,16 @@ struct Bisection {
     low: Index,
     /// This record is late enough, or beyond the tip. Once it follows `low`, the entries are read.
     high: Index,
+    order: Order,
+    /// The probe has met these, and is asking for the time of the record after them.
+    lost: Option<Damage>,
+}
+
+enum Step {
+    Continue,
+    /// The stream has no lower entry that is late enough.
+    Done,
+    Damaged(Damage),
 }
 
 impl TimeSearch {
@@ -174,11 +221,12 @@ impl TimeSearch {
         for (origin, _) in start.iter() {
             for (lane, selection) in lanes {
                 let probe = PageProbe::new(ctx, ctx.view.layout.stream_of(*lane, origin));
-                streams.push(Bisection { probe, selection: selection.clone(), low: 0, high: Index::MAX });
+                let (selection, order) = (selection.clone(), Order::Unknown);
+                streams.push(Bisection { probe, selection, low: 0, high: Index::MAX, order, lost: None });
             }
         }
         streams.iter().for_each(|stream| stream.ask(ctx, &start));
-        Self { time_ms, start, streams }
+        Self { time_ms, start, streams, damage: None }
     }
 
     fn poll(
@@ -189,8 +237,13 @@ impl TimeSearch {
         for mut stream in std::mem::take(&mut self.streams) {
             if let Some(answer) = stream.probe.take(ctx)? {
                 let (before, origin) = ((stream.low, stream.high), stream.probe.stream.origin);
-                if stream.accept(ctx, answer, self.time_ms, &mut self.start[origin])? {
-                    continue;
+                match stream.accept(ctx, answer, self.time_ms, &mut self.start[origin])? {
+                    Step::Continue => {}
+                    Step::Done => continue,
+                    Step::Damaged(damage) => {
+                        self.damage = Some((damage, stream.selection));
+                        return Ok(None);
+                    }
                 }
                 *has_progressed |= before != (stream.low, stream.high);
                 stream.ask(ctx, &self.start);
@@ -203,28 +256,54 @@ impl TimeSearch {
 
 impl Bisection {
     fn middle(&self) -> Option<Index> {
-        (self.high.saturating_sub(self.low) > 1).then(|| self.low.midpoint(self.high))
+        let may_bisect = self.order != Order::Unsorted && self.high.saturating_sub(self.low) > 1;
+        may_bisect.then(|| self.low.midpoint(self.high))
     }
 
     fn ask(&self, ctx: &mut OpContext, start: &PerOrigin<Stamp>) {
         let need = start[self.probe.stream.origin];
-        match self.middle() {
-            Some(middle) => self.probe.ask_header(ctx, middle),
-            None => self.probe.ask(ctx, self.low + 1, self.selection.clone(), need, SCAN_BYTES),
+        let max_bytes = if self.order == Order::Unsorted { UNSORTED_SCAN_BYTES } else { SCAN_BYTES };
+        match self.lost.map(|lost| lost.last.saturating_add(1)).or(self.middle()) {
+            Some(index) => self.probe.ask_header(ctx, index),
+            None => self.probe.ask(ctx, self.low + 1, self.selection.clone(), need, max_bytes),
         }
     }
 
-    /// Lowers `start` to before any entry that is late enough. Returns whether the stream has no lower one.
+    /// Lowers `start` to before any entry that is late enough.
     fn accept(
         &mut self,
         ctx: &OpContext,
         answer: Probed,
         time_ms: u64,
         start: &mut Stamp,
-    ) -> Result<bool, ReadError> {
+    ) -> Result<Step, ReadError> {
+        if let (Probed::Page(page), Some(lost)) = (&answer, self.lost) {
+            self.lost = None;
+            if page.through.position.index > lost.last && page.through.latest_ms() < time_ms {
+                self.low = self.low.max(lost.last);
+            } else if self.middle().is_some() && lost.first < self.high {
+                self.high = lost.first;
+            } else {
+                return Ok(Step::Damaged(lost));
+            }
+            return Ok(Step::Continue);
+        }
         match (answer, self.middle()) {
+            (Probed::Damaged(next), _) => match &mut self.lost {
+                Some(lost) if next.last <= lost.last => return Ok(Step::Damaged(*lost)),
+                Some(lost) => lost.last = next.last,
+                none => *none = Some(next),
+            },
             (Probed::Trimmed(last), _) if last.latest_ms() < time_ms => {
-                self.low = self.low.max(last.position.index)
+                self.lost = None;
+                self.pass(&last)
+            }
+            (Probed::Page(page), _) if self.order == Order::Unknown => {
+                self.order =
+                    if page.through.peak.is_from_first_record() { Order::Sorted } else { Order::Unsorted };
+                if self.order == Order::Sorted {
+                    return self.accept(ctx, Probed::Page(page), time_ms, start);
+                }
             }
             (Probed::Trimmed(_), _) => return Err(trimmed(ctx, self.probe.stream.origin)),
             (Probed::Page(page), Some(middle)) => {
@@ -252,11 +331,21 @@ impl Bisection {
                         *start = entry.stamp.just_before().min(*start);
                     }
                 }
-                self.low = self.low.max(page.through.position.index);
-                return Ok(page.watermark() >= *start);
+                self.pass(&page.through);
+                if page.watermark() >= *start {
+                    return Ok(Step::Done);
+                }
             }
         }
-        Ok(false)
+        Ok(Step::Continue)
+    }
+
+    /// Nothing up to this record is still to be looked at.
+    fn pass(&mut self, record: &StreamState) {
+        self.low = self.low.max(record.position.index);
+        if record.peak.is_set() {
+            self.order = Order::Sorted;
+        }
     }
 }
 
@@ -320,7 +409,11 @@ impl LastSearch {
         has_progressed: &mut bool,
     ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         if self.stretch.is_none() {
-            let Some(Probed::Page(page)) = self.probe.take(ctx)? else { return Ok(None) };
+            let page = match self.probe.take(ctx)? {
+                Some(Probed::Page(page)) => page,
+                Some(Probed::Damaged(damage)) => return Err(damaged(ctx, damage, None)),
+                Some(Probed::Trimmed(_)) | None => return Ok(None),
+            };
             *has_progressed = true;
             let Some(index) = self.index else {
                 self.index = Some(page.through.position.index);

@@ -1,0 +1,11 @@
+# BUG-1020: a wait for a full member could hold an atomic append for half a second
+
+2027-01-02. Severity: low. Status: fixed for syncs of up to 40 ms.
+
+**How it showed.** When BUG-350's fix changed the simulator's timing, `a_member_that_hovers_at_full_holds_no_append_for_half_a_second` measured 0.50 s with syncs of 20 ms. With syncs of 40 ms, 0.55 s was already on record.
+
+**Cause.** A head waited 200 ms for a full member to be replaced. With two rounds of refusals, and their syncs, that left nothing to spare.
+
+**Fix.** It waits 150 ms, which is three eighths of `failure_timeout`. The same test then measured 0.43 s, and 0.48 s with syncs of 40 ms.
+
+**Cost.** If the controller takes 150 to 200 ms to replace a full member, appends are now refused meanwhile.
