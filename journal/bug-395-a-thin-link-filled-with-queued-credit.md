@@ -1,6 +1,6 @@
 # BUG-395: a catch-up queued seconds of records on a thin link, and restarts wasted them
 
-2027-01-02. Severity: medium. Status: the repeats are fixed, and the stall of local delivery is open. Code: `CreditWindow` in `shipping/receiver.rs`.
+2027-01-02. Severity: medium. Status: fixed. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
 
 **How it showed.** With 16 s of entries to cross a link of 1 MB/s, and three restarts, the link was busy for over 24 s in about one seed of eight. `a_thin_link_is_not_filled_with_repeats` ran only a seed that passed, until other changes altered that seed.
 
@@ -18,6 +18,28 @@ Sixteen feeds kept 4 to 8 s queued. A restart wasted all that was queued for tha
 
 **Cost.** After a stall of over a second in a catch-up, a feed has a smaller window for one round trip. No format changed.
 
-**What is left.** A catch-up on full links still delays local delivery by about a second: `open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`.
-
 **Review.** An independent review found that the window also shrank for a delay that was no queue of its own ([BUG-511](bug-511-a-long-round-trip-was-taken-for-a-queue.md)), and that each change of source added to it ([BUG-510](bug-510-detours-filled-a-thin-link-with-repeats.md)).
+
+## The stall of local delivery
+
+**How it showed.** With cards of 3 MB/s, which the load alone half fills, local entries took 1.2 s to reach a local reader during a catch-up.
+
+**Causes.** Class 4 never went below 1 MiB a second, which was more than the links had spare. The first credit was used before any queue could show. And class 3 ran at twice its limit, because a message
+of 60 KiB was charged for at most 250 ms of the log, whatever it held.
+
+**Fix.** While a node has a queue of over 5 ms, and class 4 is using under 4 MiB a second, it sends no backlog as class 4 and grants none. Class 3 still ends the catch-up. That rule keeps no state, so a hiccup costs only
+its own length. A lane that is taking local entries begins with a quarter of the first credit. A live message holds only what its budget pays for, and a bundle is charged in full.
+
+| Attempt | Longest local delivery, over 5 to 10 seeds |
+|---|--:|
+| Before | 0.8 to 1.4 s |
+| A least rate of 64 KiB a second for what a node receives | 0.8 to 0.9 s |
+| Dropping to 16 KiB a second in a long queue, with a small first credit | 0.4 to 0.6 s |
+| The pause alone | 0.6 to 0.7 s |
+| **The pause, and the smaller first credit** | 0.25 to 0.4 s |
+
+**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes 0.27.
+
+**Cost.** A catch-up into a busy region takes two more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
+
+**What is left.** Local delivery is still ten times its usual 25 ms for about a second, and two seeds in ten exceed the test's 0.3 s.

@@ -15,3 +15,4 @@ Allowing twice as long brought the repeats of BUG-395 back. Timing the first pul
 
 **Review.** An independent review delayed records by 1.2 s from partway through a catch-up, and the fix held (`a_delay_that_begins_during_a_catch_up_does_not_shrink_the_window`).
 With a delay of 2 s it did not ([BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md)).
+That fix has replaced this one.

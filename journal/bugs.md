@@ -850,3 +850,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
 - **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
 - **BUG-1020, low.** [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
+- **BUG-392, medium** (now fixed). [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
+- **BUG-393, medium** (now fixed). [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
+- **BUG-394, medium** (now fixed). [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
+- **BUG-395, medium** (now fixed). [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
+- **BUG-461, medium** (now fixed). [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
+- **BUG-592, medium** (now fixed). [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).

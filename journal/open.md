@@ -18,14 +18,11 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
-- [BUG-392](bug-392-one-lane-catches-up-at-a-fixed-speed.md), [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md) and [BUG-394](bug-394-a-heal-is-late-if-a-node-goes-silent.md): a heal is late on one hot shard, with jitter, or if a node goes silent.
-- [BUG-461](bug-461-heals-over-thin-links-are-late.md): heals over thin links miss their second.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
-- [BUG-592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md): a catch-up crawls on a link that delays records by 2 s (`open_bug_a_delay_of_two_seconds_does_not_shrink_the_window`).
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
@@ -36,7 +33,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-611](bug-611-a-mended-node-is-set-aside-again.md): a mended node was set aside again, so a slow one kept its lanes for 3.8 s. It was seen once, and has no test.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of.
-- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links delays local delivery by about a second (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
@@ -101,7 +97,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - The seeds that lose objects let a repairable loss stay accepted for 400 s, in some cases. That wait was added after seed 1403 failed, and a review narrowed it only in part.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
-- Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
+- Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
 - The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine

@@ -80,3 +80,4 @@ pub use diagnostics::{DIAGNOSTICS, QueueSize};
 pub use messages::{Channel, ConnectionId, Input, Now, Output, PART_BYTES, PeerMessage};
 pub use server::Server;
 pub use shares::Shares;
+pub use shipping::NODE_CREDIT_BYTES;

@@ -45,6 +45,7 @@ mod burst;
 mod campaign;
 mod check;
 mod faults;
+mod heals;
 mod limits;
 mod liveness;
 mod policy;

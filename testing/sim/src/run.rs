@@ -14,6 +14,7 @@ use sennit_wire::Time;
 use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
 use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
+use crate::heals::Heals;
 use crate::policy::PolicyChanges;
 use crate::refill::Refill;
 use crate::restores::Restores;
@@ -164,6 +165,11 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     if Refill::is_in(seed) {
         let accepted = Refill::run(seed, choices);
         tally.evidence.insert((Promise::Durable, "losses accepted"), accepted);
+    }
+    if Heals::is_in(seed) {
+        tally
+            .evidence
+            .insert((Promise::Splits, "heals timed after a node's fault"), Heals::run(seed, choices));
     }
     if PolicyChanges::is_in(seed) {
         let kept = PolicyChanges::run(seed, choices);

@@ -226,8 +226,7 @@ fn a_catch_up_delays_no_local_delivery_unless_the_links_are_full() {
 }
 
 #[test]
-#[ignore = "open bug, BUG-395: the pacer lets a catch-up fill a slow link"]
-fn open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery() {
+fn a_catch_up_on_full_links_does_not_stall_local_delivery() {
     let [_, after] =
         local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
     assert!(after < Duration::from_millis(300), "{after:?}");

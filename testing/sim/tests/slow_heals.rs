@@ -121,8 +121,8 @@ fn drain_time(mean_jitter: Duration) -> Duration {
 }
 
 #[test]
-#[ignore = "open bug: BUG-393"]
-fn open_bug_jitter_does_not_slow_a_catch_up() {
+#[ignore = "long; .ci/run runs it"]
+fn jitter_does_not_slow_a_catch_up() {
     let times = [0, 1000, 2500, 5000].map(|us| (us, drain_time(Duration::from_micros(us))));
     println!("mean jitter in µs, and the time to drain: {times:?}");
     assert!(times.iter().all(|(_, took)| *took < Duration::from_secs(5)), "{times:?}");
@@ -130,8 +130,8 @@ fn open_bug_jitter_does_not_slow_a_catch_up() {
 
 /// A quarter of promise 9's 6 GB, all on one shard, with links, disks and processors that have no limit. It needs 4 GB of memory.
 #[test]
-#[ignore = "open bug: BUG-392"]
-fn open_bug_a_hot_shards_backlog_is_readable_within_five_seconds() {
+#[ignore = "long; .ci/run runs it"]
+fn a_hot_shards_backlog_is_readable_within_five_seconds() {
     let mut shape = Shape::of(&[1, 1], 1, 2);
     (shape.tuning.replicas, shape.tuning.min_replicas, shape.storage.compact_after) = (1, 1, None);
     let mut world = World::healthy(shape);
@@ -185,8 +185,8 @@ fn entries_go_round_a_link_that_carries_no_bulk() {
 
 /// Far is cut off for 3 s, and one of its machines loses power just as the link returns.
 #[test]
-#[ignore = "open bug: BUG-394"]
-fn open_bug_entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent() {
+#[ignore = "long; .ci/run runs it"]
+fn entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent() {
     let times = [0, 1, 2, 3].map(|place| {
         let mut world = World::healthy(Shape::of(&[4, 4, 4], 16, 16));
         let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
@@ -375,8 +375,7 @@ fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
 
 /// Records wait behind other traffic, which no smaller window can change.
 #[test]
-#[ignore = "open bug: BUG-592"]
-fn open_bug_a_delay_of_two_seconds_does_not_shrink_the_window() {
+fn a_delay_of_two_seconds_does_not_shrink_the_window() {
     let fate = |bulk_bytes: Option<usize>, _| bulk_bytes.map_or(Fate::Deliver, |_| Fate::Delay(ms(2000)));
     let took_s = drain_s(Shape::of(&[3, 3], 1, 16), fate);
     assert!(took_s < 30.0, "it took {took_s:.1} s, on a link with no limit");
@@ -394,8 +393,7 @@ fn a_delay_that_begins_during_a_catch_up_does_not_shrink_the_window() {
 
 /// The link carries 4 Mbit/s, so it has ample room for the first entry. That waits behind other lanes' backlogs.
 #[test]
-#[ignore = "open bug: BUG-461"]
-fn open_bug_entries_flow_within_a_second_of_a_heal_on_a_thin_link() {
+fn entries_flow_within_a_second_of_a_heal_on_a_thin_link() {
     let mut world = World::healthy(Shape::of(&[3, 3], 16, 16));
     let (session, shards) = (world.new_session(EAST), Vec::from_iter(0..16));
     let tail = Tail::new(&mut world, CENTRAL, &shards);

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use sennit_protocol::{Channel, PeerMessage};
+use sennit_protocol::{Channel, NODE_CREDIT_BYTES, PeerMessage};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -117,7 +117,9 @@ impl Link {
         if std::mem::replace(&mut state.wanted_until, now + LINK_IDLE_TIMEOUT) <= now {
             self.dial_wanted.notify_one();
         }
-        if state.queued_bytes >= QUEUE_BYTES {
+        // A catch-up may have been granted that much more, and what is dropped of it must cross again.
+        let credit_bytes = if state.compressor.is_some() { NODE_CREDIT_BYTES as usize } else { 0 };
+        if state.queued_bytes >= QUEUE_BYTES + credit_bytes {
             self.worker.shared.metrics.dropped.inc_by(messages.into_iter().count() as u64);
             return;
         }

@@ -100,7 +100,7 @@ pub struct Pull {
     /// Both count bytes since the token was new.
     pub received: u64,
     pub allowed: u64,
-    /// How fast a source in another region may send what is not live.
+    /// How fast a source in another region may send what is not live. Zero stops that.
     pub backlog_bytes_per_s: u64,
     /// The receiver's region, and the regions that it takes the origins to be.
     pub region: Origin,

@@ -129,6 +129,11 @@ impl Scheduler {
         self.has_come(now, ready_at)
     }
 
+    /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
+    pub fn is_overrun(&self) -> bool {
+        self.egress.is_overrun() || self.ingress.is_overrun()
+    }
+
     /// Whether compaction, which has read and written so much in all, may take another step. If not, the
     /// server wakes when it may.
     pub fn may_compact(&mut self, now: Time, total_bytes: u64) -> bool {
@@ -187,7 +192,7 @@ impl Scheduler {
     pub fn grant(&self, backlog_bytes: u64) -> u64 {
         let own = u128::from(backlog_bytes) + 1;
         let all = own.max(self.inbound_backlog_bytes.into());
-        (u128::from(self.ingress.bytes_per_s) * own / all) as u64
+        (u128::from(self.ingress.bytes_per_s) * own / all).max(1) as u64
     }
 
     pub fn report(&self, batching: &Batching) -> sennit_wire::SchedulerReport {

@@ -216,6 +216,8 @@ impl Mirror {
         let is_living =
             ctx.map.region_uuids.is_known(stream.origin) && !ctx.map.retired.contains(&stream.origin);
         sources.extend(peers.filter(|peer| is_living && !sources.contains(peer)).collect::<Vec<_>>());
+        let returned = returned_replicas(ctx, stream, placement);
+        sources.extend(returned.iter().filter(|it| !sources.contains(it)).collect::<Vec<_>>());
         // One that has never reached another region knows of no other source.
         if turns == 0 && self.receiver.is_none() {
             let lead = self.probe.take_lead(&ctx.store, stream);
@@ -244,12 +246,19 @@ impl Mirror {
             let is_stale = !is_promising && waited >= SOURCE_STALE_TIMEOUT;
             let may_stand_in = self.stand_in.is_asked() && is_starved(ctx, stream, receiver);
             let in_doubt = waited >= SOURCE_PROBE_DELAY || may_stand_in;
-            let lead = self.probe.take_lead(&ctx.store, stream).filter(|_| in_doubt);
+            // The usual node may have died in the split, so a heal asks the others at once. It still has a moment to answer.
+            let is_unproven = returned.contains(&receiver.source) && !receiver.is_answered();
+            let is_early = returned.iter().any(|(_, node)| self.probe.has_just_led(ctx.now, *node));
+            let lead = if is_early { None } else { self.probe.take_lead(&ctx.store, stream) };
+            let lead =
+                lead.filter(|lead| in_doubt || (is_unproven && returned.contains(&(stream.origin, *lead))));
             if in_doubt {
                 let abroad = if may_stand_in { reachable_sources(ctx, stream) } else { Vec::new() };
                 let others =
                     sources.iter().copied().chain(abroad).filter(|source| *source != receiver.source);
                 self.probe.ask(ctx, stream, others);
+            } else if is_unproven {
+                self.probe.ask(ctx, stream, returned.iter().copied().filter(|it| *it != receiver.source));
             } else if let Some(passed_over) = self.probe.passed_over() {
                 self.probe.ask(ctx, stream, [passed_over].into_iter());
             }
@@ -284,6 +293,9 @@ impl Mirror {
             } else {
                 return;
             }
+        }
+        if best != self.chosen.0 && !returned.is_empty() {
+            self.probe.begin_afresh();
         }
         self.choose(ctx, stream, &sources);
         // While a way round a link is sought, a source is news only once it delivers.
@@ -453,6 +465,19 @@ fn reachable_sources(ctx: &NodeContext, stream: Stream) -> Vec<Source> {
     let replicas =
         |origin| ctx.regions.replicas(origin, stream.lane).iter().rev().map(move |node| (origin, *node));
     ctx.remote_origins().filter(is_open).flat_map(replicas).collect()
+}
+
+/// For a gateway, the lane's replicas in the origin, if that has only just come back in reach.
+fn returned_replicas(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<Source> {
+    let Stream { lane, origin } = stream;
+    let has_returned = ctx.regions.is_reachable(ctx.now, origin) && !ctx.regions.is_stable(ctx.now, origin);
+    if !has_returned
+        || ctx.map.retired.contains(&origin)
+        || gateway(ctx.origin, stream, placement) != ctx.me.node
+    {
+        return Vec::new();
+    }
+    ctx.regions.replicas(origin, lane).iter().map(|node| (origin, *node)).collect()
 }
 
 /// Where the stream might be had, the best first.

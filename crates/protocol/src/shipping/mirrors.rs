@@ -9,7 +9,7 @@ use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, 
 use super::backfill::Backfill;
 use super::bundler::Bundler;
 use super::mirror::Mirror;
-use super::receiver::{MirrorReceiver, SourceFault};
+use super::receiver::{MirrorReceiver, SourceFault, share_node_credit};
 use super::sender::size;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
@@ -122,7 +122,7 @@ impl Mirrors {
         let stream = feed.stream;
         let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
         if let Some(mirror) = mirror.filter(|_| !feed.is_backfill) {
-            mirror.probe.handle_status(&ctx.store, stream, (from, feed_id), &status);
+            mirror.probe.handle_status(ctx, stream, (from, feed_id), &status);
         }
         if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
             receiver.handle_status(ctx.now, feed_id, status);
@@ -235,6 +235,10 @@ impl Mirrors {
         let map = ctx.map.clone();
         ctx.scheduler.inbound_backlog_bytes =
             self.receivers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
+        // A node of 0.3 drops what it cannot queue.
+        if ctx.version() >= 5 {
+            share_node_credit(self.receivers().collect());
+        }
         let is_split = RemoteRegions::is_split(ctx);
 
         for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {

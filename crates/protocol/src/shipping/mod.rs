@@ -25,4 +25,5 @@ mod stand_in;
 mod tombstones;
 
 pub(crate) use self::mirrors::Mirrors;
+pub use self::receiver::NODE_CREDIT_BYTES;
 pub(crate) use self::sender::MirrorSenders;

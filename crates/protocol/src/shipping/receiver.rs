@@ -23,9 +23,17 @@ const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
 /// Lanes share this between regions, so that together they do not swamp a link that may be thin.
 const MIN_CREDIT_BYTES: u64 = 4 << 20;
 
+/// While local entries are being written, a feed begins with a quarter of its share. A backlog uses all of its first credit
+/// at once, before any queue in front of them can show.
+const FIRST_CREDIT_DIVISOR: u64 = 4;
+
 const MIN_SHARE_CREDIT_BYTES: u64 = 64 << 10;
 
+/// Any feed from another region may have this much, and more only from [`NODE_CREDIT_BYTES`].
 pub(super) const MAX_CREDIT_BYTES: u64 = 32 << 20;
+
+/// A node's feeds [share](share_node_credit) this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
+pub const NODE_CREDIT_BYTES: u64 = 256 << 20;
 
 const MAX_NEARBY_CREDIT_BYTES: u64 = 8 << 20;
 
@@ -197,8 +205,19 @@ impl MirrorReceiver {
         }
     }
 
+    /// How much of [`NODE_CREDIT_BYTES`] it may use, or has granted and not got back.
+    fn borrowed_bytes(&self) -> u64 {
+        self.window.extra_bytes.max(self.allowed.saturating_sub(self.taken + MAX_CREDIT_BYTES))
+    }
+
     fn grant(&self, ctx: &NodeContext) -> u64 {
-        if self.source.0 == ctx.origin { u64::MAX } else { ctx.scheduler.grant(self.backlog_bytes) }
+        if self.source.0 == ctx.origin {
+            u64::MAX
+        } else if ctx.scheduler.is_overrun() && !self.feed.is_backfill {
+            0
+        } else {
+            ctx.scheduler.grant(self.backlog_bytes)
+        }
     }
 
     pub fn handle_pacing(
@@ -210,6 +229,7 @@ impl MirrorReceiver {
         if self.source.0 != ctx.origin {
             ctx.scheduler.record_received_backlog(if is_live { 0 } else { bytes });
             self.backlog_bytes = backlog_bytes;
+            self.window.is_starting &= backlog_bytes > 0;
         }
     }
 
@@ -240,7 +260,7 @@ impl MirrorReceiver {
     /// Records that were given up for lost are as good as any, so a wrong guess costs only a repeat.
     pub fn handle_records(&mut self, ctx: &NodeContext, feed_id: u64, from: Index, records: Vec<Record>) {
         if !(self.first_feed_id..=self.feed_id).contains(&feed_id)
-            || self.arrived_bytes >= 2 * MAX_CREDIT_BYTES
+            || self.arrived_bytes >= 2 * MAX_CREDIT_BYTES + self.borrowed_bytes()
         {
             return;
         }
@@ -272,7 +292,10 @@ impl MirrorReceiver {
         self.loss.record_silence(self.silence(now));
         self.heard = Some(now);
         match status {
-            FeedStatus::Feeding { tip } => self.offered = Some(tip),
+            FeedStatus::Feeding { tip } => {
+                self.offered = Some(tip);
+                self.window.is_starting &= self.is_offered();
+            }
             FeedStatus::Missing => self.fault = Some(SourceFault::Missing),
             FeedStatus::HeldBy(nodes) => self.fault = Some(SourceFault::HeldBy(nodes)),
             FeedStatus::Lacks { first, last } => {
@@ -357,6 +380,21 @@ impl MirrorReceiver {
     }
 }
 
+/// Divides [`NODE_CREDIT_BYTES`] in proportion to backlogs. Credit cannot be recalled, so a share grows only by what is free.
+pub(super) fn share_node_credit(mut receivers: Vec<&mut MirrorReceiver>) {
+    receivers.retain(|it| !it.feed.is_backfill);
+    let all_bytes = 1 + receivers.iter().map(|it| u128::from(it.backlog_bytes)).sum::<u128>();
+    receivers.iter_mut().for_each(|it| it.window.extra_bytes = 0);
+    let mut free_bytes =
+        NODE_CREDIT_BYTES.saturating_sub(receivers.iter().map(|it| it.borrowed_bytes()).sum());
+    for receiver in receivers {
+        let share_bytes = u128::from(NODE_CREDIT_BYTES) * u128::from(receiver.backlog_bytes) / all_bytes;
+        let held_bytes = receiver.borrowed_bytes();
+        receiver.window.extra_bytes = (share_bytes as u64).min(held_bytes + free_bytes);
+        free_bytes -= receiver.window.extra_bytes.saturating_sub(held_bytes);
+    }
+}
+
 struct Arrived {
     records: Vec<Record>,
     /// What they used of the present feed's credit. If an earlier feed's counted, each change of source would add all that
@@ -372,15 +410,21 @@ struct Arrived {
 ///
 /// Feeds that share a thin link each get their credit's worth in one burst, which says nothing of their share. So one
 /// grant at a time is also timed, and if a backlog takes too long to use it up, the window is cut in proportion.
+///
+/// But the wait may be the link's own delay, which no window can shorten. The burst shows how fast the link is at least, as a
+/// packet train does. So a window is never cut below what every feed together could have without making that queue.
 pub(super) struct CreditWindow {
     taken: RateWindow,
     min_bytes: u64,
     max_bytes: u64,
+    /// Its share of [`NODE_CREDIT_BYTES`], which is added to `max_bytes`.
+    extra_bytes: u64,
+    /// It may have [less](FIRST_CREDIT_DIVISOR) than `min_bytes` until the copy is level with its source.
+    is_starting: bool,
+    /// How many feeds may be sharing its link.
+    feeds: u64,
     timed: Option<Grant>,
-    opened: Time,
-    /// How long its first records took. They waited behind nothing of this feed's, so no window is small enough to save that time.
-    first_delay: Option<Duration>,
-    /// What would have been used up in [`MAX_CREDIT_AGE`], or in a little more than that delay, if the last grant took longer.
+    /// What would have been used up in [`MAX_CREDIT_AGE`], if the last grant took longer.
     limit_bytes: Option<u64>,
 }
 
@@ -390,6 +434,25 @@ struct Grant {
     /// The count of bytes taken at which it is used up.
     allowed: u64,
     outstanding_bytes: u64,
+    /// What has been taken since it was made, and when that last grew.
+    taken_bytes: u64,
+    taken_at: Time,
+    /// The longest wait for a message, and that message's size. The other messages are the burst.
+    longest_wait: (Duration, u64),
+}
+
+impl Grant {
+    fn record_taken(&mut self, now: Time, bytes: u64) {
+        self.longest_wait = self.longest_wait.max((now - self.taken_at, bytes));
+        (self.taken_bytes, self.taken_at) = (self.taken_bytes + bytes, now);
+    }
+
+    /// What the link carries in [`MAX_CREDIT_AGE`], at the speed of the burst.
+    fn link_bytes(&self) -> u64 {
+        let (wait, first_bytes) = self.longest_wait;
+        let took = (self.taken_at - self.made).saturating_sub(wait).max(Duration::from_millis(1));
+        ((self.taken_bytes - first_bytes) as f64 * MAX_CREDIT_AGE.div_duration_f64(took)) as u64
+    }
 }
 
 impl CreditWindow {
@@ -402,31 +465,55 @@ impl CreditWindow {
             (share_bytes, MAX_CREDIT_BYTES)
         };
         let max_bytes = if feed.is_backfill { MAX_HISTORY_CREDIT_BYTES } else { max_bytes };
-        let (taken, opened) = (RateWindow::new(CREDIT_PERIOD), ctx.now);
-        Self { taken, min_bytes, max_bytes, timed: None, opened, first_delay: None, limit_bytes: None }
+        let feeds = (ctx.layout.all_lanes().count() * ctx.remote_origins().count().max(1)) as u64;
+        let taken = RateWindow::new(CREDIT_PERIOD);
+        let idle = Duration::from_millis(ctx.wall_ms.saturating_sub(ctx.tip(feed.stream.lane).wall_ms));
+        let is_starting = region != ctx.origin && !feed.is_backfill && idle < MAX_LIVE_COPY_AGE;
+        Self {
+            taken,
+            min_bytes,
+            max_bytes,
+            extra_bytes: 0,
+            is_starting,
+            feeds,
+            timed: None,
+            limit_bytes: None,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        let bytes = (2 * self.taken.bytes()).clamp(self.min_bytes, self.max_bytes);
+        let min_bytes = if self.is_starting {
+            (self.min_bytes / FIRST_CREDIT_DIVISOR).max(MIN_SHARE_CREDIT_BYTES)
+        } else {
+            self.min_bytes
+        };
+        let bytes = (2 * self.taken.bytes()).clamp(min_bytes, self.max_bytes + self.extra_bytes);
         self.limit_bytes.map_or(bytes, |limit| limit.clamp(MIN_SHARE_CREDIT_BYTES, bytes))
     }
 
     fn record_grant(&mut self, made: Time, allowed: u64, outstanding_bytes: u64) {
-        self.timed.get_or_insert(Grant { made, allowed, outstanding_bytes });
+        let (taken_bytes, taken_at, longest_wait) = (0, made, Default::default());
+        self.timed.get_or_insert(Grant {
+            made,
+            allowed,
+            outstanding_bytes,
+            taken_bytes,
+            taken_at,
+            longest_wait,
+        });
     }
 
     fn time_grant(&mut self, now: Time, taken: u64, has_backlog: bool) {
-        let first_delay = *self.first_delay.get_or_insert(SOURCE_SILENCE_TIMEOUT.min(now - self.opened));
         // A source with nothing more to send leaves its credit unused, however fast the link is.
         let Some(grant) = self.timed.filter(|_| has_backlog) else {
             (self.timed, self.limit_bytes) = (None, None);
             return;
         };
         let (age, is_used_up) = (now - grant.made, taken >= grant.allowed);
-        let max_age = MAX_CREDIT_AGE.max(first_delay * 5 / 4);
-        let share = max_age.as_secs_f64() / age.max(TICK).as_secs_f64();
-        if age > max_age || (is_used_up && self.limit_bytes.is_some()) {
-            self.limit_bytes = Some((grant.outstanding_bytes as f64 * share) as u64);
+        if age > MAX_CREDIT_AGE || (is_used_up && self.limit_bytes.is_some()) {
+            let share = MAX_CREDIT_AGE.div_duration_f64(age.max(TICK));
+            let harmless_bytes = grant.link_bytes() / self.feeds;
+            self.limit_bytes = Some(harmless_bytes.max((grant.outstanding_bytes as f64 * share) as u64));
         }
         if is_used_up {
             self.timed = None;
@@ -440,6 +527,7 @@ impl CreditWindow {
 
     pub fn record_taken(&mut self, now: Time, bytes: u64) {
         self.taken.record(now, bytes);
+        self.timed.iter_mut().for_each(|grant| grant.record_taken(now, bytes));
     }
 
     /// For a stream that was keeping up until its lane moved, and so needs no probing of the link. A backlog would

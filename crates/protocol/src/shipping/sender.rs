@@ -17,7 +17,10 @@ use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessag
 use crate::replica::Replica;
 use crate::scheduler::{Background, TokenBucket};
 use crate::state::TrimPoint;
-use crate::timeouts::{FETCH_NEARBY_TIMEOUT, OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT};
+use crate::timeouts::{
+    BUNDLE_INTERVAL, FETCH_NEARBY_TIMEOUT, HEAD_START, MAX_LIVE_COPY_AGE, OPEN_EPOCH_SEND_DELAY,
+    SENDER_IDLE_TIMEOUT,
+};
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
 const MESSAGE_BYTES: u64 = 60 << 10;
@@ -36,6 +39,11 @@ const BACKLOG_RECORDS: Index = 256;
 /// A new member that lacks at most so many of the records that another region wants next gets them from its peers. To
 /// send the receiver there and back would take two long round trips.
 const FETCH_NEARBY_RECORDS: Index = 32;
+
+/// How many epochs of a backlog get a [`HeadStart`]. More do if they fit in the lane's share of these bytes, since the
+/// first epochs may have no entries.
+const HEAD_START_EPOCHS: u32 = 4;
+const HEAD_START_BYTES: u64 = 128 << 10;
 
 const RECORD_OVERHEAD_BYTES: u64 = 256;
 
@@ -68,6 +76,7 @@ struct MirrorSender {
     sent: u64,
     allowed: u64,
     first_epoch: FirstEpoch,
+    head_start: Option<HeadStart>,
     live: LiveBudget,
     /// Holds the backlog to the rate that the receiver has granted.
     granted: TokenBucket,
@@ -104,6 +113,37 @@ impl FirstEpoch {
     }
 }
 
+/// A new feed to another region sends the first few epochs of a backlog, and the rest only after [`HEAD_START`].
+///
+/// An epoch can be admitted only when every lane has it, and lanes begin at different moments, on different nodes. On a thin
+/// link, the last lane's first epoch would otherwise queue behind a whole window of each of the others.
+struct HeadStart {
+    /// When the feed first had records to send.
+    since: Option<Time>,
+    /// The newest epoch that the records which were sent have closed, and how many have closed one.
+    closed: Epoch,
+    epochs: u32,
+    spare_bytes: u64,
+}
+
+impl HeadStart {
+    fn new(ctx: &NodeContext) -> Self {
+        let spare_bytes = HEAD_START_BYTES / ctx.layout.all_lanes().count() as u64;
+        Self { since: None, closed: Epoch(0), epochs: 0, spare_bytes }
+    }
+
+    fn includes(&self, record: &Record) -> bool {
+        self.epochs <= HEAD_START_EPOCHS || record.bytes().len() as u64 <= self.spare_bytes
+    }
+
+    fn record_sent(&mut self, now: Time, record: &Record) {
+        let closed = record.stream_state().closed;
+        self.since.get_or_insert(now);
+        self.spare_bytes = self.spare_bytes.saturating_sub(record.bytes().len() as u64);
+        self.epochs += u32::from(closed > std::mem::replace(&mut self.closed, closed));
+    }
+}
+
 /// How far a feed may advance as live traffic. It counts the time that records took to write, and not their bytes.
 /// So every catch-up ends and keeps its lanes level, even from a node that no longer sees the stream grow.
 struct LiveBudget {
@@ -116,19 +156,29 @@ struct LiveBudget {
 impl LiveBudget {
     /// A feed that has had nothing to send may save up this much, for the burst that follows a stall.
     const MAX_BALANCE_US: i64 = 500_000;
-    /// No message costs more, since the heads' clocks may jump.
+    /// No message costs more, since the heads' clocks may jump. But one bundle may hold all of a [`BUNDLE_INTERVAL`].
     const MAX_STEP_MS: u64 = 250;
+    /// A message may overdraw the balance by about this much. Larger steps would be admitted, and read, in bursts.
+    const OVERDRAFT_MS: u64 = 40;
 
     fn top_up(&mut self, now: Time) {
         let elapsed_us = (now - std::mem::replace(&mut self.topped_up, now)).as_micros() as i64;
         self.balance_us = Self::MAX_BALANCE_US.min(self.balance_us + elapsed_us + elapsed_us / 4);
     }
 
-    fn record_sent(&mut self, written_ms: u64, is_live: bool) {
+    /// The newest time of writing in a live message that begins with this record.
+    fn last_ms(&self, first: &Record) -> u64 {
+        first.stream_state().wall_ms.saturating_add(self.balance_us.max(0) as u64 / 1000 + Self::OVERDRAFT_MS)
+    }
+
+    fn record_sent(&mut self, last: &Record, is_live: bool) {
+        let written_ms = last.stream_state().wall_ms;
         let before_ms = self.written_ms.replace(written_ms).unwrap_or(written_ms);
         if is_live {
-            let step_ms = written_ms.saturating_sub(before_ms).min(Self::MAX_STEP_MS);
-            self.balance_us = (self.balance_us - 1000 * step_ms as i64).max(-1000 * Self::MAX_STEP_MS as i64);
+            let max_ms =
+                if last.is_bundle() { BUNDLE_INTERVAL.as_millis() as u64 } else { Self::MAX_STEP_MS };
+            let step_ms = written_ms.saturating_sub(before_ms).min(max_ms);
+            self.balance_us = (self.balance_us - 1000 * step_ms as i64).max(-1000 * max_ms as i64);
         }
     }
 }
@@ -231,7 +281,9 @@ impl MirrorSenders {
     fn send_oldest(&mut self, ctx: &mut NodeContext, kind: Background) -> bool {
         let mut oldest = None;
         for (key, sender) in &mut self.0 {
-            if sender.kind == kind && sender.is_ready(ctx) {
+            let is_paused =
+                sender.granted_bytes_per_s == 0 || (ctx.scheduler.is_overrun() && !key.1.is_backfill);
+            if sender.kind == kind && sender.is_ready(ctx) && !is_paused {
                 let ready_at = sender.granted.ready_at(ctx.now, sender.granted_bytes_per_s);
                 let age = (sender.fetched[0].stream_state().wall_ms, *key);
                 if ctx.scheduler.has_come(ctx.now, ready_at) && oldest.is_none_or(|oldest| age < oldest) {
@@ -298,6 +350,7 @@ impl MirrorSender {
             sent: pull.received,
             allowed: 0,
             first_epoch: if pull.region == ctx.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
+            head_start: (pull.region != ctx.origin && !pull.feed.is_backfill).then(|| HeadStart::new(ctx)),
             next: pull.from,
             fetched: VecDeque::new(),
             fetched_bytes: 0,
@@ -320,6 +373,7 @@ impl MirrorSender {
     fn pump(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
         self.live.top_up(ctx.now);
         while self.fetch(ctx, key) {
+            self.end_head_start(ctx, key.1.stream);
             let is_live = (self.live.balance_us > 0 && !key.1.is_backfill) || self.is_finishing_first_epoch();
             if !(is_live && self.is_ready(ctx)) {
                 return true;
@@ -329,19 +383,45 @@ impl MirrorSender {
         false
     }
 
+    /// It ends when its time is up, and at once if there is no backlog.
+    fn end_head_start(&mut self, ctx: &NodeContext, stream: Stream) {
+        let Some(head_start) = &self.head_start else { return };
+        let is_over = match (head_start.since, self.fetched.front()) {
+            (Some(since), _) if ctx.now - since >= HEAD_START => true,
+            (_, Some(next)) => {
+                let age_ms = ctx.store.tip(stream).wall_ms.saturating_sub(next.stream_state().wall_ms);
+                u128::from(age_ms) < MAX_LIVE_COPY_AGE.as_millis()
+            }
+            (_, None) => false,
+        };
+        self.head_start.take_if(|_| is_over);
+    }
+
+    /// Whether it is waiting for the other lanes to send their first epochs.
+    fn is_giving_way(&self) -> bool {
+        let next = self.head_start.as_ref().zip(self.fetched.front());
+        next.is_some_and(|(head_start, next)| !head_start.includes(next)) && !self.is_finishing_first_epoch()
+    }
+
     fn has_credit(&self) -> bool {
         self.sent < self.allowed || self.is_finishing_first_epoch()
     }
 
     fn is_ready(&self, ctx: &NodeContext) -> bool {
-        !self.fetched.is_empty() && self.has_credit() && ctx.may_exchange_with(self.region)
+        !self.fetched.is_empty()
+            && self.has_credit()
+            && !self.is_giving_way()
+            && ctx.may_exchange_with(self.region)
     }
 
     /// Reads the next records while the last are being sent. Returns whether the feed can go on.
     fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
         let (_, FeedKey { stream, is_backfill }) = key;
         let present = Drained::new(ctx, stream);
-        let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
+        // A bundle would hold far more than the first epochs.
+        let is_starting = self.head_start.is_some() && !self.is_finishing_first_epoch();
+        let max_bytes = if is_starting { MESSAGE_BYTES } else { READ_BYTES };
+        let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, max_bytes);
         if self.reading.is_some()
             || self.is_blocked
             || self
@@ -359,7 +439,11 @@ impl MirrorSender {
             return self.take(ctx, key, Answer::Missing);
         }
         let is_far_behind = !is_backfill && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
-        let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
+        let want = if is_far_behind && self.head_start.is_none() {
+            Want::Bundles
+        } else {
+            Want::Records { until: self.until }
+        };
         let query =
             Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32, last_epoch: None };
         let (is_empty, goes_on) = match ctx.find(query, ReadWaiter::Sender(key)) {
@@ -444,6 +528,8 @@ impl MirrorSender {
         // Repeats of the pull must go to the same holder, or each holder would send the records.
         holders.sort();
         holders.rotate_left((self.feed_id % holders.len() as u64) as usize);
+        // A node that has just failed loses its lanes well before its inventory expires.
+        holders.sort_by_key(|node| !ctx.map.lanes.iter().any(|placement| placement.has_node(*node)));
         ctx.send(holders[0], Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
     }
 
@@ -498,10 +584,16 @@ impl MirrorSender {
         assert!(ctx.may_exchange_with(self.region), "C6: records went to {}, unverified", self.region);
         assert!(self.has_credit(), "B2: records went to {node} without credit");
         let (mut records, mut bytes) = (Vec::new(), 0);
-        while let Some(record) =
-            self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
+        let is_budgeted = is_live && !self.is_finishing_first_epoch();
+        let last_ms = if is_budgeted { self.live.last_ms(&self.fetched[0]) } else { u64::MAX };
+        while !self.is_giving_way()
+            && self.fetched.front().is_some_and(|next| next.stream_state().wall_ms <= last_ms)
+            && let Some(record) =
+                self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
         {
             bytes += record.bytes().len() as u64;
+            self.first_epoch = self.first_epoch.after_sending(&record);
+            self.head_start.iter_mut().for_each(|it| it.record_sent(ctx.now, &record));
             records.push(record);
         }
         self.fetched_bytes -= bytes;
@@ -509,7 +601,7 @@ impl MirrorSender {
         ctx.record_sent(feed.stream.lane, if is_live { bytes } else { 0 });
         let last = records.last().expect("the caller has seen a record");
         let next = last.index() + 1;
-        self.live.record_sent(last.stream_state().wall_ms, is_live);
+        self.live.record_sent(last, is_live);
         let from = std::mem::replace(&mut self.next, next);
         assert!(from < next, "M2: {feed:?} went back from {from} to {next}");
         // The bucket may have committed records that this replica has yet to hear of.
@@ -519,12 +611,11 @@ impl MirrorSender {
         }
         let end = self.until.min(ctx.store.tip(feed.stream).position.index);
         let pacing = Pacing {
-            is_live,
+            is_live: is_live || self.head_start.is_some(),
             backlog_bytes: (end + 1).saturating_sub(next).saturating_mul(self.record_bytes),
         };
 
         self.sent += weight(&records);
-        self.first_epoch = records.iter().fold(self.first_epoch, FirstEpoch::after_sending);
         let serial = ctx.totals.shipped_bytes;
         ctx.totals.shipped_bytes += weight(&records);
         let (feed_id, region_uuids) = (self.feed_id, Box::new(ctx.map.region_uuids));

@@ -7,7 +7,7 @@ use sennit_wire::{Index, NodeId, Stamp, Stream, Time};
 use super::receiver::Source;
 use crate::context::NodeContext;
 use crate::messages::{FeedKey, FeedStatus, Message, Pull, ShippingMessage};
-use crate::timeouts::SOURCE_PROBE_INTERVAL;
+use crate::timeouts::{HEAL_SOURCE_DELAY, SOURCE_PROBE_INTERVAL};
 
 /// No receiver has this token.
 const FEED_ID: u64 = 0;
@@ -20,6 +20,7 @@ pub(super) struct SourceProbe {
     left_with: Index,
     /// The first node to answer with more than is here, and its newest index.
     lead: Option<(NodeId, u64)>,
+    led_at: Time,
     /// A better source than the one in use, and whether it has shown that it keeps up. A relay's
     /// links carry two origins, and only the origin has packed the backlog, so it is left as soon as can be.
     passed_over: Option<(Source, bool)>,
@@ -37,21 +38,30 @@ impl SourceProbe {
 
     pub fn handle_status(
         &mut self,
-        store: &Store,
+        ctx: &NodeContext,
         stream: Stream,
         (from, feed_id): (NodeId, u64),
         status: &FeedStatus,
     ) {
         let FeedStatus::Feeding { tip } = status else { return };
-        let here = store.tip(stream).position.index;
+        let here = ctx.store.tip(stream).position.index;
         if feed_id == FEED_ID && self.lead.is_none_or(|(_, newest)| newest <= here) {
-            self.lead = Some((from, tip.position.index));
+            (self.lead, self.led_at) = (Some((from, tip.position.index)), ctx.now);
         }
         if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|((_, node), _)| *node == from) {
             // The source in use may be as near, and then the better one is never ahead by the time that its answer comes.
             *has_answered |=
                 tip.position.index > here.min(self.left_with.max(self.asked_with.saturating_sub(1)));
         }
+    }
+
+    /// Forgets earlier answers, and lets it ask again at once.
+    pub fn begin_afresh(&mut self) {
+        (self.lead, self.ask_at) = (None, Time::default());
+    }
+
+    pub fn has_just_led(&self, now: Time, node: NodeId) -> bool {
+        self.lead.is_some_and(|(lead, _)| lead == node) && now - self.led_at < HEAL_SOURCE_DELAY
     }
 
     pub fn watch(&mut self, passed_over: Option<Source>, tip: Index) {
