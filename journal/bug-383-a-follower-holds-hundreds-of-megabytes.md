@@ -1,20 +1,24 @@
 # BUG-383: An HTTP follower held 150 MB that no pool counted, and outlived its token
 
-Date: 2027-01-02. Severity: high. Status: partly fixed.
+Date: 2027-01-02. Severity: high. Status: fixed.
 
 **How it showed.** Followers with a bookmark of 128 parts, over entries of 1 MB, took about 150 MB each, and a node admitted 256. One that did not read stayed after its token was revoked.
 
-**The causes.** Each part of a bookmark has its own cursors, and each cursor holds at least one record. A follower checked its token only when its response was polled, which a full socket prevents.
+**The causes.** Each part of a bookmark had its own cursors, and each cursor holds at least one record. A follower checked its token only when its response was polled, which a full socket prevents.
 
-**The fix.** Every four such cursors count as one more reader in the pool of 256, from before the reader fetches anything. The connection itself checks its token, and is closed within 5 s of a revocation.
-The same load now gets 8 followers, which took 1.1 GB, and then 429. Other tokens evict them.
+**The fix.** A reader with more parts than it has room for pages (4 over HTTP, 128 in an SDK) has one cursor for each stream. That begins with the shards that start first. At the next part's start it stops, drops what it
+fetched beyond, and begins again with that part's shards too. So it never asks for a shard from before that shard's place, where a replica could call it trimmed. A reader from `oldest` first hears from every stream what retention has dropped.
+The connection itself checks its token, and is closed within 5 s of a revocation.
 
-**The tests.** `the_parts_of_a_followers_bookmark_count_as_readers` and `a_follower_that_does_not_read_is_closed_when_its_token_is_revoked`. Both failed before the fix. Mutant 583.
+The same load now takes 16 MB for each follower, with 16 lanes. The node admitted 43 and then answered 429, for lack of room for their unsent events. Its pools were empty 40 s after the token was revoked.
 
-**The cost.** A token can have fewer reads at once from bookmarks of many parts, however small its entries.
+A first fix only counted the parts as readers. That has been deleted, with its test.
 
-**What is left.** One follower still holds a record for each cursor (`testing/open_bugs/bug_383.py`), and none counts as more than a quarter of the pool, however many it has. One cursor for each lane would not do: a replica would
-call the read trimmed for entries that a part had already passed. Cursors would have to give back what they have fetched, and fetch it again. The parts that a reader from `oldest` finds are counted only
-after it has fetched them, and only for a follower. A group member's are not counted.
+**The tests.** `a_bookmark_of_more_parts_than_a_reader_has_room_for_gets_one_cursor_for_each_stream` (mutant 583) and `a_follower_that_does_not_read_is_closed_when_its_token_is_revoked`.
+The first checks the order against a model, and counts the cursors. No test measures a node's memory.
 
-**Review.** An independent review read the fix, and found no way round the check of the token. The script still shows what is left, at the same threshold.
+**The cost.** Such a reader takes a round trip for each part, and may fetch a window twice for each. It learns that a later part is trimmed when it gets there, and not as it begins.
+
+**What is left.** A follower still holds a record for each stream, so many lanes or regions with large entries cost more. The node's memory was not given back to the system within 40 s.
+
+**Review.** An independent review read the check of the token, and found no way round it. The shared cursors came after it.

@@ -14,9 +14,11 @@
 - A read counts as 2 KiB in the node's inbox, so few can be ahead of an append. A round also stops taking requests after 10 ms, whatever they were charged.
 - Each part finds its shards by binary search.
 
+With the flood and three nodes on four cores, in a debug build, the appends then fell from 572 to 177. None failed or took over 0.22 s, and replica sets changed no more than before. Beside the HTTP request, `/healthz` took 0.13 s at most.
+
 **Tests.** `the_time_of_a_round` (mutant 584) and `a_bookmark_of_very_many_parts_is_quick_to_group`. The script that showed the flood on real processes compared two rates, so it was not kept.
 No test fails without the inbox's charge or its 10 ms. `waiting_reads` and `waiting_reads_of_many_shards` now let several rounds pass before they count the same pages.
 
 **Cost.** A record that wakes over 2,000 reads on one node answers them in several rounds. A connection has at most about 450 reads waiting for the protocol thread. Speed has not been measured.
 
-**What is left.** A flood still keeps the protocol thread busy, so it slows others a little, and slows its own token's reads. Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.
+**What is left.** A flood still keeps the protocol thread busy, so it slows others, most where cores are short. Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.

@@ -85,7 +85,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Replays of one lane pick a replica at random, so twelve of them can take twice as long as an even spread would.
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
 - Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
-- One HTTP follower holds a record for each part of its bookmark: 150 MB for 128 parts with entries of 1 MB ([BUG-383](bug-383-a-follower-holds-hundreds-of-megabytes.md), `testing/open_bugs/bug_383.py`).
 - Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
 

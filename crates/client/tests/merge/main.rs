@@ -8,9 +8,9 @@ mod world;
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-use sennit::machine::{FindDeps, Follow, OpenReader, Operation, ReaderCore, SessionState};
+use sennit::machine::{FindDeps, Follow, OpenReader, Operation, ReaderCore, SessionState, Tuning};
 use sennit::{ContextError, ReadError, Start, Until};
-use sennit_wire::{Context, Epoch, Lane, Origin, Record, Shard, Stamp, Time};
+use sennit_wire::{Bookmark, BookmarkPart, Context, Epoch, Lane, Origin, Record, Shard, Stamp, Time};
 
 use crate::region::Region;
 use crate::world::{World, data_of};
@@ -195,6 +195,41 @@ fn a_bookmark_moves_between_regions_with_nothing_skipped_or_repeated() {
         let mut reader = trial.open(start, Until::Forever);
         let expected = trial.read_everything(&mut reader, &earlier).unwrap();
         assert_eq!(trial.delivered, expected);
+    });
+}
+
+/// BUG-383: each cursor holds a record, however large.
+#[test]
+fn a_bookmark_of_more_parts_than_a_reader_has_room_for_gets_one_cursor_for_each_stream() {
+    for_each_seed(1..=3, |mut trial| {
+        let page_bytes = [2, 100, 1000, 1 << 20][trial.world.random.usize(..4)];
+        let tuning = Tuning { page_bytes, reader_bytes: page_bytes - 1, ..Tuning::default() };
+        trial.region = Region::with_tuning(&mut trial.world, Origin(0), tuning);
+        trial.session = trial.region.client.session();
+        // Each shard starts at some entry of each origin, or a little beyond.
+        let stamps = Vec::from_iter(trial.world.entries.keys().copied());
+        let parts = Vec::from_iter(trial.shards.iter().map(|shard| {
+            let mut part = BookmarkPart { shards: vec![(*shard, *shard)], ..BookmarkPart::default() };
+            for _ in 0..stamps.len().min(4) {
+                let stamp = stamps[trial.world.random.usize(..stamps.len())];
+                let beyond = Stamp::end_of(Epoch(stamp.epoch().0 + trial.world.random.u64(..3)));
+                part.began[stamp.origin()] = if trial.world.random.bool() { stamp } else { beyond };
+            }
+            part
+        }));
+        let bookmark = Bookmark::from_parts(trial.session.context().cluster, parts.into_iter()).unwrap();
+        let mut reader = trial.open(Start::Bookmark(bookmark.clone()), Until::Forever);
+        trial.read(&mut reader, |trial| trial.busy_steps == 0).unwrap();
+        trial.world.settle();
+        let is_skipped = |stamp: &Stamp| {
+            let places = trial.world.entries[stamp].0.iter().map(|it| bookmark.place_on(*it, stamp.origin()));
+            places.flatten().all(|place| *stamp <= place)
+        };
+        let skipped = trial.order().into_iter().filter(is_skipped).collect();
+        let expected = trial.read_everything(&mut reader, &skipped).unwrap();
+        assert_eq!(trial.delivered, expected);
+        let streams = usize::from(trial.world.layout.lanes) * trial.world.sites.len();
+        assert!(trial.region.cursors() <= streams + 1, "{} cursors", trial.region.cursors());
     });
 }
 

@@ -51,6 +51,15 @@ impl Region {
     }
 
     pub fn with_page_bytes(world: &mut World, origin: Origin, page_bytes: usize) -> Self {
+        Self::with_tuning(world, origin, Tuning { page_bytes, ..Tuning::default() })
+    }
+
+    /// How many cursors have sent a read.
+    pub fn cursors(&self) -> usize {
+        self.furthest.len()
+    }
+
+    pub fn with_tuning(world: &mut World, origin: Origin, tuning: Tuning) -> Self {
         let nodes: Vec<_> = NODES.iter().map(|id| NodeInfo { id: *id, ..NodeInfo::default() }).collect();
         let regions = world
             .origins()
@@ -65,7 +74,7 @@ impl Region {
             authority: None,
             regions: regions.collect(),
         };
-        let tuning = Tuning { page_bytes, resend_after: Duration::from_millis(20), ..Tuning::default() };
+        let tuning = Tuning { resend_after: Duration::from_millis(20), ..tuning };
         let (mut client, now) =
             (ClientCore::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
         let lanes = vec![Route { generation: Generation(1), replicas: NODES.into() }; usize::from(lanes) + 1];

@@ -14,7 +14,6 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::MAX_READERS;
 use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::shared::pool::Permit;
@@ -34,9 +33,6 @@ const MAX_JSON_EXPANSION: usize = 6;
 
 /// An entry no longer than this is encoded without waiting for room. The limit on readers bounds those.
 const SMALL_ENTRY_BYTES: usize = 32 << 10;
-
-/// Each cursor holds at least one entry, so this many count as one more reader.
-const CURSORS_PER_READER: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,8 +54,6 @@ struct Reading {
     session: Session,
     reader: Reader,
     permit: Permit,
-    /// How many more readers it counts as, for the parts of its bookmark.
-    extra_readers: usize,
     until: Until,
     /// For a follower's last event, until the connection has room for another.
     event_memory: Option<Permit>,
@@ -173,21 +167,7 @@ impl Reading {
         let permit = caller.reader_permit()?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
-        let mut reading =
-            Self { caller, session, reader, permit, extra_readers: 0, until, event_memory: None };
-        reading.count_cursors().map(|()| reading)
-    }
-
-    /// Has the permit cover the cursors for the bookmark's parts. A reader fetches nothing until it is polled, so those
-    /// of a given bookmark are counted in time. One from the oldest finds its parts as it reads.
-    fn count_cursors(&mut self) -> Result<(), Problem> {
-        // A request for the whole pool would be refused for as long as any other reader was open.
-        let needed = (self.reader.extra_cursors() / CURSORS_PER_READER).min(MAX_READERS / 4);
-        if needed > self.extra_readers && !self.permit.grow(needed - self.extra_readers) {
-            return Err(Problem::crowded());
-        }
-        self.extra_readers = needed.max(self.extra_readers);
-        Ok(())
+        Ok(Self { caller, session, reader, permit, until, event_memory: None })
     }
 
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
@@ -197,7 +177,6 @@ impl Reading {
             if !self.caller.state.shared.tokens.is_valid(&self.caller.authorization.fingerprint) {
                 return Err(Problem::unauthenticated());
             }
-            self.count_cursors()?;
             match next {
                 Ok(Some(Err(error))) if error.is_retryable() => {}
                 Ok(None) if self.until == Until::End => {

@@ -248,31 +248,3 @@ async fn a_follower_that_does_not_read_is_closed_when_its_token_is_revoked() {
     eventually(async || metric(&fixture, "sennit_pool_used", "http_connections").await <= 1).await;
     eventually(async || metric(&fixture, "sennit_pool_used", "http_readers").await == 0).await;
 }
-
-#[tokio::test]
-async fn the_parts_of_a_followers_bookmark_count_as_readers() {
-    use sennit_wire::{Bookmark, BookmarkPart, Epoch, Lane, Origin, ShardSet, Stamp};
-
-    let (fixture, hog) = node_and_hog("none", "all").await;
-    let client = fixture.client("east", &fixture.admin).await;
-    let admin = Port::of(&fixture, "east-1", &fixture.admin);
-    success(admin.request(reqwest::Method::PUT, "/v1/topics/wide?shards=128")).await;
-    let parts =
-        ShardSet::from(&client.topic("wide").await.unwrap()).known_shards().zip(1..).map(|(shard, tick)| {
-            let mut part = BookmarkPart { shards: vec![(shard, shard)], ..BookmarkPart::default() };
-            part.began[Origin(0)] = Stamp::new(Epoch(1), tick, Lane(0), Origin(0));
-            part
-        });
-    let bookmark = Bookmark::from_parts(fixture.cluster.id, parts).unwrap();
-    let (request, mut held) = (format!("GET /v1/follow?topic=wide&bookmark={bookmark}"), Vec::new());
-    loop {
-        let mut follower = Raw::http(&fixture, &hog, &request, 0).await;
-        match follower.status().await {
-            200 => held.push(follower),
-            status => break assert_eq!(status, 429),
-        }
-        assert!(held.len() <= 8, "each of these followers can hold 128 entries");
-    }
-    assert!(!held.is_empty());
-    assert_others_are_served(&fixture).await;
-}

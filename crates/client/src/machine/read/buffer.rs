@@ -16,6 +16,8 @@ use crate::ReadError;
 pub struct Filter {
     /// Entries at or below this are before the reader's start.
     pub start: Stamp,
+    /// Entries above this will be fetched again, with those of more shards.
+    pub end: Stamp,
     /// The watermark before the page, which no wanted entry can be at or below.
     pub watermark: Stamp,
     /// Entries that end reservations at or below this were found by looking ahead.
@@ -30,6 +32,7 @@ impl Filter {
     fn keeps(&self, stamp: Stamp, slot: Stamp) -> bool {
         let slot = Some(slot).filter(|slot| *slot != Stamp::ZERO);
         stamp > self.start
+            && stamp <= self.end
             && slot.is_none_or(|slot| slot > self.found_through)
             && self.finding_through.is_none_or(|through| slot.is_some_and(|slot| slot <= through))
     }
@@ -147,6 +150,7 @@ impl Buffer {
                 plain.retain(|entry| selection.contains(entry.shards()[0]));
                 atomics.retain(|it| selection.contains(it.shard));
             }
+            plain.truncate(plain.partition_point(|entry| entry.stamp <= filter.end));
             plain.drain(..plain.partition_point(|entry| !filter.keeps(entry.stamp, Stamp::ZERO)));
             atomics.retain(|it| filter.keeps(it.entry.stamp, it.slot));
             let atomic_slots = atomics.iter().map(|it| (&it.entry, Some(it.slot)));

@@ -12,12 +12,16 @@
 //!
 //! So however slow the open reservations, a stream is fetched about twice, unless what ends them overflows the
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
+//!
+//! Shards that start further on can *join* a cursor. It stops at their start, lets the merge empty its buffer, and
+//! begins again there with them. So a bookmark's parts need not each hold a record (BUG-383).
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Stamp, Stream, Time,
-    watermark,
+    Anchor, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Shard, Stamp, Stream,
+    Time, watermark,
 };
 
 use super::buffer::{Buffer, Filter, PageOrigin};
@@ -72,6 +76,8 @@ pub struct Cursor {
     /// The last entry that the merge took from here.
     pub merged: Stamp,
     start: Stamp,
+    /// The shards that have yet to join it, each with their start. The earliest are last.
+    joining: Vec<(Stamp, Vec<Shard>)>,
     /// The furthest record that a page has covered. The lane checks that it still has it.
     seen: Position,
     /// The last record that was taken whole, and its clock.
@@ -111,6 +117,7 @@ impl Cursor {
             first_end: None,
             merged: Stamp::ZERO,
             start,
+            joining: Vec::new(),
             seen: Position::default(),
             index: 0,
             clock: Stamp::ZERO,
@@ -125,6 +132,38 @@ impl Cursor {
             paged_at: Time::default(),
             linger: Duration::ZERO,
         }
+    }
+
+    /// A cursor for several sets of one lane's shards, each with a start of its own. There must be one at least.
+    pub fn for_parts(
+        ctx: &mut OpContext,
+        stream: Stream,
+        mut parts: Vec<(Stamp, Vec<Shard>)>,
+        limit_bytes: usize,
+    ) -> Self {
+        parts.sort_by_key(|(start, _)| Reverse(*start));
+        let start = parts.last().expect("there is a part").0;
+        let empty = Self::new(ctx, stream, Selection::Only(Vec::new()), start, limit_bytes);
+        let mut cursor = Self { joining: parts, ..empty };
+        cursor.begin_again();
+        cursor
+    }
+
+    /// How far it may go before more shards must join it.
+    fn end(&self) -> Stamp {
+        self.joining.last().map_or(Stamp::MAX, |(start, _)| *start)
+    }
+
+    /// Takes on the shards that start at its watermark, and forgets the records that it has read beyond there.
+    fn begin_again(&mut self) {
+        let Selection::Only(shards) = &mut self.selection else { unreachable!("its shards are listed") };
+        while let Some((_, joined)) = self.joining.pop_if(|(start, _)| *start <= self.watermark) {
+            shards.extend(joined);
+        }
+        shards.sort();
+        (self.start, self.index, self.clock) = (self.watermark, 0, Stamp::ZERO);
+        (self.search, self.found_ahead, self.found_through) = (None, (0, Stamp::ZERO), Stamp::ZERO);
+        (self.has_answered, self.lease) = (false, None);
     }
 
     /// Lets it fetch pages of this size, however small the client's are.
@@ -162,7 +201,8 @@ impl Cursor {
             return;
         }
         self.seen = self.seen.max(page.through.position);
-        self.first_end = self.first_end.or(page.at_end.then_some(clock.max(self.start)));
+        let end = self.end();
+        self.first_end = self.first_end.or((page.at_end && clock <= end).then_some(clock.max(self.start)));
         let Self { stream, start, found_through, watermark: before, found_ahead, .. } = *self;
         let (from, taken) = (self.last_index().saturating_add(1), (self.index, self.clock));
         let provenance = PageOrigin { stream, node, from, through: (index, clock), taken, found_ahead };
@@ -175,9 +215,9 @@ impl Cursor {
                 None
             }
         };
-        let filter = Filter { start, watermark: before, found_through, finding_through };
+        let filter = Filter { start, end, watermark: before, found_through, finding_through };
         self.buffer.add(page.fragments, decoded, filter, provenance);
-        self.watermark = before.max(self.clock.min(held_at));
+        self.watermark = before.max(self.clock.min(held_at).min(end));
         if self.watermark > before {
             self.in_the_way_since = None;
         }
@@ -210,6 +250,13 @@ impl Cursor {
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
+        if !self.joining.is_empty() && self.watermark == self.end() {
+            // Only an empty buffer is sure to send the new read at once, after which the old one's pages are dropped.
+            if self.buffer.bytes() > 0 {
+                return;
+            }
+            self.begin_again();
+        }
         self.lease.take_if(|lease| lease.wants_renewing(ctx, self.call, self.linger));
         if self.lease.is_none() {
             self.fetch(ctx);
@@ -245,6 +292,8 @@ impl Cursor {
     }
 
     fn read(&mut self, ctx: &mut OpContext, need: Stamp) {
+        // The shards that are to join may have entries, so it must hear when it has reached them.
+        let need = need.min(self.end());
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let (limit_bytes, page_bytes) = (self.limit_bytes, self.page_bytes);

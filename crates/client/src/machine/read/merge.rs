@@ -14,14 +14,16 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use sennit_wire::{Epoch, EpochVector, Origin, PerOrigin, Shard, SharedCutoff, Stamp, Stream, StreamState};
+use sennit_wire::{
+    Epoch, EpochVector, Lane, Origin, PerOrigin, Selection, Shard, SharedCutoff, Stamp, Stream, StreamState,
+};
 
 use super::Entry;
 use super::admissions::{AdmissionCursor, SeenAdmission, admitted};
 use super::cursor::Cursor;
 use super::scope::Group;
 use crate::ReadError;
-use crate::machine::OpContext;
+use crate::machine::{OpContext, Tuning};
 
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.
 const BATCH_ENTRIES: usize = 4096;
@@ -54,12 +56,26 @@ pub struct Merge {
 impl Merge {
     pub fn new(ctx: &mut OpContext, groups: &[Group], start: PerOrigin<Stamp>) -> Self {
         let (here, origins, tuning) = (ctx.view.origin, ctx.view.origins, &ctx.view.tuning);
+        let mut lanes = BTreeMap::<Lane, Vec<&Group>>::new();
+        groups.iter().for_each(|group| lanes.entry(group.lane).or_default().push(group));
+        let shared: Vec<Vec<&Group>> = match groups.len() - lanes.len() > Self::max_extra_cursors(tuning) {
+            true => lanes.into_values().collect(),
+            false => groups.iter().map(|group| vec![group]).collect(),
+        };
         let limit_bytes =
-            (tuning.reader_bytes / groups.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
-        let streams = (0..origins).map(Origin).flat_map(|origin| groups.iter().map(move |it| (origin, it)));
-        let cursors = streams.map(|(origin, Group { lane, selection, start })| {
-            let stream = ctx.view.layout.stream_of(*lane, origin);
-            Cursor::new(ctx, stream, selection.clone(), start[origin], limit_bytes)
+            (tuning.reader_bytes / shared.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
+        let streams = (0..origins).map(Origin).flat_map(|origin| shared.iter().map(move |it| (origin, it)));
+        let cursors = streams.map(|(origin, groups)| {
+            let (layout, Group { lane, selection, start }) = (ctx.view.layout, groups[0]);
+            let stream = layout.stream_of(*lane, origin);
+            if groups.len() == 1 {
+                return Cursor::new(ctx, stream, selection.clone(), start[origin], limit_bytes);
+            }
+            let parts = groups.iter().map(|group| match &group.selection {
+                Selection::All => (group.start[origin], layout.shards_of(*lane).collect()),
+                Selection::Only(shards) => (group.start[origin], shards.clone()),
+            });
+            Cursor::for_parts(ctx, stream, parts.collect(), limit_bytes)
         });
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
         let lane = groups[ctx.view.random.usize(..groups.len())].lane;
@@ -73,6 +89,12 @@ impl Merge {
             newest: StreamState::default(),
             end: None,
         }
+    }
+
+    /// A cursor holds a whole record, however small its share. So a bookmark with more parts than this, beyond one for
+    /// each lane, gets only one cursor for each stream, which costs a round trip for each part.
+    pub fn max_extra_cursors(tuning: &Tuning) -> usize {
+        tuning.reader_bytes / tuning.page_bytes.max(1)
     }
 
     pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {

@@ -140,10 +140,6 @@ impl ReaderCore {
         self.mailbox
     }
 
-    pub fn extra_cursors(&self) -> usize {
-        self.merge.local.len().saturating_sub(self.lanes.len()) * usize::from(self.merge.origins)
-    }
-
     /// The place just after the last entry that was taken.
     pub fn bookmark(&self) -> Bookmark {
         self.bookmark.clone().simplified()
@@ -377,6 +373,8 @@ impl ReaderCore {
         }
         if let Some(find) = &mut self.find_cutoffs
             && let Some(cutoffs) = find.poll(ctx, &self.lanes)?
+            // Shards that join a cursor late would hear too late what retention has dropped. So that is asked first.
+            && (cutoffs.len() <= Merge::max_extra_cursors(&ctx.view.tuning) || self.merge.has_all_answers())
         {
             (self.find_cutoffs, has_news) = (None, true);
             self.skip(ctx, cutoffs);

@@ -45,7 +45,7 @@ impl Scope {
         }
     }
 
-    /// The parts of a joined bookmark get cursors of their own, so that none reads what only another lacks.
+    /// The parts of a joined bookmark start apart, so that none reads what only another lacks.
     pub fn groups(&self, view: &View, bookmark: &Bookmark, start: PerOrigin<Stamp>) -> Vec<Group> {
         let (shards, mut groups) = (self.shards(view.origins), Vec::new());
         for part in bookmark.parts() {
