@@ -916,3 +916,24 @@ fn a_replica_finishes_no_trim_that_began_over_a_timeout_ago() {
     run_a_brief_replica(&mut world);
     assert_eq!(entries_left(&mut world, &processes[0]), 13);
 }
+
+#[test]
+#[ignore = "open bug: BUG-1083"]
+fn open_bug_a_snapshot_can_be_saved_and_loaded_after_a_forged_floor() {
+    use sennit_wire::{BookmarkPart, Epoch, Stamp, Wire};
+
+    let (mut world, processes) = start(1, |_| {});
+    let loaded = run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        let mut floor = save(&session, "first").await.bookmark;
+        floor.began[EAST] = Stamp::end_of(Epoch(1 << 40));
+        let index = session.client().topic("_snapshot.count").await.unwrap().shard(0).unwrap();
+        let as_of = Bookmark::new(floor.cluster, BookmarkPart::default().on(vec![(index, index)]));
+        let record = ((as_of.to_bytes(), Vec::<u64>::new()), vec![(EAST, floor.to_bytes())]);
+        session.append(index, record.to_bytes()).await.unwrap();
+        append(&session).await;
+        save(&session, "second").await;
+        load(&session).await
+    });
+    assert_eq!(loaded.as_deref(), Some(&b"second"[..]), "the name has no snapshot that can be loaded");
+}

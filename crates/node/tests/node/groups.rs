@@ -75,3 +75,20 @@ async fn a_token_that_may_not_read_a_topic_cannot_give_it_a_group() {
     let trimmed = admin.session().trim_behind_snapshot("ledger", [&payments]).await.unwrap().unwrap();
     assert_eq!(trimmed.left_for, [""; 0]);
 }
+
+#[tokio::test]
+#[ignore = "open bug: BUG-1084"]
+async fn open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let both = || "payments,_snapshot.ledger".parse().unwrap();
+    let careful = fixture
+        .add_token_with("careful", Grants { append: both(), read: both(), trim: both(), admin: false });
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    let (payments, letters) = (save_payments(&admin).await, admin.create_topic("letters", 1).await.unwrap());
+    admin.session().join_group("mailer", &letters, Default::default()).await.unwrap().leave().await;
+
+    let session = fixture.client("east", &careful).await.session();
+    let outcome = session.trim_behind_snapshot("ledger", [&payments]).await;
+    assert!(outcome.is_ok(), "a group that reads another topic stopped the trim: {outcome:?}");
+}

@@ -229,3 +229,19 @@ fn a_new_head_takes_appends_to_a_topic_while_the_epoch_lane_is_silent() {
     region.run();
     assert_is_appended(&mut region, orders.shard(0));
 }
+
+#[test]
+#[ignore = "open bug: BUG-1082"]
+fn open_bug_an_append_to_a_shard_that_no_topic_has_is_refused() {
+    let mut region = Region::new(&[&[0, 1]]);
+    create_orders(&mut region);
+    let append = batch_to(TopicId::of("other").unwrap().shard(0));
+    let mut answers = Vec::new();
+    for _ in 0..10 {
+        region.send(0, Request::Append(append.clone()));
+        region.wait(Duration::from_secs(3));
+        answers.append(&mut region.responses);
+    }
+    let is_refusal = |it: &Response| matches!(it, Response::Receipt { receipt: Receipt::Refused(_), .. });
+    assert!(answers.iter().any(is_refusal), "after 30 s it is still not told why: {:?}", answers.last());
+}

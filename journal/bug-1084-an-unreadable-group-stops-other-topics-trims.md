@@ -1,0 +1,11 @@
+# BUG-1084: any token's group stops trims behind snapshots by tokens that may not read it
+
+2027-01-02. Severity: medium. Status: **open**. No fix has been tried.
+
+**How it shows.** One team makes a group on its own topic. Another team's trim behind a snapshot then fails, and names `_group.NAME`, until its token may read that. Nothing is lost, but its topic grows.
+
+**Cause.** Only a group's log says which topic it reads, and in doubt a trim keeps ([BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md)).
+
+**Test.** `open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot`.
+
+**What to try.** Keep a group's topic in the catalogue, which any token may list.
