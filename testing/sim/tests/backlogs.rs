@@ -44,7 +44,7 @@ fn a_read_stays_in_a_queue_that_moves() {
     const READERS: u64 = 150;
     const HISTORY_BYTES: u64 = 400_000;
     let mut shape = Shape::of(&[3], 1, 1);
-    shape.limits = Limits { disk_bytes_per_s: Some(2_000_000), ..Limits::default() };
+    shape.limits = Limits { disk_bytes_per_s: Some(1_000_000), ..Limits::default() };
     shape.storage.cache_bytes = 0;
     let mut world = World::healthy(shape);
     let writer = world.new_session(EAST);
