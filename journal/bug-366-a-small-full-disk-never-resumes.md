@@ -12,7 +12,18 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 
 **The cost.** A small disk has about 80 segments, and so writes checkpoints more often.
 
-**What is left.** The size is chosen at start-up. A small disk that 0.3.0 has already filled keeps its large segments, and needs more space once if none of them can be freed whole.
+**Review.** An independent review reran both cases, which held. It added a test of a disk that 0.3.0 had already filled, which stayed full.
 
-**Review.** An independent review reran both cases, which held. What is left now has a test, `open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`. It was not fixed:
-a segment is freed only whole, and such a disk has no room for a copy of what is still wanted of one.
+## A disk that is already full of large files
+
+A file was freed only whole, and such a disk has no room for a copy of what is still wanted of one.
+
+**The fix.** A segment or pack of over twice the usual size, whose copy does not fit, is compacted from its end. Its last live records go into a pack that does fit, a hole is punched where they were, and so on. Each step frees at least about what it wrote.
+The file keeps its length and its index, and start-up already lets a later pack take the place of earlier copies. A hole is punched only when the whole log is durable, so no power cut brings back a need for what it took.
+
+**The tests.** `a_small_disk_that_is_full_of_large_segments_frees_what_is_released`, which failed before. `shortening_large_files_loses_nothing_whenever_the_power_is_cut` cuts the power at every change to the disk, with segments and with packs. Mutant 1302.
+Three real nodes of 0.3.0 filled disks of 1 GiB, and were upgraded. A trim of half of the data then freed over 570 MiB on each in 40 s, and the other half read back the same, also after a kill.
+
+**The cost.** No format changes. Until such a file is gone, `max_bytes` counts its whole length. If its index is then damaged, the scan may miss a lane's last few records in it, whose proof of commit was in the hole. They are fetched from peers.
+
+**What is left.** The filesystem must be able to punch holes, as ext4, XFS, Btrfs and tmpfs can. On another, the node logs that it needs more space. It also needs more if it has less free than twice one record, or one extent of a pack (8 MiB at most).

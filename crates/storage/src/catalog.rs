@@ -112,6 +112,8 @@ pub struct Segment {
     pub cut_ms: Option<u64>,
     /// The packed size of a sample without what cutoffs have passed, and with it. None if they had passed nothing.
     pub surviving: Option<(u64, u64)>,
+    /// With this much room, and its live records as they are, none of them could be moved out of it.
+    pub too_little_room_bytes: Option<u64>,
 }
 
 impl Segment {
@@ -339,7 +341,8 @@ impl Catalog {
             (segment.id.number, bytes.sum())
         };
         for (number, bytes) in uncounted.map(count).collect::<Vec<_>>() {
-            self.segment(number).live_bytes = Some(bytes);
+            let segment = self.segment(number);
+            (segment.live_bytes, segment.too_little_room_bytes) = (Some(bytes), None);
         }
     }
 

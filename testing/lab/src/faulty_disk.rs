@@ -149,6 +149,10 @@ impl Disk for FaultyDisk {
         self.disk.prefetch(name, offset, length);
     }
 
+    fn punch_hole(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<()> {
+        self.disk.punch_hole(name, range)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
     }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -184,6 +185,13 @@ impl Disk for FileDisk {
         }
     }
 
+    fn punch_hole(&self, name: &str, range: Range<u64>) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(self.path.join(name))?;
+        platform::punch_hole(&file, range.start, range.end - range.start)?;
+        // Some filesystems count the blocks as free only then.
+        file.sync_all()
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
         // The last handle to close pays for freeing the blocks. This one makes that our thread.
@@ -291,6 +299,10 @@ mod platform {
     pub fn allocate(file: &File, length: u64) -> std::io::Result<()> {
         Ok(fallocate(file, FallocateFlags::empty(), 0, length)?)
     }
+
+    pub fn punch_hole(file: &File, offset: u64, length: u64) -> std::io::Result<()> {
+        Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length)?)
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -302,6 +314,10 @@ mod platform {
     pub fn forbid_readahead(_: &File) {}
 
     pub fn prefetch(_: &File, _: u64, _: u64) {}
+
+    pub fn punch_hole(_: &File, _: u64, _: u64) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
 
     pub fn allocate(_: &File, _: u64) -> std::io::Result<()> {
         Err(std::io::ErrorKind::Unsupported.into())

@@ -1,12 +1,14 @@
 //! A disk in memory that loses power, flips bits, fails syncs and fills up, all from seeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use fastrand::Rng;
 
 use super::{Capacity, Disk};
+use crate::format::BLOCK_BYTES;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -32,6 +34,8 @@ struct Image {
 struct File {
     data: Arc<Vec<u8>>,
     allocated_bytes: u64,
+    /// The blocks that have been punched out.
+    holes: BTreeSet<u64>,
     synced_length: usize,
     /// The synced bytes that later writes replaced, and where.
     overwritten: Vec<(usize, Vec<u8>)>,
@@ -138,7 +142,7 @@ impl MemoryDisk {
 
 impl Image {
     fn used_bytes(&self) -> u64 {
-        self.files.values().map(File::length).sum()
+        self.files.values().map(|file| file.length() - file.holes.len() as u64 * BLOCK_BYTES).sum()
     }
 
     fn capacity(&self) -> Capacity {
@@ -273,6 +277,17 @@ impl Disk for MemoryDisk {
         buffer[..written].copy_from_slice(&rest[..written]);
         buffer[written..length].fill(0);
         Ok(length)
+    }
+
+    /// No power cut undoes it, which is the worst case.
+    fn punch_hole(&self, name: &str, range: Range<u64>) -> io::Result<()> {
+        let mut image = self.for_changing()?;
+        let file = image.file(name)?;
+        for block in range.start / BLOCK_BYTES..range.end.min(file.synced_length as u64) / BLOCK_BYTES {
+            Arc::make_mut(&mut file.data)[(block * BLOCK_BYTES) as usize..][..BLOCK_BYTES as usize].fill(0);
+            file.holes.insert(block);
+        }
+        Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

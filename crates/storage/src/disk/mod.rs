@@ -4,6 +4,7 @@ mod file;
 mod memory;
 
 use std::io;
+use std::ops::Range;
 
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
@@ -50,6 +51,11 @@ pub trait Disk: Send + Sync {
 
     /// A hint that these bytes will soon be read.
     fn prefetch(&self, _name: &str, _offset: u64, _length: u64) {}
+
+    /// Frees these whole blocks, which then read as zeros. The file keeps its length.
+    fn punch_hole(&self, _name: &str, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Removes the file, if there is one.
     fn remove(&self, name: &str) -> io::Result<()>;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use sennit_wire::{Index, Origin, Record, Stream, Wire};
 
 use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
+use super::shorten::{Shortened, Shortening};
 use super::trim_scan::TrimScan;
 use crate::catalog::Segment;
 use crate::disk::is_full;
@@ -42,6 +43,7 @@ pub enum BackgroundJob {
     /// Learns how well a segment would compress.
     Sample(u64, Vec<Span>, CompactionLimits, DropRules),
     Compact(Box<Compaction>),
+    Shorten(Shortening),
     Scrub(Span),
     /// Reads the front of a piece that was taken for damaged.
     Reread(Stream, Piece, Span),
@@ -71,6 +73,7 @@ pub enum BackgroundOutcome {
     Deleted(WholeTrims),
     Sampled(u64, Result<CompressionSample, ReadFault>),
     Compacted(CompactionStep),
+    Shortened(u64, Result<Shortened, ReadFault>),
     /// The records that were intact, up to the first that was not.
     ReadBack(Vec<RangeInclusive<Index>>, Option<ReadFault>),
     Reread(Stream, Piece, Option<ReadFault>),
@@ -143,6 +146,9 @@ impl BackgroundJob {
             Self::Compact(compaction) => BackgroundOutcome::Compacted(
                 compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
             ),
+            Self::Shorten(shortening) => {
+                BackgroundOutcome::Shortened(shortening.id.number, shortening.run(disk))
+            }
             Self::Scrub(span) => {
                 let (through, bytes, fault) = scrub(&span, disk, scratch);
                 BackgroundOutcome::Scrubbed { through, bytes, fault }

@@ -4,6 +4,7 @@ pub mod background;
 pub mod compact;
 pub mod read;
 mod read_packed;
+pub mod shorten;
 pub mod trim_scan;
 pub mod write;
 

@@ -141,9 +141,15 @@ impl Store {
             }
             BackgroundOutcome::Sampled(number, Ok(sample)) => self.handle_sampled(number, sample),
             BackgroundOutcome::Compacted(step) => self.handle_compaction_step(step),
+            BackgroundOutcome::Shortened(number, Ok(shortened)) => self.handle_shortened(number, shortened),
             // It is tried again at the next maintenance, without whatever was damaged.
             BackgroundOutcome::Sampled(number, Err(fault)) => {
                 self.catalog.segment(number).cut_ms.get_or_insert(self.wall_ms);
+                self.background.due = false;
+                self.handle_fault(fault);
+            }
+            BackgroundOutcome::Shortened(number, Err(fault)) => {
+                self.catalog.segment(number).too_little_room_bytes = None;
                 self.background.due = false;
                 self.handle_fault(fault);
             }

@@ -6,15 +6,23 @@
 //!
 //! Writing everything twice would cost a busy node much of its speed, so a segment is compacted only where
 //! that [pays](Store::pays). See journal/103.
+//!
+//! A disk may have no room for the pack of a file that is far larger than a segment should be, as those of release 0.3 are
+//! on a small disk. Such a file is *shortened*: its last live records go into a pack, a hole is punched where they were,
+//! and so on. Its length and its index do not change. See journal/bug-366.
+
+use std::ops::Range;
 
 use super::cutoffs::Expiry;
 use super::{Space, Store};
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
+use crate::format::names::SegmentId;
 use crate::job::background::BackgroundJob;
 use crate::job::compact::{
     Compaction, CompactionLimits, CompactionProgress, CompactionStep, CompactionWriter, CompressionSample,
 };
+use crate::job::shorten::{Shortened, Shortening};
 use crate::span::{ReadFault, Span};
 
 /// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
@@ -36,6 +44,7 @@ pub struct Compactor {
     /// What it has written so far.
     pub file_bytes: u64,
     is_paused: bool,
+    cannot_punch_holes: bool,
     /// Whether there was work when it was last asked for while paused.
     is_held_up: bool,
     /// All that has been read and written since the store was opened.
@@ -64,11 +73,14 @@ impl Store {
         let candidates = self.candidates();
         let sources = self.choose_sources(&candidates);
         let unsampled = candidates.iter().find(|it| self.needs_sample(it)).map(|segment| segment.id.number);
+        let oversized = self.choose_oversized(&candidates);
         if is_paused {
-            self.compactor.is_held_up = !sources.is_empty() || unsampled.is_some();
+            self.compactor.is_held_up = !sources.is_empty() || unsampled.or(oversized).is_some();
             None
         } else if !sources.is_empty() {
             Some(BackgroundJob::Compact(self.begin_compaction(sources)))
+        } else if let Some(number) = oversized.filter(|_| unsampled.is_none()) {
+            Some(BackgroundJob::Shorten(self.begin_shortening(number)))
         } else {
             unsampled.map(|number| {
                 self.catalog.segment(number).cut_ms = None;
@@ -140,15 +152,61 @@ impl Store {
         }
     }
 
+    /// The pack takes its space before it frees any, and its size is only an estimate.
+    fn pack_room_bytes(&self) -> u64 {
+        self.space_tracker.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2
+    }
+
+    /// The emptiest of the files that pay, and that are too large to compact at once.
+    fn choose_oversized(&self, candidates: &[&Segment]) -> Option<u64> {
+        let room_bytes = self.pack_room_bytes();
+        // A hole must take no record whose trim, release or newer copy a power cut could still undo. And the file needs
+        // an index, since a scan would miss the proofs of commits that were in the hole.
+        let is_ready = self.writer.durable == self.writer.written && !self.compactor.cannot_punch_holes;
+        let oversized = candidates.iter().filter(|it| {
+            is_ready
+                && it.log_bytes > 2 * self.options.full_segment_bytes()
+                && it.packed_bytes() >= room_bytes
+                && it.index_bytes.is_some()
+                && it.too_little_room_bytes.is_none_or(|bytes| room_bytes > bytes)
+                && self.pays(it)
+        });
+        oversized.min_by_key(|it| it.packed_bytes() * 16 / it.disk_bytes()).map(|it| it.id.number)
+    }
+
+    fn begin_shortening(&mut self, number: u64) -> Shortening {
+        let (spans, room_bytes) = (self.spans_in(number).collect(), self.pack_room_bytes());
+        let segment = self.catalog.segment(number);
+        // Moving any of its records forgets this.
+        segment.too_little_room_bytes = Some(room_bytes);
+        let extent_ends = Shortening::extent_ends(&segment.extents);
+        Shortening { id: segment.id, log_bytes: segment.log_bytes, extent_ends, spans, room_bytes }
+    }
+
+    pub(super) fn handle_shortened(&mut self, number: u64, shortened: Shortened) {
+        let Shortened::Next(firsts) = shortened else {
+            tracing::warn!(
+                "a large file cannot be compacted, since the filesystem cannot punch holes; give the disk more space"
+            );
+            return self.compactor.cannot_punch_holes = true;
+        };
+        let last_part = |span: Span| {
+            let first = span.first.max(*firsts.get(&span.id.number)?);
+            (first <= span.last).then_some(Span { first, ..span })
+        };
+        let spans: Vec<_> = self.spans_in(number).filter_map(last_part).collect();
+        if !spans.is_empty() {
+            self.compactor.waiting = Some(self.compaction_of(vec![number], spans, Vec::new()));
+        }
+    }
+
     /// The emptiest of the segments that pay, as many as make up one, and then some small packs.
     fn choose_sources(&self, candidates: &[&Segment]) -> Vec<u64> {
         let (segment_bytes, live) =
             (self.options.full_segment_bytes(), |it: &Segment| it.live_bytes.unwrap_or(0));
         let mut paying: Vec<_> = candidates.iter().copied().filter(|it| self.pays(it)).collect();
         paying.sort_by_key(|segment| segment.packed_bytes() * 16 / segment.disk_bytes().max(1));
-        // The pack takes its space before it frees any, and its size is only an estimate.
-        let mut room_bytes =
-            self.space_tracker.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2;
+        let mut room_bytes = self.pack_room_bytes();
         let mut sources: Vec<&Segment> = Vec::new();
         let mut take = |sources: &[&Segment], segment: &Segment| {
             let apart_ms =
@@ -209,8 +267,17 @@ impl Store {
                 unread.push((segment.id, 0..segment.log_bytes));
             }
         }
-        spans.sort_by_key(|span| (span.extent.stream, span.first));
         sources.iter().for_each(|number| self.catalog.segment(*number).cut_ms = None);
+        self.compaction_of(sources, spans, unread)
+    }
+
+    fn compaction_of(
+        &mut self,
+        sources: Vec<u64>,
+        mut spans: Vec<Span>,
+        unread: Vec<(SegmentId, Range<u64>)>,
+    ) -> Box<Compaction> {
+        spans.sort_by_key(|span| (span.extent.stream, span.first));
         let rolled_ms = sources.iter().map(|number| self.catalog.segments[number].rolled_ms()).min();
         (self.compactor.sources, self.compactor.rebuilds) = (sources, self.reads.rebuilds);
         let id = self.checkpoints.next_id(true);

@@ -78,3 +78,17 @@ fn a_failed_read_is_counted_and_reported() {
     let report = rig.store.report();
     assert_eq!((report.read_errors, report.is_failing_reads), (1, true));
 }
+
+#[test]
+fn a_hole_reads_as_zeros_and_leaves_the_rest_of_its_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    disk.create("file").and_then(|()| disk.write_at("file", 0, &[7; 3 << 12])).unwrap();
+    match disk.punch_hole("file", 3 << 12..4 << 12).and_then(|()| disk.punch_hole("file", 1 << 12..2 << 12)) {
+        Err(error) if error.kind() == std::io::ErrorKind::Unsupported => return,
+        punched => punched.unwrap(),
+    }
+    let mut bytes = vec![1; 4 << 12];
+    assert_eq!(disk.read_at("file", 0, &mut bytes).unwrap(), 3 << 12);
+    assert!(bytes[..3 << 12] == [[7; 1 << 12], [0; 1 << 12], [7; 1 << 12]].concat());
+}

@@ -142,8 +142,7 @@ fn a_small_disk_that_has_filled_frees_what_is_released() {
 
 /// The segments of 0.3.0 are a quarter of a disk of 1 GiB. So are these, since the disk is made small only afterwards.
 #[test]
-#[ignore = "open bug: BUG-366"]
-fn open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released() {
+fn a_small_disk_that_is_full_of_large_segments_frees_what_is_released() {
     let mut rig = Rig::new(Options { segment_bytes: 4 << 20, ..Options::default() });
     let mut random = fastrand::Rng::with_seed(1);
     while rig.disk.used_bytes() < 31 << 19 {
@@ -154,4 +153,82 @@ fn open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released()
     rig.store.release(REMOTE, 1..=rig.tip(REMOTE));
     (0..90).for_each(|_| rig.pass(1000));
     assert_eq!(rig.store.space(), Space::Plenty);
+}
+
+/// The same, with large segments or large packs, once the store has been opened on the small disk.
+fn full_of_large_files(in_packs: bool) -> Rig {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, cache_bytes: 0, ..Options::default() });
+    let mut random = fastrand::Rng::with_seed(1);
+    // Extents then end every other record, so a pack has many.
+    rig.store.set_settings(&RegionSettings {
+        revision: 1,
+        retain_bytes: Some(9 << 20),
+        ..RegionSettings::default()
+    });
+    let padding = Stream { lane: Lane(2), ..REMOTE };
+    for _ in 0..64 {
+        add_to_two_streams(&mut rig, &mut random);
+        let index = rig.tip(padding) + 1;
+        rig.fill(padding, index..=index + if in_packs { 3 } else { 0 });
+    }
+    (0..if in_packs { 60 } else { 0 }).for_each(|_| rig.pass(1000));
+    assert_eq!(rig.files(".pack").is_empty(), !in_packs);
+    rig.disk.set_capacity(rig.disk.used_bytes() + (160 << 10));
+    rig.restart()
+}
+
+/// Compaction makes bundles of the records.
+fn entries_of(rig: &mut Rig, stream: Stream) -> Vec<(Stamp, Vec<u8>)> {
+    let records = rig.read(stream, 1);
+    let entries = records.iter().flat_map(Record::chunks).flat_map(|chunk| chunk.entries());
+    entries.map(|entry| entry.unwrap()).map(|entry| (entry.stamp, entry.data.to_vec())).collect()
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn shortening_large_files_loses_nothing_whenever_the_power_is_cut() {
+    let other = Stream { lane: Lane(1), ..REMOTE };
+    for (in_packs, released, kept) in [(false, REMOTE, other), (true, REMOTE, other), (true, other, REMOTE)] {
+        let mut full = full_of_large_files(in_packs);
+        let (entries, used_bytes) = (entries_of(&mut full, kept), full.disk.used_bytes());
+        for operations in 0.. {
+            let mut rig = Rig::open(full.disk.clone(), full.options.clone(), full.wall_ms);
+            rig.store.release(released, 1..=64);
+            rig.disk.fail_after(operations);
+            for _ in 0..60 {
+                rig.wall_ms += 1000;
+                rig.store.maintain(rig.wall_ms, &rig.shipped);
+                while !rig.disk.is_dead() {
+                    if rig.store.wants_checkpoint() {
+                        rig.roll();
+                    }
+                    let Some(job) = rig.store.poll_job() else { break };
+                    _ = rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default()));
+                }
+                if rig.disk.is_dead() {
+                    break;
+                }
+            }
+            let has_finished = !rig.disk.is_dead();
+            rig.disk.power_loss(operations);
+            let mut rig = rig.restart();
+            assert!(
+                entries_of(&mut rig, kept) == entries,
+                "after {operations} operations, in packs: {in_packs}"
+            );
+            // What it claims to have of the rest, it has.
+            if let [(first, last)] = rig.held(released)[..] {
+                assert_eq!(rig.read(released, first).last().map(Record::index), Some(last));
+            }
+            rig.store.release(released, 1..=64);
+            (0..60).for_each(|_| rig.pass(1000));
+            let freed_bytes = used_bytes.saturating_sub(rig.disk.used_bytes());
+            assert!(freed_bytes > 700 << 10, "{freed_bytes} after {operations}, in packs: {in_packs}");
+            assert!(entries_of(&mut rig, kept) == entries && rig.gaps(kept).is_empty());
+            if has_finished {
+                assert!(entries.len() == 64 && operations > 30, "{operations}");
+                break;
+            }
+        }
+    }
 }

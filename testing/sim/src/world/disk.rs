@@ -134,6 +134,10 @@ impl Disk for Watched<'_> {
         Ok(length)
     }
 
+    fn punch_hole(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<()> {
+        self.disk.punch_hole(name, range)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
     }
