@@ -1,11 +1,16 @@
-# A mended node is set aside again, and a slow one then keeps its lanes
+# BUG-611: a mended node was set aside again, and a slow one then kept its lanes
 
-2027-01-02. Severity: low. Status: **open**.
+2027-01-02. Severity: low. Status: fixed.
 
-**How it shows.** In [an audit](../testing/audit/README.md#results) of a region of four, one node's disk was slow for 5 s, and was then mended. The controller took the node back and gave it lanes.
-0.16 s later it set the node aside again as slow, though no disk was. Another node's syncs were then slowed by 200 ms, and that node kept its lanes for 3.8 s, not 1, until the first was taken back.
+**How it showed.** In [an audit](../testing/audit/README.md#results) of a region of four, one node's disk was slow for 5 s, and was then mended. The controller took the node back and gave it lanes.
+0.16 s later it set the node aside again as slow, though no disk was. Another node's syncs were then slowed by 200 ms, and that node kept its lanes for 3.8 s, not 1, since a region sets aside at most a quarter of its nodes.
 That was one of eight such faults. Nothing was lost or refused.
 
-**The cause.** A region sets aside at most a quarter of its nodes, which explains the wait. Why the mended node was taken for slow is not known. It had just joined many lanes at once.
+**The cause.** A node is meant to be slow only if its commits keep being late for half a second. But three samples were enough for a verdict, and they can span 0.1 s. A node that has had no lanes has no others, so one hiccup
+as it joined them decided it. In the simulator, syncs of 33 ms for 0.12 s at that moment set it aside again. That fits the audit's 0.16 s, but its record does not say what the hiccup was.
 
-**The test.** There is none. It was seen once, on real processes.
+**The fix.** After a lull, the late samples must span half of the window.
+
+**The test.** `a_mended_node_is_not_set_aside_again_for_one_hiccup_as_it_gets_its_lanes_back`. Mutant 811. The audit's scenario was not run again.
+
+**The cost.** A slow node that has been idle is found about 0.1 s later.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_sim::{Envelope, Limits, Shape, World};
+use sennit_sim::{Envelope, Limits, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -133,5 +133,32 @@ fn a_sudden_burst_on_one_shard_sets_no_node_aside() {
         world.run_for(Duration::from_millis(10));
         assert_eq!(world.replicas(EAST, Lane(0)), before);
     }
+    world.finish();
+}
+
+/// BUG-611. It had no recent commits, so the few that one hiccup delayed were all that it was judged by.
+#[test]
+fn a_mended_node_is_not_set_aside_again_for_one_hiccup_as_it_gets_its_lanes_back() {
+    Transcript::begin(false);
+    let mut world = World::healthy(Shape::of(&[4], 8, 8));
+    let (session, node) = (world.new_session(EAST), NodeId(3));
+    let append_for = |world: &mut World, sync_delay_ms: u64, turns: u32| {
+        world.delay_syncs(node, Duration::from_millis(sync_delay_ms));
+        for _ in 0..turns {
+            (0..8).for_each(|shard| _ = world.append(session, &[shard]));
+            world.run_for(Duration::from_millis(20));
+        }
+    };
+    let has_lanes = |world: &World| (0..8).any(|lane| world.replicas(EAST, Lane(lane)).contains(&node));
+    append_for(&mut world, 0, 50);
+    append_for(&mut world, 200, 100);
+    assert!(!has_lanes(&world));
+    assert!((0..500).any(|_| {
+        append_for(&mut world, 0, 1);
+        has_lanes(&world)
+    }));
+    append_for(&mut world, 33, 6);
+    append_for(&mut world, 0, 50);
+    assert_eq!(Transcript::times_reached("a slow node was set aside"), 1);
     world.finish();
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit_wire::{NodeId, Time};
 
 use crate::messages::MemberDelay;
-use crate::timeouts::{DELAY_FLOOR_TIMEOUT, DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD};
+use crate::timeouts::{DELAY_FLOOR_TIMEOUT, DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, SLOW_NODE_SLACK};
 
 const FLOOR_MOMENTS: usize = 3;
 
@@ -31,7 +31,12 @@ impl CommitDelays {
             self.0.iter().filter(|(_, it)| it.len() >= FLOOR_MOMENTS && now - it[0].0 < DELAY_FLOOR_TIMEOUT);
         let floor_us = |moments: &VecDeque<(Time, Duration)>| {
             let mut delays: Vec<_> = moments.iter().map(|(_, took)| took.as_micros() as u64).collect();
-            *delays.select_nth_unstable(moments.len() / 3).1
+            let floor_us = *delays.select_nth_unstable(moments.len() / 3).1;
+            if has_lasted(moments, floor_us) {
+                floor_us
+            } else {
+                floor_us.min(SLOW_NODE_SLACK.as_micros() as u64)
+            }
         };
         let describe = |(member, moments): (&NodeId, &VecDeque<(Time, Duration)>)| {
             let latest_us = moments.back().map_or(0, |(_, took)| took.as_micros() as u64);
@@ -44,4 +49,15 @@ impl CommitDelays {
     pub fn forget(&mut self, is_stale: impl Fn(NodeId) -> bool) {
         self.0.retain(|node, _| !is_stale(*node));
     }
+}
+
+/// Whether a floor rests on more than a moment. After a lull, as when a node has just been given lanes, one hiccup can
+/// be in most of the samples. Such a floor is reported as too low to be late.
+fn has_lasted(moments: &VecDeque<(Time, Duration)>, floor_us: u64) -> bool {
+    let span = |min_us: u64| {
+        let mut long = moments.iter().filter(|(_, took)| took.as_micros() as u64 >= min_us);
+        long.next().zip(long.next_back()).map_or(Duration::ZERO, |(first, last)| last.0 - first.0)
+    };
+    let follows_lull = span(0) > DELAY_FLOOR_WINDOW;
+    span(if follows_lull { floor_us / 2 } else { 0 }) >= DELAY_FLOOR_WINDOW / 2
 }
