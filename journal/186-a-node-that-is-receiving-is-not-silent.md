@@ -56,5 +56,5 @@ The last row is an older fault: a head that is far busier than the other nodes i
 
 ## What is left
 
-Both are in [open.md](open.md). A head whose link was always slow, and the only slow one, is not found by a large entry alone. And on slower links an entry can still cost
-a lane: in 7 of 100 seeds at 2 MB/s, and in up to half at 1 MB/s.
+A head whose link was always slow, and the only slow one, is not found by a large entry alone. On slower links an entry could still cost
+a lane: in 7 of 100 seeds at 2 MB/s, and in up to half at 1 MB/s. That, and the last row, were fixed as [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md).

@@ -53,15 +53,41 @@ fn a_large_entry_on_slow_links_costs_no_node_a_lane() {
     for (lanes, mb) in [(1, 20), (1, 5), (1, 3), (1, 2), (4, 5), (4, 3)] {
         assert_keeps_its_members(lanes, mb * MB, 4);
     }
-    // Other seeds meet the open bug below.
-    assert_keeps_its_members(1, MB, 1);
+    assert_keeps_its_members(1, MB, 24);
+}
+
+/// BUG-370. A head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too.
+#[test]
+fn a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
+    assert_keeps_its_members(4, 2 * MB, 4);
+    assert_keeps_its_members(1, MB, 4);
 }
 
 #[test]
-#[ignore = "open bug, BUG-370: a head whose link is full is late for other lanes, and at 1 MB/s its heartbeats are too"]
-fn open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second() {
-    assert_keeps_its_members(4, 2 * MB, 4);
-    assert_keeps_its_members(1, MB, 4);
+#[ignore = "long; .ci/run runs it"]
+fn nor_does_it_with_many_lanes_or_on_a_link_that_has_widened() {
+    for (lanes, mb) in [(4, 1), (16, 1), (4, 2), (16, 2)] {
+        assert_keeps_its_members(lanes, mb * MB, 16);
+    }
+    (1..=16).for_each(|seed| assert_keeps_its_members_among_small_appends(1, MB, seed));
+}
+
+#[test]
+fn a_head_that_falls_silent_as_it_sends_a_large_entry_is_replaced_within_a_second() {
+    for sent_bytes in [20_000, 500_000] {
+        let mut world = World::healthy(shape(5, 5, 2 * MB));
+        // The first lane's head also leads the controller.
+        let (session, head) = (world.new_session(EAST), world.replicas(EAST, Lane(4))[0]);
+        let (sent, append) = (world.sent_bytes(head), world.append_sized(session, &[4], MIB));
+        world.run_until("the head to have it", |it| {
+            it.server(head).unwrap().store().tail(Lane(4)).count() > 0
+                && it.sent_bytes(head) > sent + sent_bytes
+        });
+        world.pause(head, 5 * SECOND);
+        assert!(world.run_at_most(SECOND, |it| !it.replicas(EAST, Lane(4)).contains(&head)));
+        world.await_append(append).unwrap();
+        world.finish();
+    }
 }
 
 #[test]
@@ -197,9 +223,9 @@ fn nor_do_those_of_a_slow_client_hide_a_head_whose_link_is_slow() {
     [MB / 10, MB / 4].into_iter().for_each(assert_a_slow_head_is_found_beside_a_client_that_sends);
 }
 
+/// BUG-370. That head is by far the busiest node, and its lateness was put down to load.
 #[test]
-#[ignore = "open bug, BUG-370: that head is by far the busiest node, so its lateness is put down to load"]
-fn open_bug_nor_do_those_of_a_faster_client() {
+fn nor_do_those_of_a_faster_client() {
     assert_a_slow_head_is_found_beside_a_client_that_sends(MB);
 }
 

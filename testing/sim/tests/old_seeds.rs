@@ -113,10 +113,9 @@ fn a_holder_that_was_forwarded_a_pull_sends_the_backlog_once() {
     world.finish();
 }
 
-/// Seed 50701420.
+/// Seed 50701420, and BUG-370. The balancer gave lanes back to a node that the merge of their history filled.
 #[test]
-#[ignore = "open bug, BUG-370: the balancer gives a lane back to a node that the merge of its history will fill"]
-fn open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes() {
+fn an_idle_region_with_nearly_full_disks_stops_moving_lanes() {
     Transcript::begin(false);
     let mut shape = Shape::of(&[4], 4, 4);
     (shape.tuning.max_ranges, shape.storage.segment_bytes) = (0, 64 << 10);

@@ -12,7 +12,7 @@ use super::balance::Balance;
 use super::divergence::Divergence;
 use super::failure_detector::FailureDetector;
 use super::reach::CutOffLanes;
-use super::slow::{SlowNode, is_overloaded_without, is_usual, slow_nodes};
+use super::slow::{OnTimeWork, SlowNode, is_overloaded_without, is_usual, slow_nodes};
 use super::view::{ClusterView, min_members};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::messages::Heartbeat;
@@ -42,6 +42,7 @@ pub(super) struct Planner {
     probations: BTreeMap<NodeId, (Time, u32)>,
     /// When each node last said that its disk was full.
     full_at: BTreeMap<NodeId, Time>,
+    on_time_work: OnTimeWork,
     cut_off_lanes: CutOffLanes,
     balance: Balance,
 }
@@ -58,6 +59,7 @@ impl Planner {
         Self {
             began: now,
             full_at: BTreeMap::new(),
+            on_time_work: OnTimeWork::default(),
             cut_off_lanes: CutOffLanes::default(),
             commands,
             changed,
@@ -291,7 +293,7 @@ impl Planner {
                 map.set_aside.remove(&node);
             }
         }
-        for SlowNode { node, is_sick } in slow_nodes(view, &map.set_aside) {
+        for SlowNode { node, is_sick } in slow_nodes(view, &map.set_aside, &mut self.on_time_work) {
             let needs_rest = is_sick || !self.balance.loads.raise_handicap(now, map, node);
             if needs_rest && map.set_aside.len() < max_set_aside(map) {
                 reached!("a slow node was set aside");
@@ -414,6 +416,7 @@ impl Planner {
         let status = view.heartbeat(head).filter(is_current).and(view.detector.status(head, lane));
         let mut blamed = status.map_or_else(Vec::new, |status| status.laggards.clone());
         blamed.retain(|node| !view.is_writing_state(*node));
+        blamed.retain(|node| *node == head || !view.is_sending_large_record(*node));
         let is_stalled_everywhere =
             2 * view.alive.keys().filter(|node| view.is_disk_slow(**node)).count() > view.alive.len();
         // A member that has fallen silent is about to be dropped for that, and others may be behind

@@ -2,7 +2,7 @@
 //!
 //! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
 //! Unless:   it is much busier than the nodes that are on time, most nodes are late, or appends queue without it.
-//!           That is overload.
+//!           That is overload. But a node that has just done as much work on time is not overloaded.
 //! Then:     it is given less work. If it is very late, or its own disk is late, it is set aside and loses all of its
 //!           lanes, which costs no copying. As in LogDevice, at most a quarter are.
 //! Return:   when it has passed probes for a while. Users' appends are never the test.
@@ -20,8 +20,8 @@ use crate::context::NodeContext;
 use crate::messages::{ControlMessage, MemberDelay, Probe, ReplicaStatus};
 use crate::state::Placement;
 use crate::timeouts::{
-    DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, SLOW_NODE_PROBE_INTERVAL, SLOW_NODE_PROBE_TIMEOUT,
-    SLOW_NODE_SLACK,
+    DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, ON_TIME_WORK_WINDOW, SLOW_NODE_PROBE_INTERVAL,
+    SLOW_NODE_PROBE_TIMEOUT, SLOW_NODE_SLACK,
 };
 
 /// A node is late if it takes this many times as long as the quicker ones, and this much more.
@@ -57,6 +57,32 @@ impl RecentWork {
     }
 }
 
+/// The work that each node reported in the [`ON_TIME_WORK_WINDOW`] before it was last seen to be on time. None stands for
+/// a moment when its appends queued. It was then at its limit, where more clients make it late with no more work done.
+#[derive(Default)]
+pub(super) struct OnTimeWork(BTreeMap<NodeId, VecDeque<(Time, Option<u64>)>>);
+
+impl OnTimeWork {
+    fn record(&mut self, now: Time, node: NodeId, bytes_per_s: Option<u64>) {
+        let reports = self.0.entry(node).or_default();
+        while reports.pop_front_if(|(at, _)| now - *at > ON_TIME_WORK_WINDOW).is_some() {}
+        if reports.back().is_none_or(|(at, _)| now - *at >= DELAY_SAMPLE_PERIOD) {
+            reports.push_back((now, bytes_per_s));
+        }
+    }
+
+    /// The median work of a node that has only just become late. The newest reports do not count, since the floors
+    /// had yet to show what that work did.
+    fn before_it_was_late(&self, now: Time, node: NodeId) -> Option<u64> {
+        let reports = self.0.get(&node)?;
+        let (last, _) = *reports.back().filter(|(at, _)| now - *at <= ON_TIME_WORK_WINDOW)?;
+        let proven = reports.iter().filter(|(at, _)| last - *at >= DELAY_FLOOR_WINDOW);
+        let mut work: Vec<_> = proven.filter_map(|(_, bytes_per_s)| *bytes_per_s).collect();
+        work.sort_unstable();
+        work.get(work.len() / 2).copied()
+    }
+}
+
 /// The floor of a head's delays for one member, which may be itself.
 struct Delay {
     head: NodeId,
@@ -78,12 +104,28 @@ pub(super) struct SlowNode {
 }
 
 /// The nodes whose lateness is not explained by their load. Those already `set_aside` are left out.
-pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Vec<SlowNode> {
+pub(super) fn slow_nodes(
+    view: &ClusterView,
+    set_aside: &BTreeSet<NodeId>,
+    on_time_work: &mut OnTimeWork,
+) -> Vec<SlowNode> {
     let counts = |node: &NodeId| view.alive.contains_key(node) && !set_aside.contains(node);
     let delays = reported_delays(view, set_aside);
     let Some(limit) = late_limit(&delays) else { return Vec::new() };
     let late = late_nodes(&delays, limit);
     let work = |node: &NodeId| view.heartbeat(*node).map_or(0, |it| it.work_bytes_per_s);
+    let is_crowded = |node: &NodeId| {
+        view.heartbeat(*node).is_some_and(|it| it.health.lanes.iter().any(|lane| lane.is_crowded))
+    };
+    for node in view.alive.keys().filter(|node| counts(node) && !late.contains(node)) {
+        on_time_work.record(view.ctx.now, *node, (!is_crowded(node)).then(|| work(node)));
+    }
+    let very_late = late_nodes(&delays, VERY_LATE_FACTOR * limit);
+    // However busy it is, load that has not risen does not explain a delay that has leapt.
+    let has_slowed_down = |node: &NodeId| {
+        very_late.contains(node)
+            && on_time_work.before_it_was_late(view.ctx.now, *node).is_some_and(|it| work(node) <= it)
+    };
     let mut on_time: Vec<_> =
         view.alive.keys().filter(|node| counts(node) && !late.contains(node)).map(work).collect();
     on_time.sort_unstable();
@@ -98,10 +140,11 @@ pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Ve
         late.len() < on_time.len()
             && !view.is_writing_state(*node)
             && !is_overloaded_without(view, *node)
-            && proven
-                .is_some_and(|it| work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64)
+            && (has_slowed_down(node)
+                || proven.is_some_and(|it| {
+                    work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64
+                }))
     };
-    let very_late = late_nodes(&delays, VERY_LATE_FACTOR * limit);
     let describe = |node| SlowNode { node, is_sick: has_late_disk(node) || very_late.contains(&node) };
     late.iter().copied().filter(is_slow).map(describe).collect()
 }

@@ -41,6 +41,11 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_writing_state)
     }
 
+    /// Whether its acks may be late only because they queue behind a large record of its own.
+    pub fn is_sending_large_record(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|it| it.health.is_sending_large_record) && !self.is_disk_slow(node)
+    }
+
     /// The member's status, if it is of the lane's present generation.
     pub fn status(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&ReplicaStatus> {
         self.detector.status(node, lane).filter(|status| status.tip.generation == placement.generation())

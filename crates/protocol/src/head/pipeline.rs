@@ -220,6 +220,9 @@ impl Pipeline {
             });
             self.bytes += bytes;
             self.last_record = ctx.now;
+            if Transfers::is_large(bytes) && bytes > self.quick_bytes && !self.followers.is_empty() {
+                ctx.transfers.record_large_record();
+            }
             self.replicate(ctx, Some(record));
         }
     }
@@ -300,7 +303,7 @@ impl Pipeline {
         // Nor does a small record's wait behind a large message at either end, which might be as long on any link.
         let is_own_delay = |it: &&InFlight| {
             (Transfers::is_large(it.bytes) && !ctx.transfers.has_moved_state(from, it.began))
-                || !(ack.is_link_busy || ctx.transfers.was_link_busy(it.began))
+                || !(ack.is_link_busy || ctx.transfers.was_link_busy(ctx.now, it.began))
         };
         let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
@@ -453,6 +456,18 @@ impl Pipeline {
         Transfers::is_large(record.bytes) && (is_long_acked || record.bytes <= self.quick_bytes)
     }
 
+    /// Whether a large record is on its way to the followers, and is not known to need less time than it has had.
+    pub fn is_sending_large_record(&self, ctx: &NodeContext) -> bool {
+        let is_receiving = |peer: &FollowerProgress, record: &InFlight| {
+            peer.ack.index < record.index
+                && ctx.now - ctx.transfers.silent_since(peer.node, record.began) < ctx.tuning.failure_timeout
+        };
+        let mut large = self.in_flight.iter().filter(|it| Transfers::is_large(it.bytes));
+        large.any(|record| {
+            !self.should_have_crossed(ctx, record) && self.followers.iter().any(|it| is_receiving(it, record))
+        })
+    }
+
     /// Whether a follower is waited for however long it has taken, because it is getting the lane's state. In another
     /// generation it would begin again from nothing. One whose link is very slow still gives way to a spare node.
     fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
@@ -472,7 +487,8 @@ impl Pipeline {
 
     fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
-        let is_silent = |node, since| ctx.now - ctx.transfers.silent_since(node, since) >= timeout;
+        let max_silence = ctx.transfers.max_silence(ctx.now, timeout);
+        let is_silent = |node, since| ctx.now - ctx.transfers.silent_since(node, since) >= max_silence;
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)

@@ -35,6 +35,8 @@ pub(crate) struct Repair {
     /// Something on this node waits for it, such as the admission of remote entries.
     pub is_requested: bool,
     copies: usize,
+    /// The room that it takes, if it is only for a merge.
+    merge_bytes: u64,
 }
 
 /// Consecutive records that the same nodes hold in the same way.
@@ -53,6 +55,13 @@ struct Range {
     unverified: usize,
     /// How many nodes that may have it have been down for less than `repair_after`.
     absent: usize,
+}
+
+impl Range {
+    /// The room to allow for a copy, with its padding, its index, and the start of its compaction.
+    fn disk_bytes(&self) -> u64 {
+        self.bytes + self.bytes / 2
+    }
 }
 
 struct StreamPlanner<'a> {
@@ -96,13 +105,25 @@ impl RepairPlan {
         }
         // The newest local records come first among equals, because no other region may have them yet.
         plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != ctx.origin, Reverse(it.last)));
+        // Merges that each fit could fill the disk together. The node would then lose its lanes, have its ranges merged
+        // away, and be given lanes again, for ever. Those that are left out are given up once the room has gone.
+        let mut room_bytes = ctx.store.spare_bytes();
+        plan.repairs
+            .retain(|it| room_bytes.checked_sub(it.merge_bytes).map(|left| room_bytes = left).is_some());
         plan
     }
 }
 
 impl Repair {
     pub fn requested(stream: Stream, indexes: &RangeInclusive<Index>) -> Self {
-        Self { stream, first: *indexes.start(), last: *indexes.end(), is_requested: true, copies: 0 }
+        Self {
+            stream,
+            first: *indexes.start(),
+            last: *indexes.end(),
+            is_requested: true,
+            copies: 0,
+            merge_bytes: 0,
+        }
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
@@ -137,7 +158,15 @@ impl StreamPlanner<'_> {
                 if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&me) {
                     let Range { first, last, .. } = *range;
                     let copies = range.holders.len();
-                    plan.repairs.push(Repair { stream, first, last, is_requested: false, copies });
+                    let merge_bytes = if self.is_merge(range) { range.disk_bytes() } else { 0 };
+                    plan.repairs.push(Repair {
+                        stream,
+                        first,
+                        last,
+                        is_requested: false,
+                        copies,
+                        merge_bytes,
+                    });
                 }
             }
             if self.is_surplus_here(range) {
@@ -189,6 +218,7 @@ impl StreamPlanner<'_> {
                         last,
                         is_requested: false,
                         copies: self.wanted,
+                        merge_bytes: 0,
                     });
                 }
             }
@@ -295,7 +325,7 @@ impl StreamPlanner<'_> {
         }
         let awaited = range.unverified + if range.holders.len() > 1 { range.absent } else { 0 };
         let missing = wanted.saturating_sub(range.keepers.len() + awaited);
-        let is_merge = range.holders.iter().filter(|node| ctx.map.is_serving(**node)).count() >= wanted;
+        let is_merge = self.is_merge(range);
 
         let mut candidates = Vec::new();
         for (node, holder) in RangeMap::live(ctx).filter(|_| missing > 0) {
@@ -306,7 +336,10 @@ impl StreamPlanner<'_> {
             // A merge must add no range. Nor should a small hole in a node's own range become one elsewhere.
             let fit = if is_merge { (before, after) } else { (before && after, false) };
             let is_new = !holds(range.first) && !range.keepers.contains(&node);
-            if is_able && is_new && (!is_merge || (has_room && (before || after))) {
+            if is_able
+                && is_new
+                && (!is_merge || (self.has_room_to_merge(node, holder, range) && (before || after)))
+            {
                 candidates.push((
                     !has_room,
                     Reverse((self.reach(node, range, ranges), fit, self.rank(node))),
@@ -337,6 +370,15 @@ impl StreamPlanner<'_> {
 
     fn has_room(&self, node: NodeId, holder: &NodeInventory, range: &Range) -> bool {
         holder.room_bytes > range.bytes && !self.ctx.map.set_aside.contains(&node)
+    }
+
+    fn has_room_to_merge(&self, node: NodeId, holder: &NodeInventory, range: &Range) -> bool {
+        self.has_room(node, holder, range) && holder.room_bytes > range.disk_bytes()
+    }
+
+    /// Whether the range has copies enough, so that it is copied only to keep the map small.
+    fn is_merge(&self, range: &Range) -> bool {
+        range.holders.iter().filter(|node| self.ctx.map.is_serving(**node)).count() >= self.wanted
     }
 
     fn may_copy(&self, node: NodeId, holder: &NodeInventory) -> bool {
@@ -424,10 +466,11 @@ impl StreamPlanner<'_> {
             let heir = *parts[..=between.len()].iter().try_fold(Vec::new(), take)?.first()?;
             let lacking = between.iter().rev().take_while(|part| !part.holders.contains(&heir));
             let (first, last) = (lacking.clone().map(|it| it.first).min()?, lacking.map(|it| it.last).max()?);
-            Some((
-                heir,
-                Repair { stream: self.stream, first, last, is_requested: false, copies: self.wanted },
-            ))
+            // As when its heir was chosen, each part need only fit by itself.
+            let merge_bytes =
+                between.iter().filter(|it| it.first >= first).map(|it| it.disk_bytes()).max()?;
+            let (stream, copies) = (self.stream, self.wanted);
+            Some((heir, Repair { stream, first, last, is_requested: false, copies, merge_bytes }))
         };
         from_an_end(&parts).or_else(|| from_an_end(&Vec::from_iter(parts.iter().copied().rev())))
     }
@@ -442,7 +485,7 @@ impl StreamPlanner<'_> {
             (earlier.contains(&node) || holds(part.first - 1) || holds(part.last + 1))
                 && !holds(part.first)
                 && self.clashes(node, &keepers) <= self.clashes(leaver, &keepers)
-                && self.has_room(node, holder, part)
+                && self.has_room_to_merge(node, holder, part)
                 && self.may_copy(node, holder)
         };
         let heirs: Vec<_> = RangeMap::live(self.ctx).filter(is_heir).map(|(node, _)| node).collect();

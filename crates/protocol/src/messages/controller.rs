@@ -76,6 +76,9 @@ pub(crate) struct NodeHealth {
     /// Its disk is busy with [large states](crate::context::StateWrites), or just was, and is fast enough.
     #[wire(since = 5)]
     pub is_writing_state: bool,
+    /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.
+    #[wire(since = 5)]
+    pub is_sending_large_record: bool,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -359,8 +359,7 @@ impl Server {
             self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
         }
         if self.controller.is_heartbeat_due(self.ctx.now) {
-            let health = self.health();
-            self.controller.send_heartbeat(&mut self.ctx, health);
+            self.send_heartbeat();
         }
         self.controller.advance(&mut self.ctx);
         self.follow_map();
@@ -381,6 +380,18 @@ impl Server {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
+        // A later heartbeat would have more of the record ahead of it.
+        if self.ctx.transfers.take_unannounced_record() {
+            self.send_heartbeat();
+        }
+    }
+
+    fn send_heartbeat(&mut self) {
+        let mut heads = self.replicas.iter().filter_map(Replica::as_head);
+        let is_sending = heads.any(|head| head.is_sending_large_record(&self.ctx));
+        self.ctx.transfers.update_sending(self.ctx.now, is_sending, self.ctx.tuning.failure_timeout);
+        let health = self.health();
+        self.controller.send_heartbeat(&mut self.ctx, health);
     }
 
     /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.

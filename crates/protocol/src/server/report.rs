@@ -32,6 +32,7 @@ impl Server {
             is_transferring: ctx.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
             delays_us: ctx.commit_delays.report(ctx.now),
             is_writing_state: ctx.state_writes.is_excused(ctx.now),
+            is_sending_large_record: ctx.transfers.is_sending_large_record,
             passing_ms: Vec::new(),
             reaches: ctx.remote_origins().filter(|it| ctx.regions.is_reachable(ctx.now, *it)).collect(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
