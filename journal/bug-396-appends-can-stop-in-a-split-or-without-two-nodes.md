@@ -1,11 +1,28 @@
 # BUG-396: appends can stop in a long split, or when two of four nodes crash
 
-2027-01-02. Severity: high. Status: **open**. No fix has been tried.
+2027-01-02. Severity: high. Status: **open: no fix is possible** for either. The documents now recommend five nodes.
 
-**How it showed.** With retention, a region that was cut off refused appends after 70 MB, on disks of 256 MiB. Two of four nodes that crashed at once stopped every lane. Six nodes survived that.
+**How it showed.** With retention, a region that was cut off refused appends after 70 MB, on disks of 256 MiB. Two of four nodes that crashed at once stopped every lane.
 
-**Cause.** A region keeps room for the others' backlogs, so that a heal needs no operator. A controller that has lost its majority needs every node to form again.
+## Two of four nodes
 
-**Test.** `testing/open_bugs/bug_396.py` and `open_bug_appends_go_on_whichever_two_of_four_nodes_crash`.
+A controller of three has lost its majority if both were members, and forming another needs every node.
 
-**What to try.** These may have no fix, since disks are finite and a controller needs a majority. That has yet to be shown.
+**Why no fix exists.** Suppose that A and B went on by themselves whenever C and D were silent, and C and D whenever A and B were. Cut the network between the pairs. Neither can tell that from two crashes, so both acknowledge appends to the
+same shard, and neither sees the other's. That breaks the order within a region, and every guard. So of a pair and its complement only one may go on, and no design survives more than three of the six pairs. Three seats give exactly that.
+A refused connection does not prove a crash, since a firewall can refuse one too. Only someone outside the four can know, which is what `sennit admin exclude` is for.
+
+**What to do.** Give a region five nodes. Its controller then has five members, and every lane keeps a replica. `appends_go_on_whichever_two_of_five_or_six_nodes_fail` crashes, and also freezes, each pair of five and of six nodes. Every lane
+takes an append within 3 s, and nothing is lost. Until the failed nodes' records are copied, some have only one copy.
+
+## A long split with retention
+
+**Why no fix exists.** A region must keep each entry until every other has it, and disks are finite. So without a bucket, some length of split stops appends in any design.
+Nor can a region use its whole disk. After the heal, every region stores every region's backlog, and keeps it for its retention. A region that is cut off cannot know how much the others have taken, and they run the same rule.
+So if each of *n* regions could take over 1/*n* of a disk, the backlogs would fit nowhere, and the regions could wait for each other for ever, as [they once did](23-room-for-the-others.md).
+
+Sennit stops at 1/(*n* + 1). The spare share holds the records that have no entries, and what is freed only by the segment. The proof does not show that all of it is needed: with three regions, a split could last at most a third longer.
+
+**What to do.** Size the disks for the longest split, or use a bucket, with which only what is not yet uploaded counts.
+
+**The tests.** `testing/open_bugs/bug_396.py` and `open_bug_appends_go_on_whichever_two_of_four_nodes_crash` still show both.

@@ -790,6 +790,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
 - **BUG-369, high** (stall). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
 - **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
+- **BUG-369, high** (open). [Many readers from bookmarks starve](bug-369-queued-readers-starve.md).
+- **BUG-370, high** (needless failover). [Large entries and nearly full disks moved lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
 - **BUG-371, medium**. [After a panic in one of a client's tasks, its calls waited out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
 - **BUG-384, high** (stall). [Small requests took unbounded time](bug-384-small-requests-take-unbounded-time.md).
 - **BUG-387, high**. [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
@@ -859,3 +861,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1082, low** (open). [An append or a trim for a topic that does not exist is told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
 - **BUG-1083, low** (open). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
+- **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).

@@ -17,20 +17,17 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md): after an accepted loss, a repair cannot join or cut the copies of regions that have trimmed shards, so it can get back less than they have.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md): if a bucket loses the only copy of records that some region has yet to get, that region gets nothing more from their origin, even once the loss is accepted.
-- [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash.
+- [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
-- BUG-366, in part: a disk under about 5 GiB that 0.3.0 has filled may stay full after a trim, until it is given more space (`open_bug_a_small_disk_that_is_full_of_large_segments_frees_what_is_released`).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
+- A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md)). It has no test.
+- A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). Neither has a test.
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs are very slow. It was 0.48 s with syncs of 40 ms ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md)).
-- [BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md), with the next two lines: the balancer moves lanes for ever if merging their history fills a node (`open_bug_an_idle_region_with_nearly_full_disks_stops_moving_lanes`).
-- On links of 2 MB/s or less, one entry of 1 MiB can cost a healthy node its lanes ([186](186-a-node-that-is-receiving-is-not-silent.md#what-is-left), `open_bug_a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second`).
-- A head whose link is 36 to 400 ms late keeps its lanes if it is far busier than the other nodes, even at 0.6 MB/s of appends (`open_bug_nor_do_those_of_a_faster_client`). Large requests that are refused may hide it too.
-- [BUG-611](bug-611-a-mended-node-is-set-aside-again.md): a mended node was set aside again, so a slow one kept its lanes for 3.8 s. It was seen once, and has no test.
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of.
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
@@ -91,11 +88,12 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Not checked
 
 - The last audit checked 79 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, 47 on older commits, and two not at all. Its upgrade from the real 0.3.0 and its rival counts of shards ran before the last fixes. The changes to its own harness have had no review.
-- In that audit, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None was traced, and none recurred in one more run each.
+- In that audit, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - Nobody but its author has attacked the fix of BUG-530. Nor has anybody attacked those of BUG-320, 660 and 671, or run groups and snapshots across an accepted loss. Those of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - The seeds that lose objects let a repairable loss stay accepted for 400 s, in some cases. That wait was added after seed 1403 failed, and a review narrowed it only in part.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
+- Some checks were loosened after a failure, and still are (BUG-307). Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
 - Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
 - The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.

@@ -344,3 +344,30 @@ fn nor_does_the_first_map_of_a_leader_that_has_never_heard_from_it() {
     assert_eq!(world.replay(EAST, &SHARDS), history);
     world.finish();
 }
+
+/// BUG-396. The documents recommend five nodes for this.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn appends_go_on_whichever_two_of_five_or_six_nodes_fail() {
+    for (nodes, is_silent) in [(5, false), (5, true), (6, false), (6, true)] {
+        for pair in (0..nodes).flat_map(|one| (0..one).map(move |other| [one, other].map(NodeId))) {
+            let mut world = World::healthy(Shape::of(&[nodes], 6, 6));
+            let (session, shards) = (world.new_session(EAST), [0, 1, 2, 3, 4, 5]);
+            let append_to_all = |world: &mut World| {
+                let appends = shards.map(|shard| world.append(session, &[shard]));
+                appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+            };
+            append_to_all(&mut world);
+            for node in pair {
+                if is_silent { world.pause(node, Duration::from_secs(30)) } else { world.crash(node) }
+            }
+            let began = world.now();
+            append_to_all(&mut world);
+            let took = world.now() - began;
+            assert!(took < Duration::from_secs(3), "{took:?} without {pair:?} of {nodes}");
+            assert_eq!(world.replay(EAST, &shards).len(), 12);
+            pair.into_iter().filter(|_| !is_silent).for_each(|node| world.start(node));
+            world.finish();
+        }
+    }
+}

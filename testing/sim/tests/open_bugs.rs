@@ -9,7 +9,8 @@ use sennit_wire::Origin;
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Every lane still has a replica, and two nodes are enough for a replica set.
+/// Every lane still has a replica, and two nodes are enough for a replica set. But no fix is possible, since they
+/// cannot tell this from a split.
 #[test]
 #[ignore = "open bug: BUG-396"]
 fn open_bug_appends_go_on_whichever_two_of_four_nodes_crash() {
