@@ -23,18 +23,20 @@ Three more routes were closed later.
   them, so each head logs them again until one has done so at version 5. This also lets the region with the larger count refuse a guard on part of a key's shards, which it could not at version 4.
 - **`tag_on`** is refused on such a topic unless its name is a key, and is on that key's shard here. Two tags of one name then always meet.
 - **An SDK of 0.3.0** is refused the topic. The node refuses every answer that lists it, whether to a lookup, a creation or a change of retention, and logs why. Until the upgrade is finalized, it does so only where that SDK would move keys.
+  One that looked the topic up before the counts met places keys rightly, but nothing in its append says which shards it read. So from version 5 the epoch lane tells the others which topics have rival counts, and they refuse all of its guards on those.
 
 Refusing keys until a topic is settled was rejected: it would stop every new topic in a split, though nearly all have one count.
 
-**Tests.** `testing/sim/tests/shard_counts.rs`, whose seeds give three regions random counts, `a_client_of_0_3_is_refused_a_topic_with_rival_counts`, and mutants 541, 760 to 763, 1200, 1202 and 1203. Every random seed also checks K1.
+**Tests.** `testing/sim/tests/shard_counts.rs`, whose seeds give three regions random counts, `a_client_of_0_3_is_refused_a_topic_with_rival_counts`, and mutants 541, 760 to 763, 1200, 1202, 1203 and 1208. Every random seed also checks K1.
 
 **Cost.** Only topics with rival counts pay, but for the lookups of an unsettled topic's members, which wait while the epoch lane fails over.
 
 - At most as many members have work as that divisor. A member may get `Replaced` once, as the shards are regrouped.
 - `shard_for` has only this region's entries of a key, for good. `shards_for` has all.
 - `try_submit` refuses an unsettled topic from another region's lookup, until its client has looked that up.
-- A definition and the catalogue each gain a field that 0.3.0 passes over. At version 5, so does a listing, and the catalogue gains a change.
+- A definition and the catalogue each gain a field that 0.3.0 passes over. At version 5, so does a listing, an append and a lane's state. There are two new changes, and a message to each lane every second while any topic has rival counts.
 - `tag_on` with a name that is no key is refused. An SDK of 0.3.0 can neither look such a topic up nor list topics or groups, and is told only that its request is malformed.
+  A member of its that joined with the smaller count never learns of the other shards, which wait for a newer member.
 
 **What is left.**
 
@@ -42,8 +44,10 @@ Refusing keys until a topic is settled was rejected: it would stop every new top
   No shard can have them all. Each region places a key in the split, knowing only its own count (promises 8 and 12), and an entry's shards never change. Nor can only that read be refused:
   it is the very request of a reader of one shard, or of a split bookmark, to whom promises 10 and 13 owe those entries.
 - Where only code of 0.3.0 decides, nothing has changed. An epoch lane whose replicas run it still moves keys, and until the upgrade is finalized a key can move when such a replica becomes the head. Guards meet all the same, at the key's first shard.
-- An SDK of 0.3.0 that looked the topic up before its region heard of the other count keeps that lookup. It places keys rightly, but its guards can rest on part of a key's shards, and its members can split a key's. Its requests do not say what it has read,
-  so a node could only refuse all of its appends. That was not built. No test shows it.
+- So it is with an SDK of 0.3.0 that looked the topic up before the counts met. Its members share the shards among themselves, which no node interprets, so they can split a key's. Its guards are refused only from when their lane has heard of the counts
+  at version 5. That is one message after the epoch lane, or a second if that is lost. Until then, nothing that the lane has tells them from guards on an ordinary topic.
+
+The real 0.3.0 was run against this by hand. Its keys stayed where it had moved them, a count raised before finalizing moved none, its command line was refused as described, and it could still open the data folders.
 
 **Review.** An independent review overdrew an account by reading only `shard_for` ([BUG-620](bug-620-a-guard-rested-on-part-of-a-keys-shards.md)), and made guards miss each other in three more ways
 ([BUG-621](bug-621-guards-on-a-chosen-shard-missed-each-other.md)). A restore gave tagged entries a second shard ([BUG-622](bug-622-a-restore-gave-tagged-entries-a-second-shard.md)). All three are fixed, the first two at version 4 too.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::{Conditions, Entry, NewEntry, Session, Shard, ShardSet, Start, Topic, Until};
-use sennit_sim::{Process, Shape, World};
-use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION};
+use sennit_sim::{Fate, Message, Process, Shape, World};
+use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Request};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -674,4 +674,42 @@ fn an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
         let pending = session.try_submit_if([&wide], NewEntry::new("-100").key(&key), &unchanged).unwrap();
         assert!(!is_appended(pending.await), "100 was spent twice");
     });
+}
+
+/// Whether a guarded append is made, if it reaches its lane as one from an SDK of 0.3 does.
+fn is_guard_of_0_3_accepted(world: &mut World, process: &Process, topic: Topic) -> bool {
+    world.filter(
+        |it| if matches!(it.request(), Some(Request::Append(_))) { Fate::Hold } else { Fate::Deliver },
+    );
+    let session = process.client().session();
+    let appended = world.spawn(process, async move {
+        let read = session.read([&topic], Start::End, Until::End).await.unwrap();
+        let unchanged = Conditions::new().tag("ann").unless_changed(&read.bookmark());
+        is_appended(session.append_if([&topic], NewEntry::new("-100").key("ann"), &unchanged).await)
+    });
+    world.outwait(|world| {
+        for mut envelope in world.take_held() {
+            if let Message::Request(_, Request::Append(append)) = &mut envelope.message {
+                append.checks_counts = false;
+            }
+            world.deliver(envelope);
+        }
+        (!appended.is_ready()).then(|| "the append has no answer".into())
+    });
+    world.clear_filter();
+    appended.take().unwrap()
+}
+
+/// It has looked the topic up in the split, and nothing says which shards it has read.
+#[test]
+fn a_lane_refuses_the_guards_of_an_sdk_of_0_3_once_it_hears_of_rival_counts() {
+    for (shape, counts) in
+        [(Shape::plain(2), [6, 6]), (Shape::plain(2), [4, 12]), (before_the_upgrade(), [4, 12])]
+    {
+        let (mut world, processes, [_, topic]) = split(shape, counts);
+        assert!(is_guard_of_0_3_accepted(&mut world, &processes[1], topic.clone()));
+        heal(&mut world);
+        finalize(&mut world, &processes);
+        assert_eq!(is_guard_of_0_3_accepted(&mut world, &processes[1], topic), counts[0] == counts[1]);
+    }
 }

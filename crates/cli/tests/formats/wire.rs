@@ -102,6 +102,7 @@ fn requests(samples: &mut Samples) {
         after: stamp(12),
         number: 13,
         controller_epoch: 14,
+        checks_counts: false,
         body,
     };
     samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));

@@ -28,6 +28,7 @@ fn append(sequence: Sequence, body: Body) -> Request {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
+        checks_counts: true,
         body,
     })
 }

@@ -11,7 +11,7 @@
 
 use std::ops::RangeBounds;
 
-use sennit_wire::{Lane, TopicId};
+use sennit_wire::{Lane, Tagging, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
@@ -32,6 +32,31 @@ impl Head {
                 self.builder.change(ctx, Change::ShardCount(topic, shards));
                 self.wait_queue.wake(BlockedOn::Lane);
             }
+        }
+    }
+
+    pub(super) fn handle_rival_topics(&mut self, ctx: &NodeContext, topics: Vec<TopicId>) {
+        for topic in topics {
+            if !self.builder.state.rival_topics.contains(&topic) {
+                self.builder.change(ctx, Change::RivalTopic(topic));
+            }
+        }
+    }
+
+    /// K2: a guard on such a topic may rest on only one of its key's shards, and only its client can tell.
+    pub(super) fn guards_a_rival_topic(&self, tagging: &Tagging) -> bool {
+        let mut topics = tagging.guards.iter().filter_map(|guard| guard.tag.shard.topic());
+        topics.any(|topic| self.builder.state.rival_topics.contains(&topic))
+    }
+}
+
+/// Only the epoch lane's `log` has any to send. No append waits for this, so it is repeated in case it is lost.
+pub(super) fn send_rival_topics(ctx: &mut NodeContext, log: &Log, topics: impl RangeBounds<TopicId>) {
+    let rivals = log.state.catalogue.topics.range(topics).filter(|(_, it)| it.definition.key_stride != 0);
+    let rivals: Vec<_> = rivals.map(|(topic, _)| *topic).collect();
+    if !rivals.is_empty() && ctx.version() >= 5 {
+        for lane in (0..ctx.layout.lanes).map(Lane) {
+            ctx.send_to_head(lane, HeadMessage::RivalTopics(rivals.clone()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{Archive, RangeSet, Upload};
 use sennit_wire::{
@@ -44,6 +44,9 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
+    /// Those to which regions are known to have given different counts.
+    #[wire(since = 5)]
+    pub rival_topics: BTreeSet<TopicId>,
     #[wire(since = 5)]
     pub restore_points: RestorePoints,
     /// The first and last of the records that a head last knew the bucket to have lost, in each origin's stream.
@@ -80,6 +83,8 @@ pub(crate) enum Change {
     Settings(Box<RegionSettings>),
     /// The topic has at least this many shards.
     ShardCount(TopicId, u32),
+    #[wire(since = 5)]
+    RivalTopic(TopicId),
     /// The restores that this origin's stream went through before this region joined.
     #[wire(since = 5)]
     RestorePoints(Origin, Vec<RestorePoint>),
@@ -155,6 +160,7 @@ impl LaneState {
                 }
                 self.settings = *settings;
             }
+            Change::RivalTopic(topic) => _ = self.rival_topics.insert(topic),
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {

@@ -25,6 +25,7 @@ pub fn batch(lane: u16, serial: u64) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
+        checks_counts: true,
         body: Body::Batch(batch.into()),
     }
 }
@@ -39,7 +40,16 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         tagging: None,
         data: payload(id),
     };
-    Append { lane, id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
+    Append {
+        lane,
+        id,
+        confirmed: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        controller_epoch: 0,
+        checks_counts: true,
+        body,
+    }
 }
 
 /// An entry from a writer of its own, under the one key that all of these share. Lane 0 remembers it.
@@ -52,7 +62,16 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         tagging: None,
         data: data.into(),
     };
-    Append { lane: Lane(0), id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
+    Append {
+        lane: Lane(0),
+        id,
+        confirmed: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        controller_epoch: 0,
+        checks_counts: true,
+        body,
+    }
 }
 
 /// A conditional append from a writer of its own, in a region of so many lanes. A tag is a shard and a
@@ -72,7 +91,16 @@ pub fn conditional(
     let layout = crate::tests::process::cluster(1, lanes).layout();
     let lane = layout.coordinator(id.writer, None, Some(&tagging), &shards);
     let body = Body::Atomic { shards, key: None, tagging: Some(tagging), data: payload(id) };
-    Append { lane, id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
+    Append {
+        lane,
+        id,
+        confirmed: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        controller_epoch: 0,
+        checks_counts: true,
+        body,
+    }
 }
 
 /// The same append with each of its guards from `stamp`.

@@ -29,6 +29,7 @@ fn batch(key: u64, serial: u64) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
+        checks_counts: true,
         body: Body::Batch(Bytes::new()),
     }
 }

@@ -19,8 +19,16 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         tagging: None,
         data: data.into(),
     };
-    let append =
-        Append { lane: Lane(0), id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body };
+    let append = Append {
+        lane: Lane(0),
+        id,
+        confirmed: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        controller_epoch: 0,
+        checks_counts: true,
+        body,
+    };
     KeyClaim::of(principal, &append).unwrap()
 }
 
