@@ -109,8 +109,9 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
             return Ok(());
         }
         while let Ok(Front::Message(message)) = frame::take(&mut input, frame::MAX_FRAME_BYTES) {
-            if let Some(response) =
-                Request::from_bytes(message).ok().and_then(|request| answer(&history, request))
+            if let Some(response) = Request::from_bytes_at(message, PROTOCOL_VERSION)
+                .ok()
+                .and_then(|request| answer(&history, request))
             {
                 output.push_at(PROTOCOL_VERSION, &response).expect("it is the newest version");
             }

@@ -37,7 +37,7 @@ impl Peer {
     async fn hear<T: Wire>(&mut self) -> Option<T> {
         loop {
             if let Front::Message(message) = frame::take(&mut self.1, frame::MAX_FRAME_BYTES).unwrap() {
-                return Some(T::from_bytes(message).unwrap());
+                return Some(T::from_bytes_at(message, PROTOCOL_VERSION).unwrap());
             }
             self.0.read_buf(&mut self.1).await.ok().filter(|read| *read > 0)?;
         }

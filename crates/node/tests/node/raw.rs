@@ -92,7 +92,7 @@ impl Raw {
 
     pub async fn send(&mut self, message: &impl Wire) {
         let mut framer = Framer::default();
-        framer.push(message);
+        framer.push_at(PROTOCOL_VERSION, message).unwrap();
         self.write(&framer.drain().collect::<Vec<_>>().concat()).await;
     }
 
