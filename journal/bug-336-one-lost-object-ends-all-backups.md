@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Severity | Critical: lost data |
-| Status | Fixed, but for [records that were never shipped](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md) |
+| Status | Fixed |
 
 **How it showed.** The region stayed unhealthy, and even `restore --accept-loss` gave no later entry of any lane. Readers got "unavailable".
 
@@ -26,4 +26,4 @@ A seed showed the need for that: a node had a lost object in its cache, and gave
 (`no_effect_is_read_without_its_lost_cause_wherever_a_restore_cuts`). Groups and snapshots were not tried. A loss that a reader finds is named alone: lost objects next to it are found only by the scrub or by a new head,
 so the operator may have to accept twice. A restore in between stops at them, and says so.
 
-The seeds allow 400 s for an accepted loss to be repaired, which was added after one failed. A later review narrowed that: unless a shard was trimmed, they allow no time if a region whose bucket lost nothing has the records.
+The seeds once allowed 400 s for an accepted loss to be repaired, and [no longer do](bug-1042-a-repairable-loss-stayed-accepted.md). Groups and snapshots [have since been tried](bug-1043-an-old-loss-stopped-groups-and-snapshots.md).

@@ -1,12 +1,22 @@
-# A loss that was never shipped blocks shipping
+# A loss that was never shipped blocked shipping
 
-2027-01-02. Severity: high. Status: **open**.
+2027-01-02. Severity: high. Status: fixed for losses that are accepted.
 
-**How it shows.** In a long split, a region evicts records that another has yet to get. If the bucket then loses them, the other region gets nothing more from that origin, even once the loss is accepted. `status` shows the lag.
-The origin's own appends, reads, uploads and restores go on. A region that is added later is stuck in the same way, unless retention has passed the loss. Records that every disk has damaged [do the same](75-when-a-record-is-lost.md).
+**How it showed.** In a long split, a region evicts records that another has yet to get. If the bucket then lost them, the other region got nothing more from that origin, even once the loss was accepted.
 
-**The cause.** A region admits whole epochs in causal order, and a copy cannot have a gap in what it has yet to admit.
+**The cause.** A region admits whole epochs in causal order, and a copy cannot have a hole in what it has yet to admit.
 
-**The test.** `open_bug_shipping_goes_on_past_an_accepted_loss`.
+**The fix.** The origin sends *gap records* in place of an accepted loss (O16), and they are stored, passed on and uploaded like any others. Each shard that may have lost an entry has a mark there. Its readers get all
+that comes before, then fail as damaged, and are told where to go on. One admission stands for those that were lost, and the topics are sent again. A repair never takes a gap record for a copy.
 
-**What to try.** Have the other region's lane commit the same accepted loss, and let its copies leap over it. In the epoch lane the lost records may define topics, so those must be logged again.
+**The tests.** In `bucket_losses.rs`: `shipping_goes_on_past_an_accepted_loss`, `readers_in_other_regions_are_told_of_a_loss_that_was_never_shipped`, `a_topic_whose_definition_was_lost_reaches_the_other_region` and
+`an_origin_does_not_take_back_its_own_gap_records`. Mutants 1255 to 1257.
+
+**The cost.** Two new kinds of entry, which exist only at version 5. An SDK of 0.3.0 takes the mark for a tombstone, and says "trimmed". Nobody knows which shards the lost records had, so every shard of the lane is marked that
+had an entry between the loss and the end of the bucket.
+
+**What is left.**
+
+- A region keeps its gap records for good, even if the lost objects are put back. Only its readers are told of them, and not `status`.
+- A reader of unmarked shards may get an entry whose cause was lost, as it may in the origin.
+- Only a bucket's losses can be accepted, and only a living origin sends gap records. So records that [every disk has damaged](75-when-a-record-is-lost.md) before they were shipped or uploaded still block shipping.

@@ -23,6 +23,6 @@ whichever region answered first, though another had more.
 
 **The cost.** The other shards' entries in those records wait for the operator, and so for an upgrade to be finalized. No format changes.
 
-**What is left.** Once the operator has accepted and the copy is taken, the original is not read again, and `status` has no warning. The command says so. Some copies are [not used in full](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
+**What is left.** Once the operator has accepted and the copy is taken, the original is not read again, and `status` has no warning. The command says so. Some copies [were not used in full](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
 
 **Review.** An independent review cut the power three times before the loss was accepted, and once just after. No reader was told "trimmed" before, and the other shard was repaired after (`power_cuts_neither_let_a_trimmed_copy_in_nor_keep_an_accepted_one_out`). The changed test had lost three checks, which are back: the loss is reported at 20 s, it cannot yet be accepted then, and `status` ends with no problem.

@@ -1,14 +1,19 @@
-# A trimmed copy is taken whole or not at all
+# A trimmed copy was taken whole or not at all
 
-2027-01-02. Severity: medium. Status: **open**.
+2027-01-02. Severity: medium. Status: fixed. It was never released.
 
-**How it shows.** A bucket has lost records for good, the other regions have trimmed shards in them, and an operator accepts the loss. The region then gets back less than the others have. They can still be read there.
+**How it showed.** A bucket had lost records for good, the other regions had trimmed shards in them, and an operator accepted the loss. The region then got back less than the others had.
 
-- If two regions have each trimmed a different shard, one of those shards is "trimmed" here.
-- If the other region's bundle has tombstones beyond the loss, it is refused, and every shard's readers are told "damaged". That is likely when only one small object is lost.
+- If two regions had each trimmed a different shard, one of those shards was "trimmed" here.
+- If the other region's bundle had tombstones beyond the loss, it was refused, and every shard's readers were told "damaged".
 
-**The cause.** A repair cannot join two bundles, or cut off a bundle's end. A bundle has the stream's state only as of its last record.
+**The cause.** A repair could not join two bundles, or cut off a bundle's end.
 
-**The tests.** `open_bug_a_repair_joins_two_regions_copies_that_lack_different_shards` and `open_bug_a_repair_takes_a_part_of_a_trimmed_bundle`.
+**The fix.** A bundle can be *mended*: entries from another copy take the place of its tombstones. The head keeps the records that each region offered in vain, and mends one with the others. If tombstones then still go beyond the loss,
+it reads its own region's next records, and mends with those. So no bundle is cut, and each keeps a true header.
 
-**What to try.** The directory that names a lost object has the state at its end, and a bundle could be cut there. Nobody has tried that, or a join.
+**The tests.** `a_repair_joins_two_regions_copies_that_lack_different_shards`, `a_repair_takes_a_part_of_a_trimmed_bundle` and `a_mended_bundle_keeps_every_entry_on_either_side_of_the_loss`, with mutants 841 and 1254.
+
+**The cost.** If two regions lack different shards, each 60 KiB or so takes a round of every node. No format changes.
+
+**What is left.** If a bundle's tombstones reach into a second loss that cannot be repaired either, it is refused, and the first loss stays accepted.

@@ -825,7 +825,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
 - **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).
-- **BUG-550, high** (open). [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
+- **BUG-550, high**. [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
 - **BUG-590, medium**. [A region's first trim counted one that still lacked the topics](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md).
 - **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
 - **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
@@ -838,7 +838,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-623, medium**. [A replica with a slow clock finished an old trim](bug-623-a-slow-clock-finished-an-old-trim.md).
 - **BUG-601, medium**. [A thin link's queue was taken for a blocked link](bug-601-a-queue-was-taken-for-a-blocked-link.md).
 - **BUG-640, critical**. [A trimmed copy hid a lost object, on nobody's word](bug-640-a-trimmed-copy-hid-a-lost-object.md).
-- **BUG-641, medium** (open). [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
+- **BUG-641, medium**. [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
 - **BUG-642, low**. [After a restore, an accepted loss seemed to end later than it did](bug-642-a-restored-loss-seemed-to-end-late.md).
 - **BUG-610, low**. [A reader of lost records was sometimes not told where to go on](bug-610-a-damaged-read-named-no-stamp.md).
 - **BUG-650, critical.** [A lane whose nodes alone went back to old snapshots went on](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md).
@@ -862,3 +862,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1083, low** (open). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
 - **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).
+- **BUG-1042, medium.** [A loss that could be repaired stayed accepted for five minutes](bug-1042-a-repairable-loss-stayed-accepted.md).
+- **BUG-1043, high.** [An old accepted loss stopped groups and state machines for good](bug-1043-an-old-loss-stopped-groups-and-snapshots.md).

@@ -14,12 +14,14 @@
 //! had some of the records elsewhere can be given exactly the rest. After that it says where
 //! each generation opened, so that a copy which ends inside it can tell whether it is the same log.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 use crate::cutoff::EntryFilter;
 use crate::{
-    ChunksBuilder, Generation, Header, Index, Record, Shard, ShardChunk, Tombstone, Trailing, put_varint,
-    take_varint,
+    ChunkEntry, ChunksBuilder, Generation, Header, Index, Record, Shard, ShardChunk, Tombstone, Trailing,
+    Wire, put_varint, take_varint,
 };
 
 /// No bundle stands for more records than this.
@@ -76,7 +78,7 @@ fn stretch_length(records: &[Record], may_join: impl Fn(&Record) -> bool) -> usi
             && may_join(record)
             && record.position().generation.controller_epoch()
                 == records[0].position().generation.controller_epoch()
-            && (may_admit || !admits(record))
+            && if may_admit { !record.is_gap() } else { !admits(record) }
     };
     records.iter().take_while(fits).count().max(1)
 }
@@ -181,16 +183,56 @@ impl Record {
         Some(Self::assemble(Header { previous, ..rest.header().clone() }, &changes, &chunks))
     }
 
-    /// Each tombstone, with the last of the records that it stands for entries of.
-    pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
+    /// Each entry, with the index of its own record.
+    fn placed_entries(&self) -> impl Iterator<Item = (Index, Shard, ChunkEntry<'_>)> {
         let (mut place_of, first) = (self.places(), self.first_index());
         let entries = self
             .chunks()
             .flat_map(|chunk| chunk.entries().map_while(Result::ok).map(move |it| (chunk.shard, it)));
-        entries.filter_map(move |(shard, entry)| {
-            let index = first.saturating_add(place_of(shard));
-            Some((index, entry.tombstone(shard)?))
-        })
+        entries.map(move |(shard, entry)| (first.saturating_add(place_of(shard)), shard, entry))
+    }
+
+    /// Each tombstone, with the last of the records that it stands for entries of.
+    pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
+        self.placed_entries().filter_map(|(index, shard, entry)| Some((index, entry.tombstone(shard)?)))
+    }
+
+    /// The same record or bundle, with entries from another copy in place of its tombstones. `copy` is consecutive records.
+    ///
+    /// A shard is mended if the copy reaches its last tombstone, and has lost less of it. If the copy begins later than
+    /// this does, a tombstone stays for what comes before.
+    pub fn mended_by(&self, copy: &[Self]) -> Self {
+        let last_tombstones = |records: &[Self]| {
+            let tombstones = records.iter().flat_map(Self::tombstones);
+            BTreeMap::from_iter(tombstones.map(|(index, it)| (it.shard, (index, it.newest))))
+        };
+        let (Some(start), Some(end)) = (copy.first(), copy.last()) else { return self.clone() };
+        let (first, from) = (self.first_index(), start.first_index().max(self.first_index()));
+        let (mut mended, theirs) = (last_tombstones(std::slice::from_ref(self)), last_tombstones(copy));
+        mended.retain(|shard, own| (from..=end.index()).contains(&own.0) && theirs.get(shard) < Some(own));
+
+        let mut bundler = BundleBuilder::default();
+        for (index, shard, entry) in self.placed_entries() {
+            let Some(&(through, newest)) = mended.get(&shard).filter(|it| (from..=it.0).contains(&index))
+            else {
+                bundler.copy(index - first, shard, entry, self);
+                continue;
+            };
+            let is_last = |it: &Tombstone| (index, it.newest) == (through, newest);
+            let Some(Tombstone { regions, .. }) = entry.tombstone(shard).filter(is_last) else { continue };
+            if from > first {
+                let stamp = newest.min(start.clock_before());
+                bundler.chunks.add_tombstone(shard, stamp, entry.time_ms, (stamp, regions).to_bytes());
+                bundler.places.push((shard, from - 1 - first));
+            }
+            // The copy has the rest of that last record too.
+            for record in copy.iter().filter(|it| it.index() >= from && it.first_index() <= through) {
+                let entries =
+                    record.placed_entries().filter(|it| it.1 == shard && (from..=through).contains(&it.0));
+                entries.for_each(|(index, _, entry)| bundler.copy(index - first, shard, entry, record));
+            }
+        }
+        self.rebuilt(bundler)
     }
 
     /// The same record or bundle, with what the verdicts leave of each chunk.
@@ -205,6 +247,11 @@ impl Record {
                 }
             }
         }
+        self.rebuilt(bundler)
+    }
+
+    /// The same record or bundle, with these entries.
+    fn rebuilt(&self, mut bundler: BundleBuilder) -> Self {
         if !self.is_bundle() {
             return Self::build(self.header().clone(), &self.changes(), &mut bundler.chunks);
         }
@@ -229,11 +276,15 @@ impl BundleBuilder {
         for chunk in record.chunks() {
             for entry in chunk.entries().map_while(Result::ok) {
                 if let Some(place) = place(chunk.shard) {
-                    self.chunks.copy(chunk.shard, entry, record.bytes());
-                    self.places.push((chunk.shard, place));
+                    self.copy(place, chunk.shard, entry, record);
                 }
             }
         }
+    }
+
+    fn copy(&mut self, place: u64, shard: Shard, entry: ChunkEntry, record: &Record) {
+        self.chunks.copy(shard, entry, record.bytes());
+        self.places.push((shard, place));
     }
 
     fn finish(mut self, header: Header) -> Record {

@@ -102,9 +102,10 @@ pub struct Tombstone {
 }
 
 impl ChunkEntry<'_> {
+    /// The marks of a [gap record](crate::Gap) have the same flag, and are not tombstones.
     #[inline]
     pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
-        self.is_tombstone.then(|| {
+        (self.is_tombstone && shard != Shard::ADMISSIONS && self.gap().is_none()).then(|| {
             let (cutoff, regions) = Wire::from_bytes(Bytes::copy_from_slice(self.data)).unwrap_or_default();
             Tombstone { shard, newest: self.stamp, cutoff: self.stamp.max(cutoff), regions }
         })
@@ -119,8 +120,9 @@ impl Record {
             let (cutoff, mut tombstones) = (cutoff(chunk.shard), 0);
             cutoff > Stamp::ZERO
                 && chunk.entries().map_while(Result::ok).any(|entry| {
-                    tombstones += usize::from(entry.is_tombstone);
-                    if entry.is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
+                    let is_tombstone = entry.tombstone(chunk.shard).is_some();
+                    tombstones += usize::from(is_tombstone);
+                    if is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
                 })
         };
         self.chunks()
@@ -162,8 +164,8 @@ impl EntryFilter {
     fn of(chunk: &ShardChunk, cutoff: Stamp, regions: u8) -> Self {
         let (mut gone, mut time_ms) = (0, 0);
         let mut tombstone = Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions };
-        for entry in chunk.entries().map_while(Result::ok).filter(|it| it.is_tombstone || it.stamp <= cutoff)
-        {
+        let is_gone = |it: &ChunkEntry| it.tombstone(chunk.shard).is_some() || it.stamp <= cutoff;
+        for entry in chunk.entries().map_while(Result::ok).filter(is_gone) {
             (gone, time_ms) = (gone + 1, time_ms.max(entry.time_ms));
             tombstone.newest = tombstone.newest.max(entry.stamp);
             tombstone.cutoff =
@@ -175,7 +177,7 @@ impl EntryFilter {
     /// To be called with each of the chunk's entries in turn. Returns whether it added anything.
     pub(crate) fn copy(&mut self, entry: ChunkEntry, within: &Bytes, out: &mut ChunksBuilder) -> bool {
         let Tombstone { shard, newest, cutoff, regions } = self.tombstone;
-        if !entry.is_tombstone && entry.stamp > self.cutoff {
+        if entry.tombstone(shard).is_none() && entry.stamp > self.cutoff {
             out.copy(shard, entry, within);
             return true;
         }
@@ -241,6 +243,21 @@ mod tests {
         assert_eq!(trimmed.tail_from(5), Some(Record::join(&records[4..])));
         assert_eq!(trimmed.tail_from(6).map(|it| chunks_of(&it)), Some(chunks_of(&records[5])));
         assert_eq!(trimmed.tail_from(7), None);
+    }
+
+    #[test]
+    fn another_copy_mends_a_trimmed_bundle_as_far_as_it_can() {
+        let records: Vec<_> = (1..=6).map(record).collect();
+        let whole = Record::join(&records);
+        let trimmed = |index| whole.with_tombstones(1, first_shard_through(index)).unwrap();
+        assert_eq!(trimmed(5).mended_by(&records), whole);
+        assert_eq!(trimmed(5).mended_by(&[trimmed(2)]), trimmed(2));
+        assert_eq!(trimmed(2).mended_by(&[trimmed(5)]), trimmed(2));
+        assert_eq!(trimmed(5).mended_by(&records[..4]), trimmed(5));
+        let mended = trimmed(5).mended_by(&records[2..]);
+        assert_eq!(times(&chunks_of(&mended), 1), [-5, 3, 4, 5, 6]);
+        let (index, tombstone) = mended.tombstones().next().unwrap();
+        assert!(index == 2 && (stamp(2)..stamp(3)).contains(&tombstone.cutoff));
     }
 
     #[test]

@@ -286,6 +286,15 @@ impl Record {
         *self.header().indexes().start()
     }
 
+    /// No entry of an earlier record is stamped above this. An atomic entry says nothing of that, since it may be logged late.
+    pub fn clock_before(&self) -> Stamp {
+        let entries = self.chunks().flat_map(|chunk| chunk.entries()).map_while(Result::ok);
+        let plain = entries.filter(|entry| entry.atomic.is_none() && !entry.is_tombstone);
+        // The stamp of the lane before, so that it still has the stream's origin.
+        let below = |stamp: Stamp| Stamp::from_wide(stamp.wide().saturating_sub(crate::MAX_ORIGINS as u128));
+        plain.map(|entry| below(entry.stamp)).fold(self.stream_state().clock, Stamp::min)
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
     }

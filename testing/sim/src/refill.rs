@@ -24,8 +24,6 @@ pub struct Refill {
     appends: BTreeMap<u32, BTreeSet<AppendId>>,
     /// Whether another region has trimmed shard 0.
     has_trim: bool,
-    /// The regions whose buckets have lost nothing.
-    spared: Vec<Origin>,
 }
 
 impl Refill {
@@ -44,7 +42,7 @@ impl Refill {
         let mut world = World::new(shape, random.u64(..));
         world.allow_unfired_faults();
         world.await_health();
-        let mut this = Self { random, world, appends: BTreeMap::new(), has_trim: false, spared: Vec::new() };
+        let mut this = Self { random, world, appends: BTreeMap::new(), has_trim: false };
 
         for _ in 0..2 {
             this.append(&this.world.regions(), 40);
@@ -108,7 +106,6 @@ impl Refill {
             let objects = self.world.checks.archives.objects_of(region).map(|(path, ..)| path.clone());
             let (objects, one_in) = (Vec::from_iter(objects), self.random.pick(&[1, 2, 8]));
             if region != EAST && self.random.bool() {
-                self.spared.push(region);
                 continue;
             } else if one_in == 1 {
                 self.world.empty_bucket(region);
@@ -166,32 +163,21 @@ impl Refill {
         accepted
     }
 
-    /// Whether one of these regions has any of these records.
-    fn is_in_any(&self, regions: &[Origin], stream: Stream, records: &RangeInclusive<Index>) -> bool {
-        regions.iter().map(|region| self.store(*region, stream)).any(|store| {
+    /// Whether some region has any of these records.
+    fn is_in_any_region(&self, stream: Stream, records: &RangeInclusive<Index>) -> bool {
+        self.world.regions().into_iter().map(|region| self.store(region, stream)).any(|store| {
             let mut untrimmed = records.clone().filter(|index| *index > store.trim(stream).index());
             untrimmed.any(|index| store.accepted_losses(stream).all(|it| !it.contains(&index)))
         })
     }
 
-    /// A region may yet get records from a node's cache of lost objects, and the others then ask for them again.
-    /// That is no excuse if a region had them whole all along.
+    /// Once no bucket shows a lag, nothing is accepted that another region has.
     fn judge_accepted(&mut self) -> u64 {
-        for loss in self.accepted().into_iter().filter(|_| !self.has_trim) {
-            let is_spared = self.is_in_any(&self.spared, loss.1, &loss.2);
+        for loss in self.accepted() {
             assert!(
-                !is_spared,
-                "O14: a loss is accepted of records that another region has always had: {loss:?}"
-            );
-        }
-        let regions = self.world.regions();
-        let deadline = self.world.now() + ms(400_000);
-        while let Some(loss) = self.accepted().into_iter().find(|it| self.is_in_any(&regions, it.1, &it.2)) {
-            assert!(
-                self.world.now() < deadline,
+                !self.is_in_any_region(loss.1, &loss.2),
                 "O14: a loss is accepted that another region can repair: {loss:?}"
             );
-            self.settle(false);
         }
         self.accepted().len() as u64
     }

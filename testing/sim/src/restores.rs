@@ -117,6 +117,13 @@ impl Restores {
         });
     }
 
+    pub fn end_work(&mut self) {
+        self.world.run_for(ms(300));
+        std::mem::take(&mut self.processes)
+            .into_iter()
+            .for_each(|process| self.world.kill_client(process.id));
+    }
+
     /// Restores the cluster from the bucket as it is now.
     pub fn restore(&mut self, source: Origin) {
         let backup = self.world.bucket().clone();
@@ -167,6 +174,38 @@ impl Restores {
         self.judge_orders("a restored group", billed);
         // So that a member in another region begins after these commits.
         self.world.run_for(ms(1000));
+    }
+
+    /// Has a member bill all that is left, and returns the orders that it was given.
+    pub fn resume_group(&mut self, region: Origin) -> Result<Vec<Stamp>, GroupError> {
+        self.run_in(region, async |session| {
+            let options = GroupOptions { until: Until::End, ..GroupOptions::default() };
+            let (mut member, mut given) =
+                (session.join_group("billing", &orders(&session).await, options).await?, Vec::new());
+            while let Some(batch) = member.next_batch(8).await.transpose()? {
+                given.extend(batch.iter().map(|it| it.stamp));
+                member.commit().await?;
+            }
+            member.leave().await;
+            Ok(given)
+        })
+    }
+
+    /// Appends one order, and waits for it.
+    pub fn order(&mut self, region: Origin) -> Stamp {
+        let stamp =
+            self.run_in(region, async |session| session.append(&orders(&session).await, "order").await);
+        let stamp = stamp.expect("no region is failing");
+        self.orders.borrow_mut().insert(stamp);
+        stamp
+    }
+
+    /// Whether the state machine opens. If it does, its state must be right.
+    pub fn try_state(&mut self, region: Origin) -> Result<(), StateError> {
+        let state =
+            self.run_in(region, async |session| tally(&session).await.map(|it| it.state().clone()))?;
+        self.judge_orders("a state", state);
+        Ok(())
     }
 
     fn judge_orders(&self, what: &str, mut found: Vec<String>) {

@@ -326,7 +326,12 @@ impl Series {
     /// The floor that a recent trim in this region was to go to, with that trim's record.
     pub async fn floor_of_recent_trim(&self) -> Result<Option<Floor>, SnapshotError> {
         let timeout = self.session.client().shared().state.lock().machine.timeout();
-        Ok(self.index.recent_raise(&self.session).await?.map(|(record, time, place)| {
+        let raise = match self.index.recent_raise(&self.session).await {
+            // The next snapshot's trim goes further anyway.
+            Err(ReadError::Damaged { .. }) => None,
+            raise => raise?,
+        };
+        Ok(raise.map(|(record, time, place)| {
             // The record was chosen by this machine's clock, which may be slow.
             let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
             let until_ms = time.saturating_add(timeout.saturating_mul(2)).as_millis().try_into().ok();

@@ -48,6 +48,7 @@ struct StreamUploads {
     due_through: Epoch,
     /// Since when it has had something that a backup needs, and that is not in the bucket.
     waiting_since: Option<Time>,
+    led_since: Time,
     stage: ArchiveStage,
     /// When the stage is next begun or repeated.
     retry_at: Time,
@@ -111,6 +112,7 @@ impl Archivist {
                     stream,
                     due_through,
                     waiting_since: None,
+                    led_since: ctx.now,
                     stage: ArchiveStage::Idle,
                     retry_at: ctx.now,
                     has_failed: false,
@@ -130,7 +132,9 @@ impl Archivist {
     pub fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
         let since = |&StreamUploads { stream, waiting_since, .. }: &StreamUploads| {
             let covered = covered(&ctx.store, stream, ctx.store.archive(stream));
-            waiting_since.or(is_waiting(ctx, stream, &covered).then_some(ctx.now))
+            waiting_since
+                .or((is_waiting(ctx, stream, &covered) || losses::may_get_back(ctx, stream))
+                    .then_some(ctx.now))
         };
         self.streams.values().map(since).chain(self.publisher.waiting_since).flatten().min()
     }
@@ -288,7 +292,7 @@ impl StreamUploads {
         if ctx.is_period_start(ctx.tuning.upload_after) {
             self.due_through = uploadable_epoch(ctx, stream);
         }
-        losses::seek(ctx, stream);
+        losses::seek(ctx, stream, self.led_since);
         if ctx.now < self.retry_at {
             return;
         }

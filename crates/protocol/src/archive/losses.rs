@@ -7,20 +7,23 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::RangeSet;
-use sennit_wire::{Damage, Index, Stream};
+use sennit_wire::{Damage, Index, Stream, Time};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::log::RecordBuilder;
 use crate::state::Change;
 use crate::timeouts::{ACCEPTED_SEEK_INTERVAL, ACCEPTED_SEEK_TIME};
 
-/// Has every such record copied to this node, so that one which no region has holds up no other.
-pub(super) fn seek(ctx: &mut NodeContext, stream: Stream) {
+/// Has every such record copied to this node, so that one which no region has holds up no other. `led_since` is when it
+/// became the head, and it cannot know what the last one had found.
+pub(super) fn seek(ctx: &mut NodeContext, stream: Stream, led_since: Time) {
     let mut records = lost_in_region(ctx, stream);
     // Another region may get them back, as when its own objects are put back.
     let is_due =
         ctx.wall_ms % (ACCEPTED_SEEK_INTERVAL.as_millis() as u64) < ACCEPTED_SEEK_TIME.as_millis() as u64;
-    if is_due || ctx.ranges.sought.get(&stream).is_some_and(|it| ctx.now < it.seeks_accepted_until) {
+    let is_new = ctx.now - led_since < ACCEPTED_SEEK_TIME;
+    if is_due || is_new || ctx.ranges.sought.get(&stream).is_some_and(|it| ctx.now < it.seeks_accepted_until)
+    {
         ctx.store.accepted_losses(stream).for_each(|accepted| records.insert(accepted));
     }
     let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
@@ -31,6 +34,14 @@ pub(super) fn seek(ctx: &mut NodeContext, stream: Stream) {
     } else {
         ctx.ranges.sought.remove(&stream);
     }
+}
+
+/// Whether some accepted records are being sought, and another region may have them, if only in part.
+pub(super) fn may_get_back(ctx: &NodeContext, stream: Stream) -> bool {
+    ctx.ranges.sought.get(&stream).is_some_and(|sought| {
+        let mut accepted = ctx.store.accepted_losses(stream).flat_map(|it| sought.records.within(it));
+        accepted.any(|records| sought.gone.gaps(records).next().is_some())
+    })
 }
 
 /// The lost records that no node of any living region has whole. Silence says nothing, so there are none while one is down.

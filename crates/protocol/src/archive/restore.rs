@@ -477,7 +477,11 @@ impl Restore {
         let StreamState { clock, closed, wall_ms, peak, .. } = *record.stream_state();
         let mut stream_state = StreamState { clock, closed, wall_ms, peak, ..*before };
         for chunk in record.chunks() {
-            for entry in chunk.entries().map_while(Result::ok) {
+            for mut entry in chunk.entries().map_while(Result::ok) {
+                // O16: some of the entries that a gap stands for may be inside the cut.
+                if entry.gap().is_some_and(|gap| gap.after.epoch() <= cut) {
+                    entry.stamp = entry.stamp.min(Stamp::end_of(cut));
+                }
                 let epoch = entry.stamp.epoch();
                 if chunk.shard == Shard::ADMISSIONS && epoch.0 <= cut.0 + 1 {
                     stream_state.deps.merge(&admission_of(&entry).deps);

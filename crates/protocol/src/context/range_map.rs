@@ -45,6 +45,8 @@ pub(crate) struct Sought {
     pub records: RangeSet,
     /// Those that every node of every other living region has said that it lacks, or has trimmed in part.
     pub nowhere: RangeSet,
+    /// Those of them that no region has even with tombstones.
+    pub gone: RangeSet,
     /// Accepted losses are sought until then too, since some region has a trimmed copy that an acceptance lets in.
     pub seeks_accepted_until: Time,
     /// Another region's trim of the oldest of them.

@@ -363,6 +363,7 @@ impl Server {
             Some(ReadWaiter::Reader(key)) => self.reads.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Sender(key)) => self.senders.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Bundler(lane)) => self.mirrors.handle_bundled(ctx, lane, ticket, answer),
+            Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
             Some(ReadWaiter::Verifier(verification)) => verification.handle_answer(ctx, answer),
             Some(ReadWaiter::EpochAdvancer(origin)) => {

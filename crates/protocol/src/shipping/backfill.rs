@@ -32,7 +32,7 @@ pub(super) struct Backfill {
     /// Whether the receiver is to pass over another region's tombstones, and so says nothing of its gap.
     is_leaping: bool,
     damage: DamageDetector,
-    refill: Refill,
+    pub refill: Refill,
     source_log: SourceLog,
 }
 
@@ -177,11 +177,22 @@ impl Backfill {
         reached!("a gap was filled from a peer");
         let bytes = records.iter().map(Record::bytes).map(|bytes| bytes.len() as u64).sum();
         ctx.totals.repaired_bytes += bytes;
-        for record in records {
+        let mut records = records.into_iter();
+        while let Some(record) = records.next() {
+            // O16: a gap record is no copy, so it fills only a gap that nothing else can.
+            let first = record.first_index().max(wanted);
+            if receiver.is_foreign && record.is_gap() && damage_at(ctx, stream, first).is_none() {
+                let mut receiver = self.receiver.take().expect("it has just given records");
+                (receiver.next, receiver.lacks) = (first, Some(first..=record.index()));
+                self.refill.handle_failure(ctx, &receiver, false);
+                self.fail(ctx.now, &receiver);
+                return bytes;
+            }
             let is_incomplete = |record: &Record| {
                 receiver.is_foreign && foreign_tombstones(&ctx.store, record).next().is_some()
             };
-            let Some(record) = (if is_incomplete(&record) { record.tail_from(wanted) } else { Some(record) })
+            let Some(mut record) =
+                (if is_incomplete(&record) { record.tail_from(wanted) } else { Some(record) })
             else {
                 continue;
             };
@@ -189,17 +200,17 @@ impl Backfill {
                 continue;
             }
             // Another region's tombstones will do only once no node of any region has the entries.
-            let first = record.first_index().max(wanted);
-            if is_incomplete(&record)
-                && damage_at(ctx, stream, first).is_none()
-                && !self.refill.takes(ctx, receiver.source.0, &record, first)
-            {
-                reached!("a repair passed over records that another region had trimmed");
-                let mut receiver = self.receiver.take().expect("it has just given records");
-                (receiver.next, receiver.lacks) = (first, Some(first..=receiver.until.max(first)));
-                self.refill.handle_failure(ctx, &receiver, true);
-                self.fail(ctx.now, &receiver);
-                return bytes;
+            if is_incomplete(&record) && damage_at(ctx, stream, first).is_none() {
+                let Some(mended) = self.refill.mend(ctx, receiver.source.0, &record, first) else {
+                    reached!("a repair passed over records that another region had trimmed");
+                    let mut receiver = self.receiver.take().expect("it has just given records");
+                    (receiver.next, receiver.lacks) = (first, Some(first..=receiver.until.max(first)));
+                    self.refill.keep(receiver.source.0, [record].into_iter().chain(records).collect());
+                    self.refill.handle_failure(ctx, &receiver, true);
+                    self.fail(ctx.now, &receiver);
+                    return bytes;
+                };
+                record = mended;
             }
             ctx.store.add(record);
             let is_unmoved = ctx.store.tip(stream).position.index == tip;

@@ -143,6 +143,18 @@ impl Mirrors {
         }
     }
 
+    pub fn handle_refill_answer(
+        &mut self,
+        ctx: &mut NodeContext,
+        lane: Lane,
+        ticket: Ticket,
+        answer: Answer,
+    ) {
+        if let Some(backfill) = self.backfills.get_mut(&lane) {
+            backfill.refill.handle_answer(ctx, ticket, answer);
+        }
+    }
+
     /// Stops waiting for a node whose process is known to be gone.
     pub fn handle_down(&mut self, node: NodeId) {
         self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));

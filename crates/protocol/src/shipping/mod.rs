@@ -14,6 +14,7 @@
 mod backfill;
 mod bundler;
 mod detour;
+mod gap;
 mod mirror;
 mod mirrors;
 mod receiver;

@@ -2,17 +2,18 @@
 //!
 //! A pull stops at the first record that its source lacks, so what follows that is asked for as a gap of its own.
 //! Once every node of every other living region has said that it has no whole copy, an operator may accept the loss (O14).
-//! Only then is a copy with tombstones taken (T5), since it hides the lost object for good.
+//! Only then is a copy with tombstones taken (T5), since it hides the lost object for good. It is first mended with the other
+//! regions' copies, which may lack other shards, and with this region's own records if it goes on beyond the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::RangeSet;
-use sennit_wire::{Index, Lane, Origin, Record, ShardStamps, Stamp, Stream, Time};
+use sennit_storage::{Answer, Query, RangeSet, Ticket, Want};
+use sennit_wire::{Index, Lane, Origin, Record, Seek, ShardStamps, Stamp, Stream, Time};
 
 use super::backfill::Gap;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::tombstones::foreign_tombstones;
-use crate::context::{NodeContext, RangeMap};
+use crate::context::{NodeContext, RangeMap, ReadWaiter};
 use crate::timeouts::{ACCEPTED_SEEK_TIME, FOREIGN_TOMBSTONES_DELAY, TOMBSTONE_LEAP_INTERVAL};
 
 #[derive(Default)]
@@ -27,7 +28,16 @@ pub(super) struct Refill {
     trimmed_since: BTreeMap<Stream, Time>,
     /// When a source may next be asked for what follows its tombstones in a gap.
     leaps: BTreeMap<(Stream, Index, Source), Time>,
+    /// Consecutive records: those that each other region last offered in vain, and those that follow the loss in this one.
+    copies: BTreeMap<(Stream, Origin), Vec<Record>>,
+    /// The gaps that this node has tried to read for itself. Its cache may have what the bucket has lost.
+    tried_here: BTreeSet<(Stream, Index)>,
+    /// A read of this region's own records, and where it begins.
+    reading: Option<(Ticket, Stream, Index)>,
 }
+
+/// Of records that are read here in one go.
+const READ_BYTES: u32 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Absence {
@@ -72,7 +82,8 @@ impl Refill {
         let (mut earlier, mut nowhere) = (std::mem::take(&mut self.answers), BTreeMap::<_, RangeSet>::new());
         self.trimmed.clear();
         self.trimmed_since.retain(|stream, _| ctx.ranges.sought.contains_key(stream));
-        let mut place = 0;
+        self.copies.retain(|(stream, _), _| ctx.ranges.sought.contains_key(stream));
+        let (mut place, mut gone) = (0, BTreeMap::<_, RangeSet>::new());
         while let Some(&(stream, (first, gap_last))) = gaps.get(place) {
             place += 1;
             let answers = earlier.remove(&(stream, first)).filter(|_| ctx.ranges.is_sought(stream, first));
@@ -84,7 +95,11 @@ impl Refill {
             };
             let (certain, trimming) =
                 (regions(|it| it != Absence::Elsewhere), regions(|it| it == Absence::Tombstoned));
-            let is_settled = sources.iter().all(|source| answers.contains_key(source))
+            if !self.tried_here.contains(&(stream, first)) {
+                self.read_here(ctx, stream, first, gap_last);
+            }
+            let is_settled = self.tried_here.contains(&(stream, first))
+                && sources.iter().all(|source| answers.contains_key(source))
                 && living
                     .iter()
                     .all(|it| certain.contains(it) && sources.iter().any(|source| source.0 == *it));
@@ -98,9 +113,12 @@ impl Refill {
                     prolong_search(ctx, stream);
                 }
                 self.trimmed.push(((stream, (first, last)), trimming));
+            } else if is_settled {
+                gone.entry(stream).or_default().insert(first..=last);
             }
             self.answers.insert((stream, first), answers);
         }
+        self.tried_here.retain(|gap| self.answers.contains_key(gap));
         let is_refused = |(stream, (first, _)): &Gap| {
             let answers = self.answers.get(&(*stream, *first));
             answers.is_some_and(|it| it.values().any(|(absence, _)| *absence != Absence::Elsewhere))
@@ -108,7 +126,53 @@ impl Refill {
         gaps.sort_by_key(is_refused);
         for (stream, sought) in ctx.ranges.sought.iter_mut().filter(|(stream, _)| stream.lane == lane) {
             sought.nowhere = nowhere.remove(stream).unwrap_or_default();
+            sought.gone = gone.remove(stream).unwrap_or_default();
         }
+    }
+
+    fn read_here(&mut self, ctx: &mut NodeContext, stream: Stream, from: Index, until: Index) {
+        if self.reading.is_none() {
+            let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until });
+            let query = Query { stream, seek, want, max_bytes: READ_BYTES, last_epoch: None };
+            match ctx.find(query, ReadWaiter::Refill(stream.lane)) {
+                Ok(answer) => self.take_own(ctx, stream, from, answer),
+                Err(ticket) => self.reading = Some((ticket, stream, from)),
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
+        if let Some((_, stream, from)) = self.reading.take_if(|(awaited, ..)| *awaited == ticket) {
+            self.take_own(ctx, stream, from, answer);
+        }
+    }
+
+    fn take_own(&mut self, ctx: &mut NodeContext, stream: Stream, from: Index, answer: Answer) {
+        let is_lost = ctx.ranges.is_sought(stream, from);
+        let records = match answer {
+            Answer::Records(records) => records,
+            // Only another node has them.
+            Answer::Missing if !is_lost => return ctx.ranges.request(ctx.now, stream, from..=from),
+            _ => Vec::new(),
+        };
+        let records = records.into_iter().filter_map(|record| record.tail_from(from));
+        if is_lost {
+            self.tried_here.insert((stream, from));
+            let tip = ctx.store.tip(stream).position.index;
+            records.filter(|record| record.index() <= tip).for_each(|record| ctx.store.add(record));
+            ctx.ranges.is_stale = true;
+        } else {
+            let own = self.copies.entry((stream, ctx.origin)).or_default();
+            if own.last().is_none_or(|last| last.index() + 1 != from) {
+                own.clear();
+            }
+            own.extend(records);
+        }
+    }
+
+    /// Keeps the records that were not taken, since they may mend another region's.
+    pub fn keep(&mut self, source: Origin, records: Vec<Record>) {
+        self.copies.insert((records[0].header().stream, source), records);
     }
 
     /// A refusal of tombstones does not say where they end. So now and then a pull begins after this stamp instead, and
@@ -123,37 +187,62 @@ impl Refill {
         Some(after)
     }
 
-    /// Whether to take a record, from `first` on, that has another region's tombstones. They must stand only for entries
-    /// whose loss is accepted, and no other region may be known to have more of the record.
-    pub fn takes(&mut self, ctx: &mut NodeContext, source: Origin, record: &Record, first: Index) -> bool {
-        let stream = record.header().stream;
-        let (places, tombstones): (Vec<_>, Vec<_>) = foreign_tombstones(&ctx.store, record).unzip();
+    /// What to store for a record, from `first` on, that has another region's tombstones. Those that cannot be mended must
+    /// stand only for entries whose loss is accepted, and that no other region is known to have.
+    pub fn mend(
+        &mut self,
+        ctx: &mut NodeContext,
+        source: Origin,
+        record: &Record,
+        first: Index,
+    ) -> Option<Record> {
+        let (stream, mut record) = (record.header().stream, record.clone());
         let known = self.cutoffs.entry((stream, source)).or_default();
-        tombstones.iter().for_each(|it| known.raise(it.shard, it.cutoff));
-        let cutoff = |region: Origin, shard| self.cutoffs.get(&(stream, region))?.get(shard);
-        let has_no_more =
-            |region: &Origin| tombstones.iter().all(|it| cutoff(*region, it.shard) >= Some(it.newest));
-        // Every region has shown its cutoffs for a gap's first record. If each lacks something else, any will do.
-        let lacks_other = |region: &Origin| {
-            let mut cutoffs = self.cutoffs.get(&(stream, *region)).into_iter().flat_map(|it| it.iter());
-            cutoffs.any(|(shard, stamp)| cutoff(source, shard) < Some(stamp))
+        foreign_tombstones(&ctx.store, &record).for_each(|(_, it)| known.raise(it.shard, it.cutoff));
+        let end =
+            accepted_through(ctx, stream, first).filter(|_| RangeMap::knows_all_holders(ctx, stream))?;
+        let (_, regions) =
+            self.trimmed.iter().find(|((of, gap), _)| *of == stream && (gap.0..=gap.1).contains(&first))?;
+
+        let copy_of = |region: Origin| {
+            let copy = self.copies.get(&(stream, region))?;
+            (copy[0].first_index() <= first && !copy.iter().any(Record::is_gap)).then_some(&copy[..])
         };
-        let is_best = self.trimmed.iter().any(|((of, gap), regions)| {
-            *of == stream
-                && (gap.0..=gap.1).contains(&first)
-                && regions.iter().all(|it| has_no_more(it) || (first == gap.0 && lacks_other(it)))
-        });
-        let is_accepted = accepted_through(ctx, stream, first) >= places.into_iter().max();
-        let is_taken = is_best && is_accepted && RangeMap::knows_all_holders(ctx, stream);
-        if is_taken {
-            prolong_search(ctx, stream);
-            let shards = BTreeSet::from_iter(tombstones.iter().map(|it| it.shard));
+        let others = || regions.iter().copied().filter(|region| *region != source);
+        others().filter_map(copy_of).for_each(|copy| record = record.mended_by(copy));
+        let has_no_more = |region: Origin| {
+            let reach = copy_of(region).and_then(<[_]>::last).map(Record::index);
+            let cutoff = |shard| self.cutoffs.get(&(stream, region))?.get(shard);
+            foreign_tombstones(&ctx.store, &record)
+                .all(|(index, it)| reach >= Some(index) || cutoff(it.shard) >= Some(it.newest))
+        };
+        if !others().all(has_no_more) {
+            return None;
+        }
+        let last = foreign_tombstones(&ctx.store, &record).map(|(index, _)| index).max();
+        if let Some(last) = last.filter(|last| *last > end) {
+            let own = self.copies.get(&(stream, ctx.origin)).map_or(&[][..], Vec::as_slice);
+            let own = if own.first().is_some_and(|it| it.first_index() == end + 1) { own } else { &[] };
+            let next = own.last().map_or(end, Record::index) + 1;
+            if next <= last {
+                self.read_here(ctx, stream, next, last);
+                return None;
+            }
+            record = record.mended_by(own);
+            let is_own = |it: &_| own.iter().flat_map(Record::tombstones).any(|own| own == *it);
+            if foreign_tombstones(&ctx.store, &record).any(|it| it.0 > end && !is_own(&it)) {
+                return None;
+            }
+        }
+        prolong_search(ctx, stream);
+        let shards = BTreeSet::from_iter(foreign_tombstones(&ctx.store, &record).map(|(_, it)| it.shard));
+        if !shards.is_empty() {
             tracing::error!(
                 lane = %stream.lane, origin = %stream.origin, first, last = record.index(), ?shards,
                 "these shards' entries are lost here and trimmed elsewhere; repairing the rest"
             );
         }
-        is_taken
+        Some(record)
     }
 }
 

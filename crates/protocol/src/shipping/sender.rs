@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
+use super::gap::GapFiller;
 use super::receiver::MAX_CREDIT_BYTES;
 use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey};
 use crate::diagnostics::QueueSize;
@@ -85,6 +86,8 @@ struct MirrorSender {
     heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
+    /// It has come to an accepted loss.
+    gap: Option<Box<GapFiller>>,
 }
 
 /// How far a feed to another region has got with the first epoch that has entries for it.
@@ -255,6 +258,12 @@ impl MirrorSenders {
                 return;
             }
             let (stream, state) = (pull.feed.stream, &replica.log().state);
+            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(&ctx.store, state, sender.next))
+            {
+                reached!("gap records were sent in place of an accepted loss");
+                sender.gap = None;
+                sender.take(ctx, key, Answer::Records(records));
+            }
             let points = state.restore_points(stream.origin);
             if pull.region != ctx.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
                 let message = ShippingMessage::RestorePoints(stream, points.to_vec());
@@ -362,6 +371,7 @@ impl MirrorSender {
             heard: ctx.now,
             reading: None,
             drained: None,
+            gap: None,
         }
     }
 
@@ -435,6 +445,14 @@ impl MirrorSender {
         {
             return true;
         }
+        if let Some(gap) = &self.gap {
+            match gap.query().map(|query| ctx.find(query, ReadWaiter::Sender(key))) {
+                Some(Ok(answer)) => return self.take(ctx, key, answer),
+                Some(Err(ticket)) => self.reading = Some(ticket),
+                None => {}
+            }
+            return true;
+        }
         if !self.is_member && !is_backfill && !self.seek.is_reached_by(ctx.store.tip(stream)) {
             return self.take(ctx, key, Answer::Missing);
         }
@@ -461,6 +479,14 @@ impl MirrorSender {
     /// Returns whether the feed can go on.
     fn take(&mut self, ctx: &mut NodeContext, key: SenderKey, answer: Answer) -> bool {
         let (_, feed) = key;
+        if let Some(gap) = &mut self.gap {
+            if !gap.take(answer) {
+                // Another node may have it. The next pull begins again.
+                gap.wanted().into_iter().for_each(|it| ctx.ranges.request(ctx.now, feed.stream, it..=it));
+                (self.gap, self.is_blocked) = (None, true);
+            }
+            return true;
+        }
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)
@@ -480,6 +506,12 @@ impl MirrorSender {
             _ if !self.fetched.is_empty() => true,
             _ if !feed.is_backfill && self.received < self.next => {
                 self.is_blocked = true;
+                true
+            }
+            Answer::Lost(loss)
+                if !feed.is_backfill && feed.stream.origin == ctx.origin && self.region != ctx.origin =>
+            {
+                self.gap = Some(Box::new(GapFiller::new(&ctx.store, loss)));
                 true
             }
             Answer::Missing if !feed.is_backfill && self.request_nearby(ctx, feed.stream) => true,
@@ -570,7 +602,7 @@ impl MirrorSender {
 
     fn skip_to(&mut self, index: Index) {
         (self.next, self.seek.from, self.reading, self.drained) = (index, index, None, None);
-        (self.fetched, self.fetched_bytes) = Default::default();
+        (self.fetched, self.fetched_bytes, self.gap) = Default::default();
     }
 
     /// Sends one record, or as many as fit in `max_bytes`. Returns their size.

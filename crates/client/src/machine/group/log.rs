@@ -25,7 +25,7 @@ use std::task::{Poll, Waker, ready};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use sennit_wire::{Bookmark, Origin, Ranges, Shard, Time, TopicId, Wire, difference, is_ascending};
+use sennit_wire::{Bookmark, Origin, Ranges, Shard, Stamp, Time, TopicId, Wire, difference, is_ascending};
 
 use super::PLAN_TAG;
 use super::lazy_reader::LazyReader;
@@ -164,8 +164,10 @@ pub struct GroupLog {
     shard: Shard,
     feed: LazyReader,
     stage: LoadStage,
-    /// If retention has dropped the last plan, go on with what is left.
+    /// If retention has dropped the last plan, or records since then are lost, go on with what is left.
     takes_what_is_left: bool,
+    /// Where this stage has gone on after lost records. Two regions' losses could each lead back to the other.
+    resumed_at: Vec<Stamp>,
 }
 
 enum LoadStage {
@@ -185,7 +187,16 @@ impl GroupLog {
         let feed =
             LazyReader::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
         let stage = LoadStage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
-        Self { state: None, generation: 0, session: session.clone(), shard, feed, stage, takes_what_is_left }
+        Self {
+            state: None,
+            generation: 0,
+            session: session.clone(),
+            shard,
+            feed,
+            stage,
+            takes_what_is_left,
+            resumed_at: Vec::new(),
+        }
     }
 
     /// Waits until the state covers all that was acknowledged in the region before this was made.
@@ -221,11 +232,20 @@ impl GroupLog {
                     self.search(client, Some(4 * wanted).filter(|wanted| *wanted <= MAX_SEARCH_RECORDS))
                 }
                 (LoadStage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
-                (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
-                    self.search(client, None)
-                }
+                (
+                    LoadStage::Searching { wanted: Some(_), .. },
+                    Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }),
+                ) => self.search(client, None),
                 (LoadStage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
                     self.replay(client, Start::Oldest)
+                }
+                // A later plan has all that the lost records said. If there is none, the replay meets them again.
+                (stage, Err(ReadError::Damaged { resume_at: Some(stamp), .. }))
+                    if (matches!(stage, LoadStage::Searching { .. }) || self.takes_what_is_left)
+                        && !self.resumed_at.contains(&stamp) =>
+                {
+                    self.resumed_at.push(stamp);
+                    self.read(client, Start::Stamp(stamp))
                 }
                 // The record that gave the place is in the region's history, so the place is forged.
                 (LoadStage::Replaying, Err(ReadError::Bookmark(error))) if !error.is_retryable() => {
@@ -275,7 +295,7 @@ impl GroupLog {
 
     fn replay(&mut self, client: &mut ClientCore, start: Start) {
         self.read(client, start);
-        self.stage = LoadStage::Replaying;
+        (self.stage, self.resumed_at) = (LoadStage::Replaying, Vec::new());
     }
 
     fn read(&mut self, client: &mut ClientCore, start: Start) {

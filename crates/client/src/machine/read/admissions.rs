@@ -23,7 +23,7 @@ const MAX_PAGE_BYTES: u32 = 32 << 10;
 
 #[derive(Clone, Copy)]
 pub struct SeenAdmission {
-    /// None stands for all the admissions that retention has dropped.
+    /// None stands for all the admissions that retention has dropped, or that a gap record stands for.
     pub epoch: Option<Epoch>,
     pub deps: EpochVector,
 }
@@ -92,7 +92,10 @@ impl AdmissionCursor {
                 let entry = entry?;
                 if entry.stamp.epoch() > self.known_through {
                     let deps = EpochVector::from_bytes(Bytes::copy_from_slice(entry.data))?;
-                    found.push(SeenAdmission { epoch: Some(entry.stamp.epoch()), deps });
+                    found.push(SeenAdmission {
+                        epoch: (!entry.is_tombstone).then_some(entry.stamp.epoch()),
+                        deps,
+                    });
                 }
             }
         }

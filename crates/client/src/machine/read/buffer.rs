@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use sennit_wire::{Index, NodeId, Selection, Shard, Stamp, Stream};
+use sennit_wire::{Gap, Index, NodeId, Selection, Shard, Stamp, Stream};
 
 use super::Entry;
 use super::page::{AtomicEntry, DecodedPage};
@@ -78,6 +78,8 @@ pub struct Buffer {
     bytes: usize,
     /// Each shard that has lost an entry which the reader wanted, with its cutoff.
     pub trimmed: BTreeMap<Shard, Stamp>,
+    /// The first place at which entries that the reader wanted are lost.
+    pub gap: Option<Gap>,
     /// For a reader that only counts, each tombstone passes for an entry instead. This is then the newest so far.
     pub counted_tombstone: Option<Stamp>,
 }
@@ -133,8 +135,12 @@ impl Buffer {
     pub fn decode(&mut self, selection: &Selection) -> Result<(), ReadError> {
         for QueuedPage { fragments, decoded, filter, provenance } in std::mem::take(&mut self.undecoded) {
             self.bytes -= fragments.iter().map(Bytes::len).sum::<usize>();
-            let DecodedPage { shards, mut plain, mut atomics, tombstones } =
+            let DecodedPage { shards, mut plain, mut atomics, tombstones, gaps } =
                 decoded.map_or_else(|| DecodedPage::new(&fragments), Ok)?;
+            let is_wanted = |it: &&(Shard, Stamp, Gap)| {
+                selection.contains(it.0) && it.1 > filter.watermark && it.2.after < filter.end
+            };
+            self.gap = self.gap.or(gaps.iter().find(is_wanted).map(|it| it.2));
             // One may stand for an entry that ends a reservation, so they count while looking ahead too.
             for (tombstone, cutoff) in tombstones {
                 if tombstone.entry.stamp <= filter.watermark || !selection.contains(tombstone.shard) {

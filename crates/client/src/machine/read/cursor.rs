@@ -20,13 +20,14 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Shard, Stamp, Stream,
-    Time, watermark,
+    Anchor, Damage, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Shard, Stamp,
+    Stream, Time, watermark,
 };
 
 use super::buffer::{Buffer, Filter, PageOrigin};
 use super::lease::ReadLease;
 use super::page::DecodedPage;
+use crate::ReadError;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
@@ -183,6 +184,19 @@ impl Cursor {
         Anchor { lane: self.stream.lane, position: self.seen }
     }
 
+    /// Takes the pages apart. After a gap, only what comes before that can still be delivered.
+    pub fn decode(&mut self) -> Result<(), ReadError> {
+        self.buffer.decode(&self.selection)?;
+        self.watermark = self.buffer.gap.map_or(self.watermark, |gap| gap.after.min(self.watermark));
+        Ok(())
+    }
+
+    /// The loss that it has come to, once all before that has been merged.
+    pub fn loss(&self) -> Option<Damage> {
+        let gap = self.buffer.gap?;
+        self.buffer.front().is_none_or(|front| front > self.watermark).then_some(gap.loss)
+    }
+
     pub fn is_in_the_way(&self) -> bool {
         self.need > self.watermark
     }
@@ -197,7 +211,7 @@ impl Cursor {
         self.received.record(now, page.bytes() as u64);
         self.lease.iter_mut().for_each(|lease| lease.record_page(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
-        if index < self.last_index() {
+        if index < self.last_index() || self.buffer.gap.is_some() {
             return;
         }
         self.seen = self.seen.max(page.through.position);
@@ -250,6 +264,9 @@ impl Cursor {
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
+        if self.buffer.gap.is_some() {
+            return;
+        }
         if !self.joining.is_empty() && self.watermark == self.end() {
             // Only an empty buffer is sure to send the new read at once, after which the old one's pages are dropped.
             if self.buffer.bytes() > 0 {

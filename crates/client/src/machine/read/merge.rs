@@ -15,7 +15,8 @@ use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use sennit_wire::{
-    Epoch, EpochVector, Lane, Origin, PerOrigin, Selection, Shard, SharedCutoff, Stamp, Stream, StreamState,
+    Damage, Epoch, EpochVector, Lane, Origin, PerOrigin, Selection, Shard, SharedCutoff, Stamp, Stream,
+    StreamState,
 };
 
 use super::Entry;
@@ -36,6 +37,8 @@ pub enum Stop {
     Finished,
     /// It has met a tombstone from this origin, or an entry the record of whose admission is gone.
     Trimmed(Origin),
+    /// It has come to a gap in these shards.
+    Lost(Damage, Selection),
     Failed(ReadError),
 }
 
@@ -142,7 +145,7 @@ impl Merge {
     /// Moves into `out` what can be delivered, and tells the cursors what it needs to go on.
     pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
         for cursor in self.local.iter_mut().chain(&mut self.remote) {
-            cursor.buffer.decode(&cursor.selection).map_err(Stop::Failed)?;
+            cursor.decode().map_err(Stop::Failed)?;
         }
         // A tombstone may stand for entries from anywhere in its page, so nothing of that page can be delivered.
         if let Some(cursor) = self.cursors().find(|cursor| !cursor.buffer.trimmed.is_empty()) {
@@ -180,6 +183,9 @@ impl Merge {
             if next.is_some_and(|next| next.epoch == admission.epoch) {
                 break;
             }
+        }
+        if let Some(stop) = self.cursors().find_map(|it| Some(Stop::Lost(it.loss()?, it.selection.clone()))) {
+            return Err(stop);
         }
         self.set_needs(next);
         Ok(())

@@ -309,6 +309,12 @@ impl ReaderCore {
             None => self.exchange_messages(ctx).map(Some),
             Some(Stop::Finished) => Ok(None),
             Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
+            Some(Stop::Lost(..)) if self.resume_search.is_some() => self.exchange_messages(ctx).map(Some),
+            Some(Stop::Lost(damage, selection)) => {
+                ctx.cancel_all();
+                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
+                Ok(Some(true))
+            }
             Some(Stop::Failed(error)) => Err(error),
         };
         if self.is_seeking && self.lead.as_ref().is_none_or(Lead::is_empty) {

@@ -4,7 +4,7 @@
 //! received it, while it is still in that core's cache, and a reader's connections work in parallel. See journal/140.
 
 use bytes::Bytes;
-use sennit_wire::{ChunkEntry, Malformed, ReadAnswer, Response, Shard, Stamp, chunks};
+use sennit_wire::{ChunkEntry, Gap, Malformed, ReadAnswer, Response, Shard, Stamp, chunks};
 
 use super::Entry;
 
@@ -43,6 +43,8 @@ pub struct DecodedPage {
     pub(super) atomics: Vec<AtomicEntry>,
     /// Each with its cutoff.
     pub(super) tombstones: Vec<(AtomicEntry, Stamp)>,
+    /// Each with its shard and its stamp.
+    pub(super) gaps: Vec<(Shard, Stamp, Gap)>,
 }
 
 /// An atomic entry, or a tombstone, which may stand for one.
@@ -111,6 +113,8 @@ impl DecodedPage {
                 let entry = entry?;
                 if let Some(tombstone) = entry.tombstone(shard) {
                     self.tombstones.push((AtomicEntry::new(shard, entry), tombstone.cutoff));
+                } else if let Some(gap) = entry.gap() {
+                    self.gaps.push((shard, entry.stamp, gap));
                 } else if entry.atomic.is_some() {
                     self.atomics.push(AtomicEntry::new(shard, entry));
                 } else {

@@ -363,7 +363,7 @@ pub struct LastSearch {
     /// Its index in the probe's lane. None until the lane has said where its tip is.
     index: Option<Index>,
     step: Index,
-    /// Some stretch reached into what is trimmed, or far beyond the wanted entries, so steps now only shorten.
+    /// Some stretch reached into what is trimmed or lost, or far beyond the wanted entries, so steps now only shorten.
     has_overshot: bool,
     stretch: Option<TailWindow>,
 }
@@ -411,6 +411,11 @@ impl LastSearch {
         if self.stretch.is_none() {
             let page = match self.probe.take(ctx)? {
                 Some(Probed::Page(page)) => page,
+                Some(Probed::Damaged(_)) if self.step > 1 => {
+                    (self.step, self.has_overshot, *has_progressed) = (self.step / 2, true, true);
+                    self.ask_afresh(ctx);
+                    return Ok(None);
+                }
                 Some(Probed::Damaged(damage)) => return Err(damaged(ctx, damage, None)),
                 Some(Probed::Trimmed(_)) | None => return Ok(None),
             };
@@ -448,7 +453,7 @@ impl LastSearch {
                 let growth = (self.wanted / (stamps.len() as u64).max(1)).clamp(2, MAX_GROWTH);
                 self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(growth) };
             }
-            Err(ReadError::Trimmed { .. }) if self.step > 1 => {
+            Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) if self.step > 1 => {
                 (self.step, self.has_overshot) = (self.step / 2, true)
             }
             Err(error) => return Err(error),
