@@ -58,7 +58,8 @@ pub struct Verified {
     /// The first record that it did not get to.
     pub next: Index,
     pub read_bytes: u64,
-    /// Some of the objects were found by listing, so their lane may never have committed them.
+    /// Some of the objects were found by listing, so their lane may never have committed them. That is not
+    /// said of those that only an accepted loss named.
     pub has_listed: bool,
 }
 
@@ -253,7 +254,9 @@ impl ArchiveReader {
                 Some(directory) => directory.earlier.clone(),
                 None => {
                     let (earlier, is_certain) = self.list_earlier(bucket, &next)?;
-                    place.has_listed |= !is_certain;
+                    // Nothing will ever replace an accepted loss, so a listing is then the only way to these objects.
+                    place.has_listed |=
+                        !is_certain && !self.archive.accepted.overlaps(next.first..=next.last());
                     earlier
                 }
             };
