@@ -117,11 +117,16 @@ impl Restores {
         });
     }
 
-    pub fn end_work(&mut self) {
+    /// Kills the state machines and the group, and then saves one snapshot of every order.
+    pub fn end_work(&mut self, region: Origin) {
         self.world.run_for(ms(300));
         std::mem::take(&mut self.processes)
             .into_iter()
             .for_each(|process| self.world.kill_client(process.id));
+        self.run_in(region, async |session| {
+            let mut machine = tally(&session).await.expect("a state machine opens");
+            machine.save_snapshot().await.map(drop).expect("no other is saving")
+        });
     }
 
     /// Restores the cluster from the bucket as it is now.
