@@ -1,6 +1,6 @@
 # BUG-369: many readers from bookmarks starved
 
-2027-01-02. Severity: high. Status: fixed.
+2027-01-02. Severity: high. Status: fixed, except on very slow disks.
 
 **How it showed.** Among thousands of readers on a busy machine, one read waited 89 s. In the simulator, 600 reads of 400 KB behind slow links were sent nine times over, and 39 had ended well after two minutes.
 
@@ -14,8 +14,10 @@ or the replica's. And a reader that is a second behind is a replay, for which th
 - A replica tells a queued reader each second that it still waits, if the queue has moved. An earlier attempt did only this, and failed, because the reminders waited behind the pages.
 - A replay that is slower than twice its stream's growth is served like a tail until it has made that up (`reads/pace.rs`). Exempting every short read would have broken `replays_take_what_appends_leave_of_a_link`.
 
-**Tests.** In `backlogs.rs`: `queued_reads_are_served_once` (mutant 569), `a_read_stays_in_a_queue_that_moves` (1280) and `readers_catch_up_though_the_scheduler_leaves_them_less_than_is_appended` (1281).
+**Tests.** In `backlogs.rs`: `queued_reads_are_served_once` (mutant 569), `a_read_stays_in_a_queue_that_moves` (1280) and `readers_catch_up_though_the_scheduler_leaves_them_less_than_is_appended` (1281). Each fails with its mutant.
 
 **Cost.** A replay can now take as much of a node as two tails of its shards, whatever that does to appends. A read that is lost while earlier ones are being answered is repeated later. No message has changed.
 
-**What is left.** A replay from the bucket has no least speed. An SDK of 0.3.0 gets only the replica's half of the fix. A read with an end still fails, and can be retried, if one turn of a queue takes longer than its client's timeout.
+**What is left.** A replay from the bucket has no least speed. An SDK of 0.3.0 gets only the replica's half of the fix.
+From disks of 0.5 MB/s or less, 150 reads of 400 KB are sent about two thirds of their bytes, and then all fail with `Unavailable`, which can be retried (`open_bug_reads_end_well_from_very_slow_disks`). The cause was not traced.
+It may be that reads near their end are tails, of which 64 go to the disk at once. Reminding those too, while earlier ones finish, let 40 end well at 0.5 MB/s and none at 0.4, so it was not kept.

@@ -45,6 +45,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - `a_lost_object_hides_no_replacement` now passes even without stand-ins, so it may no longer reach the case that it describes. Another test covers them.
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 - `dev` is healthy a moment before its regions have the settings that its flags ask for.
+- [BUG-369](bug-369-queued-readers-starve.md), in part: many reads with an end can time out on disks of 0.5 MB/s (`open_bug_reads_end_well_from_very_slow_disks`).
 
 ## Missed targets
 

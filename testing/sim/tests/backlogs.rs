@@ -41,10 +41,20 @@ fn queued_reads_are_served_once() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_read_stays_in_a_queue_that_moves() {
+    assert_reads_end_well_from_disks_of(1_000_000);
+}
+
+#[test]
+#[ignore = "open bug: BUG-369"]
+fn open_bug_reads_end_well_from_very_slow_disks() {
+    assert_reads_end_well_from_disks_of(400_000);
+}
+
+fn assert_reads_end_well_from_disks_of(bytes_per_s: u64) {
     const READERS: u64 = 150;
     const HISTORY_BYTES: u64 = 400_000;
     let mut shape = Shape::of(&[3], 1, 1);
-    shape.limits = Limits { disk_bytes_per_s: Some(1_000_000), ..Limits::default() };
+    shape.limits = Limits { disk_bytes_per_s: Some(bytes_per_s), ..Limits::default() };
     shape.storage.cache_bytes = 0;
     let mut world = World::healthy(shape);
     let writer = world.new_session(EAST);
