@@ -32,7 +32,7 @@ const MIN_SHARE_CREDIT_BYTES: u64 = 64 << 10;
 /// Any feed from another region may have this much, and more only from [`NODE_CREDIT_BYTES`].
 pub(super) const MAX_CREDIT_BYTES: u64 = 32 << 20;
 
-/// A node's feeds [share](share_node_credit) this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
+/// A node's feeds share this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
 pub const NODE_CREDIT_BYTES: u64 = 256 << 20;
 
 const MAX_NEARBY_CREDIT_BYTES: u64 = 8 << 20;
