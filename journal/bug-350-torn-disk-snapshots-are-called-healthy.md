@@ -32,6 +32,8 @@ Version 5 has a new message and two new changes, and new fields in the hard stat
 - *A lost entry that nothing follows.* No scheme can find that tear: the disks are those of a run in which the entry was never sent. The region is then consistent, as after any rollback.
 - *News that is overtaken.* The news has one hop to go, and an effect has two, by way of a client. If the link between the two heads is slower than that, or cut, the effect's record does not name its cause.
   Snapshots that also fall between the two, and within a second of each other, are then called healthy (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
+  Only the client could then carry the news. Its bare word will not do, since a forged position would make a whole lane wait after any power cut. Nor can the head wait for the news, or one cut link would stop healthy lanes.
+  Positions that nodes sign would work within one client of version 5, which is told of the tear already. A context has one anchor and no room for a signature, so the race would stay between clients. That was not built.
 
 **Review.** An independent review could not make a whole lane wait: not in 240 power cuts under load, in regions of one to seven nodes, nor with power cuts around an overrule. The lab's `restore_region` passed six runs of six.
 It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md), [BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) and [BUG-652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
