@@ -34,12 +34,15 @@ makes its other checks of the new bucket.
   The test is `an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized`, with mutant 1259.
 - A copy of an idle region's disks accounted for the bucket however old it was. The epoch lane now commits a record each minute, and writes its manifest as of that. So a region that is started from disk snapshots over a minute old needs a new bucket, even if it was idle.
   The test is `a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone`, with mutant 753.
+- A copy under a minute old still took the bucket from a running region. A head that starts after a power cut now leaves a *knock* in the bucket, and waits 8 s before its first manifest. A running head looks for one every 5 s, and answers with a newer manifest.
+  The test is `a_fresh_copy_of_the_disks_of_a_running_region_leaves_its_bucket_alone`, with mutant 1253. It costs those 8 s of uploads after a power cut, and one GET for each lane every 5 s.
 
 **What is left.**
 
 - A head that still runs 0.3.0 heeds none of this. It deletes its own lane's manifests and objects, and asks no other node first, so no newer code can stop it.
-- A copy that is started within a minute of being made, or of the region's stopping, has the same disks and sees the same bucket as that region after a power cut. Nothing can tell the two apart, and the region must go on uploading.
-  So the copy takes the bucket, and the live region then stops using it and says so. The runbook therefore gives a copy read-only access.
+- A copy of a region that has stopped, or cannot answer in 8 s, has the same disks and sees the same bucket as that region after a power cut. Nothing can tell the two apart, and the region must go on uploading.
+  Nor does a head knock if `tuning.upload_after` is under 8 s, since the wait would break that setting's promise.
+  So such a copy, if it is under a minute behind, takes the bucket, and the live region then stops using it and says so. The runbook therefore gives a copy read-only access.
 
 **Review.** An independent review ran the reproductions again, and upgraded a cluster of 0.3.0 node by node, with one step back. Nothing tripped the rule. It broke the fix in two ways, both now mended:
 [BUG-492](bug-492-a-good-verdict-outlived-an-overrule.md) and [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md). The changed test did not check that the old backup stayed the same, and nothing took the place of the mutant for

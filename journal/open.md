@@ -38,7 +38,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md): an append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why (`open_bug_an_append_to_a_shard_that_no_topic_has_is_refused`).
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: an overrule can destroy the backup while some head still runs 0.3.0. Only that release's code is involved, so it has no fix and no test.
-- BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket from the live region, which then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
+- BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket if the region is stopped, does not answer in 8 s, or has an `upload_after` shorter than that. The region then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
 - A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing, if every node that answers sees it, or before an upgrade is finalized (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.

@@ -498,6 +498,41 @@ fn an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade
     assert_retention_spares_the_backup(&mut world);
 }
 
+/// BUG-331. Two worlds with one history and one bucket: the region, and a copy of its disks that takes appends.
+#[test]
+fn a_fresh_copy_of_the_disks_of_a_running_region_leaves_its_bucket_alone() {
+    for offset in 0..5 {
+        let [mut live, mut copy] = [(); 2].map(|()| {
+            let mut shape = with_bucket(Shape::plain(1), None);
+            shape.tuning.upload_after = 10 * SECOND;
+            let mut world = World::healthy(shape);
+            append(&mut world, 0, 20);
+            await_uploads(&mut world);
+            world.run_for((5 + offset) * SECOND);
+            world
+        });
+        assert_same(live.bucket(), copy.bucket());
+        let disks = copy.back_up_region(EAST);
+        copy.roll_back(&disks);
+        let session = copy.new_session(EAST);
+        copy.append(session, &[0]);
+        for _ in 0..300 {
+            copy.run_for(SECOND / 10);
+            replace_contents(&mut live, copy.bucket());
+            live.run_for(SECOND / 10);
+            replace_contents(&mut copy, live.bucket());
+        }
+        assert!(is_backed_up(&live), "{}", live.status());
+        assert_problem(&copy, FOREIGN);
+
+        // Nobody answers after a true power cut.
+        power_cut(&mut live);
+        append(&mut live, 0, 20);
+        assert!(live.run_at_most(20 * SECOND, is_backed_up), "{}", live.status());
+        assert!(live.paths_of(EAST).iter().all(|path| !path.ends_with("/knock")));
+    }
+}
+
 /// The first start is the copy's, and the second is the real region's after a power cut.
 #[test]
 #[ignore = "open bug: BUG-331"]

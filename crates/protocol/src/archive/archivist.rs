@@ -16,6 +16,7 @@ use sennit_wire::{
     Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
 };
 
+use super::knock::{Knocker, Manifest};
 use super::marker::is_marker_shared;
 use super::surveyor::{Surveyor, expectation};
 use super::witness::{Poll, PollResult};
@@ -38,6 +39,7 @@ pub(super) struct Archivist {
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
+    knocker: Knocker,
     /// The losses that an operator has accepted since the last tick.
     pub orders: Vec<Damage>,
 }
@@ -99,6 +101,7 @@ struct Published {
     cutoffs: ExplicitCutoffs,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
+    ends_knock: bool,
 }
 
 impl Archivist {
@@ -124,6 +127,7 @@ impl Archivist {
             generation: ctx.tip(lane).position.generation,
             streams: ctx.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
+            knocker: Knocker::default(),
             orders: Vec::new(),
         }
     }
@@ -171,12 +175,16 @@ impl Archivist {
             self.publisher.forget(ctx.now);
             return;
         }
+        let ends_knock = match self.knocker.tick(ctx, log.lane, builder) {
+            Manifest::Wait => return,
+            manifest => manifest == Manifest::EndKnock,
+        };
         // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
         if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
             builder.prove_leadership();
         } else if revisions(&builder.state) == revisions(&log.state) {
-            self.publisher.tick(ctx, log, surveyor.has_heard_all);
+            self.publisher.tick(ctx, log, surveyor.has_heard_all, ends_knock);
         }
     }
 
@@ -235,7 +243,12 @@ impl Archivist {
                 return true;
             }
         }
-        self.publisher.handle_outcome(now, ticket, outcome)
+        self.knocker.handle_outcome(now, ticket, outcome);
+        let is_own = self.publisher.handle_outcome(now, ticket, outcome);
+        if std::mem::take(&mut self.publisher.published.ends_knock) {
+            self.knocker.end(now);
+        }
+        is_own
     }
 }
 
@@ -431,7 +444,7 @@ impl Publisher {
     }
 
     /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
-    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool) {
+    fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
         if self.running.is_some()
             || ctx.now < self.next_at
@@ -443,7 +456,7 @@ impl Publisher {
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.version());
-        if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at {
+        if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
             return;
         }
         self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL;
@@ -464,13 +477,14 @@ impl Publisher {
                 .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_rope(ctx.version()))),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
+            ends_knock,
             records_original: lane == ctx.layout.epoch_lane(),
         };
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
         assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
         let ticket = ctx.store.publish(publication);
-        self.running = Some((ticket, Published { manifest, cutoffs, trimmed }));
+        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, ends_knock }));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 

@@ -12,6 +12,7 @@
 //! The invariants O1 to O16 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
+mod knock;
 mod losses;
 mod marker;
 pub mod restore;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Record, Stream};
+use sennit_wire::{Index, Lane, Record, Stream};
 
 use super::marker::write_marker;
 use super::standing::exists;
@@ -39,6 +39,8 @@ pub(crate) enum Task {
     FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
+    Knock(Lane),
+    FindKnock(Lane),
     FindMarker,
     /// With the id of the new one, and what it is to replace.
     WriteMarker(u64, Marker),
@@ -127,6 +129,12 @@ impl Task {
                 marker.expect(bucket, folder)?;
                 publication.write(bucket, folder, *marker).map(Product::Surveyed)
             }
+            Self::Knock(lane) => {
+                marker.expect(bucket, folder)?;
+                let text = Bytes::from_static(b"A region that has just started is about to write here.\n");
+                bucket.put(&folder.of_knock(lane), text).map(|()| Product::Nothing)
+            }
+            Self::FindKnock(lane) => exists(bucket, &folder.of_knock(lane)).map(Product::Found),
             Self::WriteMarker(id, replaced) => {
                 if marker.find(bucket, folder)? == replaced {
                     write_marker(bucket, folder, id)?;
@@ -188,6 +196,7 @@ impl fmt::Debug for BucketJob {
             Task::FindObject(..) => "find",
             Task::Verify(..) => "verify",
             Task::FindMarker | Task::WriteMarker(..) => "marker",
+            Task::Knock(_) | Task::FindKnock(_) => "knock",
             Task::Survey(..) => "standing",
             Task::FindUnlisted(..) => "list",
             Task::Publish(..) => "publish",

@@ -7,6 +7,7 @@
 //! REGION-UUID/LANE/ORIGIN/LAST-FIRST.ID           an object:  block…  directory  trailer
 //! REGION-UUID/LANE/manifests/GENERATION-INDEX     what a restore starts from
 //! REGION-UUID/LANE/reserve                        in a folder: holds room for the next manifest
+//! REGION-UUID/LANE/knock                          asks any head that is running to write a manifest
 //! REGION-UUID/LANE/cutoffs/EPOCH-GENERATION-INDEX the lane's explicit trims, as of that epoch
 //! ```
 //!
@@ -304,6 +305,10 @@ impl RegionFolder {
 
     fn of_manifests(self, lane: Lane) -> String {
         format!("{}/{}/manifests", self.name(), lane.0)
+    }
+
+    fn of_knock(self, lane: Lane) -> String {
+        format!("{}/{}/knock", self.name(), lane.0)
     }
 
     fn of_reserve(self, lane: Lane) -> String {

@@ -141,6 +141,8 @@ pub struct Publication {
     pub trimmed: Vec<(Stream, Index)>,
     /// Whether to record which file the marker is. One lane does that.
     pub records_original: bool,
+    /// Whether the lane has a knock that this manifest ends.
+    pub ends_knock: bool,
 }
 
 impl Publication {
@@ -212,6 +214,9 @@ impl Publication {
         }
         for older in names.iter().filter(|listed| **listed < name) {
             bucket.delete(&format!("{manifests}/{older}"))?;
+        }
+        if self.ends_knock {
+            bucket.delete(&folder.of_knock(lane))?;
         }
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
         for &(stream, last) in &self.trimmed {

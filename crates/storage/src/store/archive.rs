@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{BucketReport, Damage, Index, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream};
+use sennit_wire::{
+    BucketReport, Damage, Index, Lane, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream,
+};
 
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
@@ -94,11 +96,11 @@ pub enum BucketOutcome {
     /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
     /// bucket is accounted for.
     Surveyed(Standing),
-    /// Of [`Store::find_object`].
+    /// Of [`Store::find_object`] or [`Store::find_knock`].
     Found(bool),
     /// Of [`Store::find_unlisted`].
     Unlisted(Vec<RangeInclusive<Index>>),
-    /// Of [`Store::check_marker`].
+    /// Of [`Store::check_marker`] or [`Store::knock`].
     Succeeded,
     /// Of any but the first.
     Failed,
@@ -270,6 +272,15 @@ impl Store {
     /// Finds out whether the bucket that this node sees has an object. It reads none of it.
     pub fn find_object(&mut self, stream: Stream, object: Object) -> Ticket {
         self.submit_for_caller(Task::FindObject(stream, object))
+    }
+
+    /// Leaves a file that asks any other head of the lane to write a manifest.
+    pub fn knock(&mut self, lane: Lane) -> Ticket {
+        self.submit_for_caller(Task::Knock(lane))
+    }
+
+    pub fn find_knock(&mut self, lane: Lane) -> Ticket {
+        self.submit_for_caller(Task::FindKnock(lane))
     }
 
     /// Finds out whether a lane's log accounts for the bucket.

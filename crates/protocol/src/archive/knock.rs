@@ -1,0 +1,88 @@
+//! O8: a region that has just started gives a running twin the chance to keep its bucket.
+//!
+//! A fresh copy of a region's disks accounts for the bucket, just as the region does after a power cut. Only a region that
+//! is still running can show the difference:
+//!
+//! ```text
+//! the copy's head   writes a knock, and waits ─────────────────────────▶ finds the bucket foreign
+//! the running head       └─▶ finds it ──▶ commits a record ──▶ writes a manifest as of that
+//! ```
+//!
+//! The wait is no longer than entries wait for an upload anyway. With a shorter `upload_after`, nobody knocks.
+
+use sennit_storage::{BucketOutcome, Ticket};
+use sennit_wire::{Lane, Time};
+
+use crate::context::NodeContext;
+use crate::log::RecordBuilder;
+use crate::state::LoggedAt;
+use crate::timeouts::{KNOCK_TIMEOUT, SURVEY_INTERVAL, UPLOAD_RETRY_INTERVAL};
+
+#[derive(Default)]
+pub(super) struct Knocker {
+    state: KnockState,
+    running: Option<Ticket>,
+    next_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+enum KnockState {
+    #[default]
+    Quiet,
+    /// This head has tried to knock, and waits from the time of that.
+    Knocking,
+    Knocked(Time),
+    /// It has found another's knock, and answers once it has committed this record.
+    Answering(Option<LoggedAt>),
+}
+
+/// What a head is to do about its lane's manifest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manifest {
+    AsUsual,
+    Wait,
+    /// Write one now, and delete the knock.
+    EndKnock,
+}
+
+impl Knocker {
+    pub fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, builder: &mut RecordBuilder) -> Manifest {
+        let is_claimed = ctx.ranges.own_verdicts.claimed.contains(&lane);
+        match &mut self.state {
+            _ if ctx.tuning.upload_after < KNOCK_TIMEOUT => Manifest::AsUsual,
+            KnockState::Quiet if self.running.is_none() && !is_claimed => {
+                (self.state, self.running) = (KnockState::Knocking, Some(ctx.store.knock(lane)));
+                Manifest::Wait
+            }
+            KnockState::Quiet => {
+                if self.running.is_none() && ctx.now >= self.next_at {
+                    (self.running, self.next_at) =
+                        (Some(ctx.store.find_knock(lane)), ctx.now + SURVEY_INTERVAL);
+                }
+                if is_claimed { Manifest::AsUsual } else { Manifest::Wait }
+            }
+            KnockState::Knocked(at) if ctx.now - *at >= KNOCK_TIMEOUT => Manifest::EndKnock,
+            KnockState::Knocking | KnockState::Knocked(_) => Manifest::Wait,
+            KnockState::Answering(proof) => {
+                let proof = *proof.get_or_insert_with(|| builder.prove_leadership());
+                if builder.has_committed(ctx, proof) { Manifest::EndKnock } else { Manifest::AsUsual }
+            }
+        }
+    }
+
+    /// A manifest that ends the knock is in the bucket.
+    pub fn end(&mut self, now: Time) {
+        (self.state, self.next_at) = (KnockState::Quiet, now + UPLOAD_RETRY_INTERVAL);
+    }
+
+    /// A knock that failed counts too, since a full bucket must still get its manifests.
+    pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
+        if self.running.take_if(|awaited| *awaited == ticket).is_some() {
+            self.state = match (self.state, outcome) {
+                (KnockState::Knocking, _) => KnockState::Knocked(now),
+                (KnockState::Quiet, BucketOutcome::Found(true)) => KnockState::Answering(None),
+                (state, _) => state,
+            };
+        }
+    }
+}
