@@ -58,6 +58,8 @@ fn has_lasted(moments: &VecDeque<(Time, Duration)>, floor_us: u64) -> bool {
         let mut long = moments.iter().filter(|(_, took)| took.as_micros() as u64 >= min_us);
         long.next().zip(long.next_back()).map_or(Duration::ZERO, |(first, last)| last.0 - first.0)
     };
-    let follows_lull = span(0) > DELAY_FLOOR_WINDOW;
+    let mut neighbours = moments.iter().zip(moments.iter().skip(1));
+    let has_gap = neighbours.any(|(before, (at, took))| *at - before.0 > *took + 2 * DELAY_SAMPLE_PERIOD);
+    let follows_lull = has_gap || span(0) > DELAY_FLOOR_WINDOW;
     span(if follows_lull { floor_us / 2 } else { 0 }) >= DELAY_FLOOR_WINDOW / 2
 }
