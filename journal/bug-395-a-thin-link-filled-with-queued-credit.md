@@ -28,7 +28,7 @@ Sixteen feeds kept 4 to 8 s queued. A restart wasted all that was queued for tha
 of 60 KiB was charged for at most 250 ms of the log, whatever it held.
 
 **Fix.** While a node has a queue of over 5 ms, and class 4 is using under 4 MiB a second, it sends no backlog as class 4 and grants none. Class 3 still ends the catch-up. That rule keeps no state, so a hiccup costs only
-its own length. A lane that is taking local entries begins with a quarter of the first credit. A live message holds only what its budget pays for, and a bundle is charged in full.
+its own length. A lane that is taking local entries begins with an eighth of the first credit. A live message holds only what its budget pays for, and a bundle is charged in full.
 
 | Attempt | Longest local delivery, over 5 to 10 seeds |
 |---|--:|
@@ -36,10 +36,10 @@ its own length. A lane that is taking local entries begins with a quarter of the
 | A least rate of 64 KiB a second for what a node receives | 0.8 to 0.9 s |
 | Dropping to 16 KiB a second in a long queue, with a small first credit | 0.4 to 0.6 s |
 | The pause alone | 0.6 to 0.7 s |
-| **The pause, and the smaller first credit** | 0.25 to 0.4 s |
+| **The pause, and the smaller first credit** | 0.22 to 0.28 s |
 
-**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes 0.27.
+**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes 0.23.
 
-**Cost.** A catch-up into a busy region takes two more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
+**Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
-**What is left.** Local delivery is still ten times its usual 25 ms for about a second, and two seeds in ten exceed the test's 0.3 s.
+**What is left.** Local delivery is still ten times its usual 25 ms for about a second.

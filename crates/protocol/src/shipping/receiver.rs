@@ -23,9 +23,9 @@ const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
 /// Lanes share this between regions, so that together they do not swamp a link that may be thin.
 const MIN_CREDIT_BYTES: u64 = 4 << 20;
 
-/// While local entries are being written, a feed begins with a quarter of its share. A backlog uses all of its first credit
+/// While local entries are being written, a feed begins with an eighth of its share. A backlog uses all of its first credit
 /// at once, before any queue in front of them can show.
-const FIRST_CREDIT_DIVISOR: u64 = 4;
+const FIRST_CREDIT_DIVISOR: u64 = 8;
 
 const MIN_SHARE_CREDIT_BYTES: u64 = 64 << 10;
 

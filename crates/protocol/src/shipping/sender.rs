@@ -381,6 +381,10 @@ impl MirrorSender {
 
     /// Reads ahead, and sends what is live. Returns whether the feed can go on.
     fn pump(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
+        // The wait is no saving, which would be spent in one burst.
+        if self.is_giving_way() {
+            self.live.balance_us = 0;
+        }
         self.live.top_up(ctx.now);
         while self.fetch(ctx, key) {
             self.end_head_start(ctx, key.1.stream);
