@@ -1,11 +1,18 @@
 # BUG-397: a catch-up paused for 12 s, once
 
-2027-01-02. Severity: medium. Status: **open**. No fix has been tried.
+2027-01-02. Severity: medium. Status: **open**. It was looked for in the simulator, and not found.
 
 **How it showed.** On links of 100 Mbit/s with 400 MB to cross, a second, short cut came during the catch-up, and then a node froze for 10 s. It finished in the time that the links allowed.
 
-**Cause.** Not known.
+**The search.** In the simulator, 200 MB crossed one link of 100 Mbit/s, with two or three regions of four nodes, and 16 lanes. A cut of 0.2 to 2 s came at a random moment, and then a random node at either end froze for 10 s.
 
-**Test.** None, since it has not been repeated.
+| Code | Seeds | Longest wait for the next entry | Whole catch-up, where the link needs 16 s |
+|---|--:|--:|--:|
+| Before the fixes of BUG-392 to BUG-395 | 10 | 2.7 s | 18.5 to 25.6 s |
+| After them | 15 | 2.4 s | 18.3 to 26.8 s |
 
-**What to try.** Look for it with faults during a long catch-up.
+So nothing shows that those fixes cured it. The search had no local load, and the simulator has no TCP.
+
+**Cause.** Not known. Since the catch-up ended on time, the link was probably busy throughout. An epoch needs every lane, so one lane that falls behind the others would look like this.
+
+**Test.** `a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up` in `testing/sim/tests/slow_heals.rs` keeps two such cases. It passes, so no test shows the bug.

@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
-- [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. It has no test.
+- [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.

@@ -423,3 +423,59 @@ fn entries_flow_within_a_second_of_a_heal_on_a_thin_link() {
     let took = world.now() - healed;
     assert!(took < Duration::from_secs(1), "the first entry took {took:?}");
 }
+
+/// BUG-397, which this has never shown. 200 MB cross a link of 100 Mbit/s. It is cut again, and then a node freezes for 10 s.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up() {
+    const ENTRIES: usize = 4000;
+    for frozen_in in [EAST, CENTRAL] {
+        let mut shape = Shape::of(&[4, 4], 16, 16);
+        shape.storage.compact_after = None;
+        let mut world = World::healthy(shape);
+        let (session, shards) = (world.new_session(EAST), Vec::from_iter(0..16));
+        let tail = Tail::new(&mut world, CENTRAL, &shards);
+        world.isolate(CENTRAL);
+        for shard in shards.iter().cycle().take(ENTRIES) {
+            world.append_sized(session, &[*shard], 50_000);
+            world.run_for(ms(2));
+        }
+        let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
+        let now = Rc::new(Cell::new(world.now()));
+        let (clock, mut free_at) = (now.clone(), world.now());
+        world.filter(move |envelope| match &envelope.message {
+            Message::Peer(it)
+                if it.channel() == Channel::Bulk
+                    && central.contains(&envelope.to)
+                    && !central.contains(&envelope.from) =>
+            {
+                free_at =
+                    free_at.max(clock.get()) + Duration::from_secs_f64(it.to_bytes().len() as f64 / 12.5e6);
+                Fate::Delay(free_at - clock.get())
+            }
+            _ => Fate::Deliver,
+        });
+        let (mut delivered, mut delivered_at, mut longest) = (0, world.now(), Duration::ZERO);
+        for turn in 0.. {
+            match turn {
+                0 | 50 => world.mend_all(),
+                40 => world.isolate(CENTRAL),
+                60 => world.pause(world.nodes_of(frozen_in)[1], ms(10_000)),
+                _ => {}
+            }
+            let end = world.now() + ms(100);
+            while world.step(end) {
+                now.set(world.now());
+            }
+            let count = world.reading(tail.reader).delivered.len();
+            if count == ENTRIES {
+                break;
+            } else if count > delivered {
+                (delivered, delivered_at) = (count, world.now());
+            }
+            longest = longest.max(world.now() - delivered_at);
+            assert!(longest < ms(5000), "nothing has come for {longest:?}, after {delivered} entries");
+        }
+        println!("the longest pause was {longest:?}");
+    }
+}
