@@ -27,7 +27,7 @@ Sixteen feeds kept 4 to 8 s queued. A restart wasted all that was queued for tha
 **Causes.** Class 4 never went below 1 MiB a second, which was more than the links had spare. The first credit was used before any queue could show. And class 3 ran at twice its limit, because a message
 of 60 KiB was charged for at most 250 ms of the log, whatever it held.
 
-**Fix.** While a node has a queue of over 5 ms, and class 4 is using under 4 MiB a second, it sends no backlog as class 4 and grants none. Class 3 still ends the catch-up. That rule keeps no state, so a hiccup costs only
+**Fix.** While a node has a queue of over 5 ms, and class 4 is using under 4 MiB a second, it sends no backlog that is over a second old as class 4 and grants none. Class 3 still ends the catch-up. That rule keeps no state, so a hiccup costs only
 its own length. A lane that is taking local entries begins with an eighth of the first credit. A live message holds only what its budget pays for, and a bundle is charged in full.
 
 | Attempt | Longest local delivery, over 5 to 10 seeds |
@@ -38,7 +38,9 @@ its own length. A lane that is taking local entries begins with an eighth of the
 | The pause alone | 0.6 to 0.7 s |
 | **The pause, and the smaller first credit** | 0.22 to 0.28 s |
 
-**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes 0.23.
+At first the pause and the small credit also held for a feed whose lane had only moved, which delayed remote entries by 0.9 s under load (`moving_lanes_delays_remote_entries_by_one_round_trip`). That was in no release.
+
+**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes about 0.25.
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 

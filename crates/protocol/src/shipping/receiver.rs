@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sennit_wire::{Index, NodeId, Origin, RateWindow, Record, Stamp, StreamState, Time};
 
-use super::sender::weight;
+use super::sender::{must_pause, weight};
 use crate::context::NodeContext;
 use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
 use crate::state::{GenerationHistory, TrimPoint};
@@ -23,7 +23,7 @@ const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
 /// Lanes share this between regions, so that together they do not swamp a link that may be thin.
 const MIN_CREDIT_BYTES: u64 = 4 << 20;
 
-/// While local entries are being written, a feed begins with an eighth of its share. A backlog uses all of its first credit
+/// While local entries are being written, a feed in a heal begins with an eighth of its share. A backlog uses all of its first credit
 /// at once, before any queue in front of them can show.
 const FIRST_CREDIT_DIVISOR: u64 = 8;
 
@@ -213,7 +213,7 @@ impl MirrorReceiver {
     fn grant(&self, ctx: &NodeContext) -> u64 {
         if self.source.0 == ctx.origin {
             u64::MAX
-        } else if ctx.scheduler.is_overrun() && !self.feed.is_backfill {
+        } else if must_pause(ctx, self.feed, ctx.store.tip(self.feed.stream).wall_ms) {
             0
         } else {
             ctx.scheduler.grant(self.backlog_bytes)
@@ -468,7 +468,10 @@ impl CreditWindow {
         let feeds = (ctx.layout.all_lanes().count() * ctx.remote_origins().count().max(1)) as u64;
         let taken = RateWindow::new(CREDIT_PERIOD);
         let idle = Duration::from_millis(ctx.wall_ms.saturating_sub(ctx.tip(feed.stream.lane).wall_ms));
-        let is_starting = region != ctx.origin && !feed.is_backfill && idle < MAX_LIVE_COPY_AGE;
+        let is_starting = region != ctx.origin
+            && !feed.is_backfill
+            && idle < MAX_LIVE_COPY_AGE
+            && !ctx.regions.is_stable(ctx.now, region);
         Self {
             taken,
             min_bytes,

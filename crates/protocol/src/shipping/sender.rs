@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
@@ -290,8 +291,7 @@ impl MirrorSenders {
     fn send_oldest(&mut self, ctx: &mut NodeContext, kind: Background) -> bool {
         let mut oldest = None;
         for (key, sender) in &mut self.0 {
-            let is_paused =
-                sender.granted_bytes_per_s == 0 || (ctx.scheduler.is_overrun() && !key.1.is_backfill);
+            let is_paused = sender.is_paused(ctx, key.1);
             if sender.kind == kind && sender.is_ready(ctx) && !is_paused {
                 let ready_at = sender.granted.ready_at(ctx.now, sender.granted_bytes_per_s);
                 let age = (sender.fetched[0].stream_state().wall_ms, *key);
@@ -415,6 +415,12 @@ impl MirrorSender {
     fn is_giving_way(&self) -> bool {
         let next = self.head_start.as_ref().zip(self.fetched.front());
         next.is_some_and(|(head_start, next)| !head_start.includes(next)) && !self.is_finishing_first_epoch()
+    }
+
+    /// Whether a backlog must make do with class 3, because one of the two nodes is overrun.
+    fn is_paused(&self, ctx: &NodeContext, feed: FeedKey) -> bool {
+        let must_pause = |next: &Record| must_pause(ctx, feed, next.stream_state().wall_ms);
+        self.granted_bytes_per_s == 0 || self.fetched.front().is_some_and(must_pause)
     }
 
     fn has_credit(&self) -> bool {
@@ -659,6 +665,13 @@ impl MirrorSender {
         ctx.send(node, Message::Shipping(message));
         bytes
     }
+}
+
+/// Whether this node has no room for the class 4 of a feed that has got to records of this time. One that has only fallen
+/// a little behind, as when its lane moves, has little to send, and readers are waiting for it.
+pub(super) fn must_pause(ctx: &NodeContext, feed: FeedKey, written_ms: u64) -> bool {
+    let age = Duration::from_millis(ctx.wall_ms.saturating_sub(written_ms));
+    ctx.scheduler.is_overrun() && !feed.is_backfill && age >= MAX_LIVE_COPY_AGE
 }
 
 fn gap_at(store: &Store, stream: Stream, index: Index) -> Option<RangeInclusive<Index>> {
