@@ -13,7 +13,8 @@
 **The cost.** Two variants, in records and in the store's log, and a last field in the file of trims. They are written from version 5 on, so the fix needs a finalized upgrade.
 
 **What is left.** With a million shards the region now kept 247 MiB of 256. But a node wrote 469 MB for 49 MB of appends, against 220 MB with 16 shards. That was before the file of trims was mended. The whole map is still in each checkpoint
-(`open_bug_a_checkpoint_writes_no_more_for_many_shards`), though checkpoints never take over half of the log. Any token's flood of entries still expires others' through
+(`open_bug_a_checkpoint_writes_no_more_for_many_shards`), though checkpoints never take over half of the log. It is there twice, as the store's trim and in the lane's state. A checkpoint that named the file of trims would pass that test and save only half,
+and recovery would then rest on a second file. So we did not build that. The fix is the first step of [BUG-361's](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left). Any token's flood of entries still expires others' through
 `retain_bytes`, as SECURITY.md says.
 
 **Review.** An independent review saw the test fail under mutant 586. It tried nothing else.

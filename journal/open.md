@@ -92,8 +92,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Nobody but its author has attacked the fix of BUG-530. Nor has anybody attacked those of BUG-320, 660 and 671. Those of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
-- Some checks were loosened after a failure, and still are (BUG-307). Seeds stop timing heals after any node's fault or a full disk, and excuse floods. The last line of this page has two more.
-- Some checks were loosened after a failure, and still are (BUG-307). One test of a lane at 1 MB/s runs only a seed that passes. Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
+- Some checks were loosened after a failure, and still are (BUG-307). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
 - The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
