@@ -139,8 +139,13 @@ fn a_sudden_burst_on_one_shard_sets_no_node_aside() {
 /// BUG-611. It had no recent commits, so the few that one hiccup delayed were all that it was judged by.
 #[test]
 fn a_mended_node_is_not_set_aside_again_for_one_hiccup_as_it_gets_its_lanes_back() {
+    (1..=8).for_each(assert_a_mended_node_survives_a_hiccup);
+}
+
+fn assert_a_mended_node_survives_a_hiccup(seed: u64) {
     Transcript::begin(false);
-    let mut world = World::healthy(Shape::of(&[4], 8, 8));
+    let mut world = World::new(Shape::of(&[4], 8, 8), seed);
+    world.await_health();
     let (session, node) = (world.new_session(EAST), NodeId(3));
     let append_for = |world: &mut World, sync_delay_ms: u64, turns: u32| {
         world.delay_syncs(node, Duration::from_millis(sync_delay_ms));
@@ -159,6 +164,6 @@ fn a_mended_node_is_not_set_aside_again_for_one_hiccup_as_it_gets_its_lanes_back
     }));
     append_for(&mut world, 33, 6);
     append_for(&mut world, 0, 50);
-    assert_eq!(Transcript::times_reached("a slow node was set aside"), 1);
+    assert_eq!(Transcript::times_reached("a slow node was set aside"), 1, "seed {seed}");
     world.finish();
 }
