@@ -1,7 +1,7 @@
 //! Promise 9 after a node's fault. One seed in sixteen runs this in a second world, after its usual work.
 //!
 //! The usual faults overlap, so [their check](crate::check::flow) stops timing at the first that strikes a node. Here each
-//! split has one, in any region, at any moment from before the cut until just after the heal. Nothing is excused.
+//! split has one, in any region, at any moment from before the cut until just after the heal. No entry is excused.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -143,14 +143,22 @@ impl Heals {
         }
     }
 
+    /// A head whose disk has just filled may refuse an append, which is then no entry. One that waits is still owed.
+    fn is_refused(&self, append: AppendId) -> bool {
+        self.world.result(append).is_some_and(|result| result.is_err())
+    }
+
     /// The readers that lack some of another region's appends of that time.
     fn lags(&self, during: Range<Time>) -> Vec<Lag> {
         let mut lags = Vec::new();
         for &(reader, _, id) in &self.clients {
             let seen = BTreeSet::from_iter(&self.world.reading(id).delivered);
             for &(origin, ..) in self.clients.iter().filter(|(origin, ..)| *origin != reader) {
-                let appends =
-                    || self.appends.iter().filter(|(from, _, at)| *from == origin && during.contains(at));
+                let appends = || {
+                    self.appends.iter().filter(|(from, append, at)| {
+                        *from == origin && during.contains(at) && !self.is_refused(*append)
+                    })
+                };
                 let delivered = appends().filter(|(_, append, _)| seen.contains(append)).count();
                 if delivered < appends().count() {
                     lags.push(Lag { reader, origin, delivered });
