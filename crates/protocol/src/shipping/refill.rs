@@ -32,8 +32,8 @@ pub(super) struct Refill {
     copies: BTreeMap<(Stream, Origin), Vec<Record>>,
     /// The gaps that this node has tried to read for itself. Its cache may have what the bucket has lost.
     tried_here: BTreeSet<(Stream, Index)>,
-    /// A read of this region's own records, and where it begins.
-    reading: Option<(Ticket, Stream, Index)>,
+    /// A read of this region's own records, and which it is for.
+    reading: Option<(Ticket, Gap)>,
 }
 
 /// Of records that are read here in one go.
@@ -135,24 +135,24 @@ impl Refill {
             let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until });
             let query = Query { stream, seek, want, max_bytes: READ_BYTES, last_epoch: None };
             match ctx.find(query, ReadWaiter::Refill(stream.lane)) {
-                Ok(answer) => self.take_own(ctx, stream, from, answer),
-                Err(ticket) => self.reading = Some((ticket, stream, from)),
+                Ok(answer) => self.take_own(ctx, (stream, (from, until)), answer),
+                Err(ticket) => self.reading = Some((ticket, (stream, (from, until)))),
             }
         }
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
-        if let Some((_, stream, from)) = self.reading.take_if(|(awaited, ..)| *awaited == ticket) {
-            self.take_own(ctx, stream, from, answer);
+        if let Some((_, wanted)) = self.reading.take_if(|(awaited, ..)| *awaited == ticket) {
+            self.take_own(ctx, wanted, answer);
         }
     }
 
-    fn take_own(&mut self, ctx: &mut NodeContext, stream: Stream, from: Index, answer: Answer) {
+    fn take_own(&mut self, ctx: &mut NodeContext, (stream, (from, until)): Gap, answer: Answer) {
         let is_lost = ctx.ranges.is_sought(stream, from);
         let records = match answer {
             Answer::Records(records) => records,
             // Only another node has them.
-            Answer::Missing if !is_lost => return ctx.ranges.request(ctx.now, stream, from..=from),
+            Answer::Missing if !is_lost => return ctx.ranges.request(ctx.now, stream, from..=until),
             _ => Vec::new(),
         };
         let records = records.into_iter().filter_map(|record| record.tail_from(from));
@@ -167,6 +167,9 @@ impl Refill {
                 own.clear();
             }
             own.extend(records);
+            if own.last().is_some_and(|last| last.index() >= from) {
+                prolong_search(ctx, stream);
+            }
         }
     }
 
