@@ -224,6 +224,10 @@ impl Refill {
         }
         let last = foreign_tombstones(&ctx.store, &record).map(|(index, _)| index).max();
         if let Some(last) = last.filter(|last| *last > end) {
+            // A later loss in the bundle is repaired first, since this one is mended with those records.
+            if ctx.store.accepted_losses(stream).any(|it| (end + 1..=last).contains(it.start())) {
+                return None;
+            }
             let own = self.copies.get(&(stream, ctx.origin)).map_or(&[][..], Vec::as_slice);
             let own = if own.first().is_some_and(|it| it.first_index() == end + 1) { own } else { &[] };
             let next = own.last().map_or(end, Record::index) + 1;
