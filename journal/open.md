@@ -16,6 +16,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either.
+- BUG-1045: after objects were lost and replaced, a node can find some records only by listing, and then evicts nothing more of that stream. Seed 1675 showed it. The cause is not known, and it has no script.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
