@@ -310,7 +310,8 @@ class Mishaps:
                 return status["healthy"] and b"accepted" not in self.cluster.run("status").stdout
 
             self.until("the repair", is_repaired, 180)
-            for book in books:
+            # Unless the operator gave it up, east is still owed the shard that only far has trimmed.
+            for book in books if "accept_a_trimmed_copy" in self.steps else [*books, trimmed["far"]]:
                 self.read("east", book, owed_until=time.monotonic() - 10)
 
             self.step("lose_objects_everywhere")
