@@ -819,7 +819,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).
 - **BUG-522, high**. [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
 - **BUG-532, medium.** [A new region trusted one that still lacked the topics](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).
-- **BUG-306, test** (open). The audit times an HTTP read that chases the writers as one wait, which may explain its local reads of 7 to 10 s ([open.md](open.md#not-checked)).
+- **BUG-306, test.** [The audit timed many HTTP reads as one wait](bug-306-the-audit-timed-many-http-reads-as-one.md).
 - **BUG-307, test** (open). Some checks were loosened after a failure, and still are ([open.md](open.md#not-checked)).
 - **BUG-308, medium**. [The documents of 0.3.0 made untrue statements](bug-308-untrue-statements.md).
 - **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).

@@ -66,7 +66,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.
 - Until a region has a retention, it keeps no room for the other regions' entries. If a split fills two regions' disks then, setting one frees nothing, and only larger disks help ([191](191-a-drain-counts-only-confirmed-copies.md)).
-- In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The cause is not known, and promise 8 may be at stake. In seven others at loads up to 62, none took over 0.36 s.
+- In two audits at a load average above 100, local reads took 7 to 9 s, and one failed, while one link between regions was cut. A third, short of CPU at a load of 51, had one of 10 s in the same fault. The audit [then timed many HTTP requests as one](bug-306-the-audit-timed-many-http-reads-as-one.md), which may explain them, but their records are gone. In seven others at loads up to 62, none took over 0.36 s.
 - At a load average of 200, all seven nodes of a region were called slow at once, and four lanes stayed a replica short.
 - `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
@@ -95,7 +95,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are (BUG-307). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
-- The audit's local reads of 7 to 10 s may be the harness's doing (BUG-306). It times an HTTP read that chases the writers as one wait, and its proxy [collapsed when starved](bug-304-a-starved-proxy-ran-out-of-files.md). That has not been confirmed on the original records.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.

@@ -21,6 +21,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import sennit
+from record import SMALL_PAGE
 
 # Shorter than the longest outage, so that some appends do end as unknown.
 TIMEOUT_S = 4
@@ -158,7 +159,7 @@ class Http:
 
     def read_pages(self, client_state, shards, deliver):
         while True:
-            query = {"shards": listed(shards), "limit": self.random.choice([20, 1000]), **vars(client_state)}
+            query = {"shards": listed(shards), "limit": self.random.choice([SMALL_PAGE, 1000]), **vars(client_state)}
             with self.request("GET", "/v1/read", query) as connection:
                 response = connection.getresponse()
                 page = json.load(response)

@@ -134,6 +134,7 @@ def main():
     options = parser.parse_args()
     Cluster.is_unfinalized = options.unfinalized
     Cluster.excuses_slow_nodes = options.excuse_slow_nodes
+    self_tests.only_small_pages_are_timed_apart()
     if options.judge:
         return report(options.judge, forge=False)
 

@@ -14,6 +14,9 @@ from functools import cached_property
 from itertools import chain
 from math import inf
 
+# An HTTP reader asks for this many entries in half of its requests, so that bookmarks are used often.
+SMALL_PAGE = 20
+
 
 class Recorder:
     def __init__(self, folder, process):
@@ -109,6 +112,8 @@ class Leg:
     ended: float = inf
     reached_end: bool = False
     deliveries: list = field(default_factory=list)
+    # When each batch came, and how many entries it had. Over HTTP, each is the answer to one request.
+    pages: list = field(default_factory=list)
     # A replay is a reader of one leg. It starts at "beginning", at "oldest", at a stamp, or with the last so many.
     start: str | int | None = None
     trimmed: bool = False
@@ -138,7 +143,9 @@ class Record:
         elif event == "opened":
             self.readers[fields["reader"]][-1].opened = at
         elif event == "deliver":
-            self.readers[fields["reader"]][-1].deliveries += [Delivery(at, *entry) for entry in fields["entries"]]
+            leg = self.readers[fields["reader"]][-1]
+            leg.deliveries += [Delivery(at, *entry) for entry in fields["entries"]]
+            leg.pages.append((at, len(fields["entries"])))
         elif event == "stop":
             leg = self.readers[fields["reader"]][-1]
             leg.ended, leg.reached_end = at, fields["reached_end"]

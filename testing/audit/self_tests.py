@@ -2,6 +2,9 @@
 
 from math import inf
 
+from record import SMALL_PAGE, Leg
+from timing import longest_wait
+
 
 def find(record, wanted):
     return next(append for append in record.appends.values() if wanted(append))
@@ -175,3 +178,22 @@ def entries_flow_after_a_heal(record):
 
 def backlogs_drain(record):
     delay_deliveries(record, split(record, 2)["healing"], 5)
+
+
+def only_small_pages_are_timed_apart():
+    """Needs no record. Each page is its seconds and its entries."""
+    def wait(*pages, adapter="http", reached_end=True):
+        leg = Leg(0, "reader", adapter, "east", [0], ended=0, reached_end=reached_end)
+        for seconds, entries in pages:
+            leg.ended += seconds
+            leg.pages.append((leg.ended, entries))
+        return longest_wait(leg)
+
+    small, last = (1, SMALL_PAGE), (1, 3)
+    assert wait(*[small] * 8, last) == 1, "a chase"
+    assert wait(small, (5, SMALL_PAGE), last) == 5, "a small page stalls"
+    assert wait(small, (5, 3)) == wait(small, (5, SMALL_PAGE)) == 5, "the last page stalls"
+    assert wait((1, 0), small, (1, 1), small, (1, 0), last) == 4, "pages come short"
+    assert wait((1, 1000), small, (1, 1000), last) == 3, "large pages do not catch up"
+    assert wait(small, small, last, adapter="python") == 3, "the SDK's read has one end"
+    assert wait(small, reached_end=False) == inf, "the read fails"

@@ -7,6 +7,8 @@ from itertools import pairwise, permutations
 from math import inf
 from statistics import median
 
+from record import SMALL_PAGE
+
 # An entry acknowledged this long after a cut cannot have been on the wire before it.
 MARGIN_S = 0.05
 
@@ -24,6 +26,18 @@ def longest_silence(leg, ended):
         return inf
     times = [leg.at, *(got.at for got in leg.deliveries), leg.ended]
     return max(later - earlier for earlier, later in pairwise(times) if earlier < ended)
+
+
+def longest_wait(leg):
+    """Each HTTP request has an end of its own, so a reader that asks for small pages chases the writers (BUG-306).
+
+    A small page that came full is therefore a wait of its own. All the rest of the read is one wait.
+    """
+    if not leg.reached_end:
+        return inf
+    pages = [(leg.at, 0), *leg.pages[:-1]] if leg.adapter == "http" else []
+    small = [at - before for (before, _), (at, entries) in pairwise(pages) if entries == SMALL_PAGE]
+    return max([leg.ended - leg.at - sum(small), *small])
 
 
 def local_waits(record, began, ended, adapters=("python", "http", "cli")):
@@ -44,7 +58,7 @@ def local_waits(record, began, ended, adapters=("python", "http", "cli")):
                     if reader.startswith("last-") and leg is not legs[-1]:
                         yield longest_silence(leg, ended), leg.at, f"a delivery to {reader}"
                     else:
-                        yield (leg.ended - leg.at if leg.reached_end else inf), leg.at, f"a read by {reader}"
+                        yield longest_wait(leg), leg.at, f"a read by {reader}"
 
 
 def acknowledged_between(record, region, began, ended):
