@@ -865,3 +865,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1042, medium.** [A loss that could be repaired stayed accepted for five minutes](bug-1042-a-repairable-loss-stayed-accepted.md).
 - **BUG-1043, high.** [An old accepted loss stopped groups and state machines for good](bug-1043-an-old-loss-stopped-groups-and-snapshots.md).
 - **BUG-1044, high.** [Eviction stopped for good before an accepted loss](bug-1044-eviction-stopped-before-an-accepted-loss.md).
+- **BUG-1045, high.** [A replacement that was not yet committed ended a repair](bug-1045-an-uncommitted-replacement-ended-a-repair.md).

@@ -16,7 +16,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either.
-- BUG-1045: after objects were lost and replaced, a node can find some records only by listing, and then evicts nothing more of that stream. Seed 1675 showed it. The cause is not known, and it has no script.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
@@ -61,7 +60,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Doubts
 
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361). Before an upgrade is finalized, horizons that are over 2 s late can still take expired entries of a topic that was just given longer (BUG-504).
-  A stream that 0.3.0 repaired is still not evicted if an abandoned upload ends at the same record (BUG-338).
+  A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.
 - A node never evicts its newest extent of a stream, even as a former member. If several streams end in large entries, those could keep a disk of a few MiB full.

@@ -73,6 +73,8 @@ struct Place {
     /// The first record that may reach it.
     from: Index,
     has_listed: bool,
+    /// An object that ends just before a lost one, and that its lane may never have committed.
+    unnamed: Option<Object>,
 }
 
 impl Lost {
@@ -255,8 +257,10 @@ impl ArchiveReader {
                 None => {
                     let (earlier, is_certain) = self.list_earlier(bucket, &next)?;
                     // Nothing will ever replace an accepted loss, so a listing is then the only way to these objects.
-                    place.has_listed |=
-                        !is_certain && !self.archive.accepted.overlaps(next.first..=next.last());
+                    if !is_certain && !self.archive.accepted.overlaps(next.first..=next.last()) {
+                        place.has_listed = true;
+                        place.unnamed = earlier.last().copied().filter(|it| it.last() + 1 == next.first);
+                    }
                     earlier
                 }
             };
@@ -432,6 +436,13 @@ impl ArchiveReader {
     ) -> io::Result<()> {
         let object = place.holder().ok_or_else(|| self.gap_at(place))?;
         let (path, explain) = (self.folder.path_of(self.stream, object), |error| self.explain(error, place));
+        // It is only a stand-in. To call it intact would end the repair that gives the lane a sure way to these records.
+        if place.unnamed == Some(*object) {
+            return Err(explain(io::Error::new(
+                io::ErrorKind::NotFound,
+                "no object that is left names theirs",
+            )));
+        }
         let directory = self.directory(bucket, object).map_err(explain)?;
         for (end, block) in directory.blocks.iter().filter(|(end, _)| end.position.index >= place.from) {
             let stored = bucket.get(&path, Some(block.range())).map_err(explain)?;
