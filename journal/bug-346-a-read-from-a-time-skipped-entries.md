@@ -30,3 +30,5 @@ That is [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md). Times e
 
 A second review followed the peak through the code. It is split off as a header is decoded, so retention, keys, entries' times, buckets and restores never take it for a time. But it reached clients of 0.3 ([BUG-630](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md), fixed).
 On real processes, the command line of 0.3.0 appended, read, followed, read from a time and used a group, before and after an upgrade was finalized, and after the clocks had stepped back.
+
+A third review, by reading, found no fault in the replay of old records. It needs the bucket if they are evicted, so on an upgraded cluster even a read from a recent time then waits while the bucket is down.

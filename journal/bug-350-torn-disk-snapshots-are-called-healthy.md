@@ -38,3 +38,6 @@ Version 5 has a new message and two new changes, and new fields in the hard stat
 **Review.** An independent review could not make a whole lane wait: not in 240 power cuts under load, in regions of one to seven nodes, nor with power cuts around an overrule. The lab's `restore_region` passed six runs of six.
 It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md), [BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) and [BUG-652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
 That was before the news of commits and the bases were added.
+
+A second review attacked those. No lane waited in 300 power cuts under load, mixed with crashes, pauses and wipes, and with an upgrade that was finalized just before a cut. A trim that survives what it followed is noticed.
+Two tears were missed, and both are fixed: [BUG-1140](bug-1140-inherited-entries-were-not-announced.md) and [BUG-1141](bug-1141-a-missing-member-excused-a-torn-lane.md). The bases were only read. They leave 2^27 generations for each lane and controller.

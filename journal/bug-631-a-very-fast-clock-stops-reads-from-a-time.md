@@ -16,3 +16,5 @@ Until they are dropped, such a read begins with that head's entries. A clock tha
 **What is left.** If half or more of the clocks are fast, as in a region of one node, nothing in the region knows better (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`). Nor are clocks compared until an upgrade from 0.3.0 is finalized.
 The headers of a fast time followed by a right one are then just like those of a right one followed by a slow one, where the reader has truly missed entries. So it must be refused.
 Start from a stamp, a bookmark, the last N entries or the oldest instead.
+
+**Review.** An independent review, by reading, found no way for a minority of clocks to change a head's time. The other tests of `clocks.rs` now make every clock fast, and still check that the next head's is slower.

@@ -17,3 +17,5 @@ And a new head could answer an inherited append before its first commit, with an
 **Cost.** Version 5 has a field in `ClockUpdate` and one in `Receipt`: about 12 bytes for each update and each participant, and one byte in any other receipt. The speed was not measured.
 
 **Review.** An independent review looked for false alarms, with failovers during atomic appends and then power cuts, at versions 4 and 5. It found none.
+
+A second review added power cuts after retried atomic appends under load, and found none either. It saw the first test fail with its rewritten planted bug.

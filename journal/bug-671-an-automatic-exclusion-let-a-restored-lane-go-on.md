@@ -12,4 +12,6 @@
 
 **Cost.** Such a lane waits for its newer disks, or for an overrule, even if the missing node is later excluded by hand.
 
-**What is left.** As for BUG-650. A controller that is formed without a node uses only what its leader has heard of that node's lanes.
+**What is left.** As for BUG-650.
+
+**Review.** An independent review found the same loss at a cold start, which is [BUG-1141](bug-1141-a-missing-member-excused-a-torn-lane.md) and is fixed. No lane waited after ordinary power cuts with `exclude_after` set.

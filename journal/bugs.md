@@ -851,7 +851,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
 - **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
 - **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
-- **BUG-1020, low.** [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
+- **BUG-1020, low** (partly fixed). [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
 - **BUG-392, medium** (now fixed). [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
 - **BUG-393, medium** (now fixed). [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
 - **BUG-394, medium** (now fixed). [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
@@ -866,3 +866,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1043, high.** [An old accepted loss stopped groups and state machines for good](bug-1043-an-old-loss-stopped-groups-and-snapshots.md).
 - **BUG-1044, high.** [Eviction stopped for good before an accepted loss](bug-1044-eviction-stopped-before-an-accepted-loss.md).
 - **BUG-1045, high.** [A replacement that was not yet committed ended a repair](bug-1045-an-uncommitted-replacement-ended-a-repair.md).
+- **BUG-1140, medium.** [A tear just after a failover was called healthy](bug-1140-inherited-entries-were-not-announced.md).
+- **BUG-1141, high.** [A torn lane went on if the region started without one of its members](bug-1141-a-missing-member-excused-a-torn-lane.md).

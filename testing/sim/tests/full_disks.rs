@@ -56,6 +56,15 @@ fn a_member_that_hovers_at_full_holds_no_append_for_half_a_second() {
     }
 }
 
+#[test]
+#[ignore = "open bug: BUG-1020"]
+fn open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow() {
+    for (place, sync_ms) in (40..60).flat_map(|sync_ms| (0..3).map(move |place| (place, sync_ms))) {
+        let longest = longest_wait(place, Duration::from_millis(sync_ms));
+        assert!(longest < SECOND / 2, "{longest:?}, with member {place} and syncs of {sync_ms} ms");
+    }
+}
+
 /// BUG-299.
 #[test]
 fn a_disk_that_hovers_at_full_is_never_called_healthy() {

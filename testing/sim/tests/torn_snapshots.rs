@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use sennit::ContextError;
-use sennit_protocol::messages::{ControlMessage, Message};
+use sennit_protocol::messages::{ControlMessage, Message, ReplicationMessage};
 use sennit_sim::{AppendId, Death, Envelope, Fate, SessionId, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin, Response};
+use sennit_storage::MemoryDisk;
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Response};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -263,13 +264,17 @@ fn tear_around(lost: Lane, work: impl FnOnce(&mut World)) -> String {
     world.run_for(30 * SECOND);
     let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, lost));
     work(&mut world);
-    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
-    let snapshots =
-        snapshots.map(|(earlier, later)| if members.contains(&earlier.0) { earlier } else { later });
+    let snapshots = torn(&world, earlier, &members);
     world.clear_filter();
-    world.roll_back(&Vec::from_iter(snapshots));
+    world.roll_back(&snapshots);
     world.run_for(10 * SECOND);
     world.status().to_string()
+}
+
+/// The region's present disks, but for the earlier ones of those nodes.
+fn torn(world: &World, earlier: Vec<(NodeId, MemoryDisk)>, nodes: &[NodeId]) -> Vec<(NodeId, MemoryDisk)> {
+    let snapshots = earlier.into_iter().zip(world.back_up_region(EAST));
+    snapshots.map(|(earlier, later)| if nodes.contains(&earlier.0) { earlier } else { later }).collect()
 }
 
 fn assert_waits(status: String) {
@@ -291,6 +296,52 @@ fn a_lane_waits_if_it_lacks_an_entry_that_was_acknowledged_just_before_one_that_
             world.block_on(process, async move { session.append(shard, "entry").await.unwrap() });
         }
     }));
+}
+
+/// BUG-1140. The head dies before it can tell anyone, and the next one commits the entry without writing it.
+#[test]
+fn a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 2, 1);
+    let (earlier, mut members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
+    world.drop_messages(|it| matches!(it.replication(), Some((Lane(0), ReplicationMessage::Ack { .. }))));
+    let deposit = world.append(session, &[0]);
+    world.run_for(SECOND / 200);
+    assert!(world.result(deposit).is_none());
+    world.crash(members[0]);
+    world.clear_filter();
+    world.await_append(deposit).unwrap();
+    // A moment later, the map would show that the lane has a newer generation than its snapshots.
+    let spend = world.append(session, &[1]);
+    world.await_append(spend).unwrap();
+    members.extend(world.replicas(EAST, Lane(0)));
+    let snapshots = torn(&world, earlier, &members);
+    world.roll_back(&snapshots);
+    world.run_for(10 * SECOND);
+    assert_waits(world.status().to_string());
+}
+
+/// BUG-1141. The controller's new leader may have an old disk too, and know of nothing later.
+#[test]
+fn a_torn_lane_waits_though_the_region_starts_without_one_of_its_members() {
+    for (lost, missing) in (0..3).flat_map(|lost| (0..3).map(move |missing| (lost, missing))) {
+        let mut shape = Shape::of(&[9], 3, 3);
+        shape.tuning.exclude_after = Some(2 * SECOND);
+        let mut world = World::healthy(shape);
+        world.run_for(30 * SECOND);
+        let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(lost)));
+        let session = world.new_session(EAST);
+        world.append_in_turn(session, lost.into(), 1);
+        world.run_for(2 * SECOND);
+        let mut snapshots = torn(&world, earlier, &members);
+        snapshots.retain(|(node, _)| *node != members[missing]);
+        world.crash(members[missing]);
+        world.roll_back(&snapshots);
+        world.run_for(15 * SECOND);
+        assert_waits(world.status().to_string());
+    }
 }
 
 /// BUG-350.

@@ -217,11 +217,6 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
-        for (lane, position) in bootstrap.commits.into_iter().filter(|_| ctx.version() >= 5) {
-            if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
-                placement.require(position, &ancestry, |node| promised_by.contains(&node));
-            }
-        }
         if ctx.version() >= 5 {
             ancestry.draw_base(ctx.random.u32(..));
         }
@@ -240,6 +235,13 @@ impl Controller {
                 if self.pending.excluded.contains(node) {
                     *exclusion = Exclusion::Manual;
                 }
+            }
+        }
+        let mut expected = promised_by.clone();
+        expected.extend(map.nodes.keys().filter(|node| !map.is_loss_accepted(**node)));
+        for (lane, position) in bootstrap.commits.into_iter().filter(|_| ctx.version() >= 5) {
+            if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
+                placement.require(position, &map.ancestry, |node| expected.contains(&node));
             }
         }
         // The disks may have been restored from a backup, which only the other regions can tell.

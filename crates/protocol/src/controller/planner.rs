@@ -132,10 +132,7 @@ impl Planner {
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
                 if let Some(heard) = ctx.commits.get(&lane).filter(|_| ctx.version() >= 5) {
-                    // Only an operator can accept a loss, so an automatic exclusion does not.
-                    let is_expected =
-                        |node| !map.is_forgotten(node) && map.excluded.get(&node) != Some(&Exclusion::Manual);
-                    placement.require(*heard, &map.ancestry, is_expected);
+                    placement.require(*heard, &map.ancestry, |node| !map.is_loss_accepted(node));
                 }
                 placement.reconfigure(map.base(), members);
             }

@@ -341,7 +341,10 @@ impl RecordBuilder {
         if ctx.version() >= 5 && (self.has_entries || batch.is_some()) {
             self.log_commits(ctx);
         }
-        if ctx.version() >= 5 && self.has_entries {
+        // A head's first record commits the entries that it inherited, of which nobody may have been told.
+        let last = self.stream_state.position;
+        let is_successor = last.index > 0 && last.generation != self.generation;
+        if ctx.version() >= 5 && (self.has_entries || is_successor) {
             self.actions.insert(0, OnCommit::Announce);
         }
         if let Some(batch) = batch {

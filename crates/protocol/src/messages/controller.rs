@@ -24,7 +24,7 @@ pub enum ControlMessage {
     },
     /// To the sender of a large message that is slow to arrive: another part of it has.
     Receiving,
-    /// From a head to every node, with its receipts: this record is committed, and has entries.
+    /// From a head to every node, with its receipts: this record is committed, and has entries or is its first.
     #[wire(since = 5)]
     Committed(Anchor),
 }

@@ -291,6 +291,11 @@ impl ClusterMap {
         }
     }
 
+    /// Whether an operator has agreed to lose what only this node has. An automatic exclusion is no such agreement.
+    pub fn is_loss_accepted(&self, node: NodeId) -> bool {
+        self.is_forgotten(node) || self.excluded.get(&node) == Some(&Exclusion::Manual)
+    }
+
     /// The generation that its controller counts from.
     pub fn base(&self) -> Generation {
         let controller_epoch = self.version.controller_epoch;
