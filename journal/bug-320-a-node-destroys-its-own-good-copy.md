@@ -34,3 +34,5 @@ Each save of a bookmark or context file takes two fsyncs.
 `read_errors_at_random_lose_nothing` keeps 500 of them. The refusal to start could strand a node after the error had passed, which was [BUG-471](bug-471-a-passing-read-error-stranded-a-node.md). A lasting error, which 0.3.0 repaired from peers, does need an operator.
 If even an index that was just rewritten cannot be read, the store rebuilds it over and over while that lasts. The review also showed that nothing which had failed a read was tried again.
 `a_record_that_once_failed_a_read_is_found_again_without_a_restart` and the three tests after it failed until that was mended.
+
+A second independent review added releases, holes and lost indexes to the random errors, and found [BUG-1181](bug-1181-a-release-dropped-records-that-had-failed-a-read.md).

@@ -19,11 +19,15 @@ Date: 2027-01-02. Severity: high. Status: fixed.
 A file was freed only whole, and such a disk has no room for a copy of what is still wanted of one.
 
 **The fix.** A segment or pack of over twice the usual size, whose copy does not fit, is compacted from its end. Its last live records go into a pack that does fit, a hole is punched where they were, and so on. Each step frees at least about what it wrote.
-The file keeps its length and its index, and start-up already lets a later pack take the place of earlier copies. A hole is punched only when the whole log is durable, so no power cut brings back a need for what it took.
+The file keeps its index, and start-up already lets a later pack take the place of earlier copies. A hole is punched only when the whole log is durable, so no power cut brings back a need for what it took.
 
 **The tests.** `a_small_disk_that_is_full_of_large_segments_frees_what_is_released`, which failed before. `shortening_large_files_loses_nothing_whenever_the_power_is_cut` cuts the power at every change to the disk, with segments and with packs. Mutant 1302.
 Three real nodes of 0.3.0 filled disks of 1 GiB, and were upgraded. A trim of half of the data then freed over 570 MiB on each in 40 s, and the other half read back the same, also after a kill.
 
-**The cost.** No format changes. Until such a file is gone, `max_bytes` counts its whole length. If its index is then damaged, the scan may miss a lane's last few records in it, whose proof of commit was in the hole. They are fetched from peers.
+**The cost.** No format changes. Until such a file is gone, `max_bytes` counts its whole length.
 
 **What is left.** The filesystem must be able to punch holes, as ext4, XFS, Btrfs and tmpfs can. On another, the node logs that it needs more space. It also needs more if it has less free than twice one record, or one extent of a pack (8 MiB at most).
+`open_bug_a_full_disk_that_cannot_punch_holes_frees_what_is_released` shows the first.
+
+**Review of the holes.** An independent review broke this in three ways, now fixed: [BUG-1180](bug-1180-a-hole-took-the-place-of-a-good-copy.md), [1183](bug-1183-a-hole-took-the-proof-of-a-commit.md) and [1184](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
+It then ran 8,000 seeds of `holes_at_random_lose_nothing`, and 140 of the simulator with every file made to be compacted this way, which punched 14,000 holes. Nothing was lost.

@@ -89,6 +89,8 @@ impl StreamLog {
 pub struct Segment {
     pub id: SegmentId,
     pub log_bytes: u64,
+    /// For a pack, the segment before which a start-up loads it.
+    pub precedes: Option<u64>,
     /// Nothing until the index is written.
     pub index_bytes: Option<u64>,
     /// When it was rolled, and the LSN at which all of it is durable.
@@ -127,6 +129,11 @@ impl Segment {
 
     pub fn rolled_ms(&self) -> u64 {
         self.rolled.map_or(0, |(rolled_ms, _)| rolled_ms)
+    }
+
+    /// Its place in the order in which a start-up loads the files.
+    fn turn(&self) -> (u64, bool, u64) {
+        (self.precedes.unwrap_or(self.id.number), !self.id.is_pack, self.id.number)
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -259,51 +266,56 @@ impl Catalog {
         self.segments.insert(id.number, segment);
     }
 
-    /// Adds a pack, whose records take the place of any other copies. They yield to the trims and releases.
+    /// Adds a pack.
     pub fn load_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
-        self.add_pack(id, file_bytes, directory, true);
-    }
-
-    /// Adds a pack that could not be read at start-up. Its records only fill gaps, since any others may be newer.
-    pub fn underlay_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
-        self.add_pack(id, file_bytes, directory, false);
-    }
-
-    fn add_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory, replaces: bool) {
-        let mut pack =
-            Segment { index_bytes: Some(0), ..Segment::rolled(id, file_bytes, directory.rolled_ms) };
+        let mut pack = Segment {
+            index_bytes: Some(0),
+            precedes: Some(directory.precedes),
+            ..Segment::rolled(id, file_bytes, directory.rolled_ms)
+        };
         for (number, listing) in directory.listings.iter().enumerate() {
             let &PackListing { stream, first, last, ref stream_state, bytes, table } = listing;
             let (bytes, table) = (u64::from(bytes), ExtentTable::Packed(table));
             pack.extents.push(Extent { stream, first, last, is_bundle: false, bytes, table });
             pack.record_entries(stream, stream_state);
-            self.invalidate_live_bytes(stream, first..=last);
             let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(stream_state));
-            let log = self.stream(stream);
-            let whole = Piece { first, last, extent, bound, bytes, is_estimate: false };
-            if replaces {
-                for kept in log.released.gaps(first.max(log.trim.index() + 1)..=last) {
-                    log.extent_map.insert(whole.part(*kept.start(), *kept.end()));
-                }
-            } else {
-                log.underlay(&whole);
-            }
+            self.insert_in_turn(
+                &pack,
+                stream,
+                Piece { first, last, extent, bound, bytes, is_estimate: false },
+            );
         }
         pack.compression = Some((file_bytes, pack.extents.iter().map(|extent| extent.bytes).sum()));
         assert!(self.segments.insert(id.number, pack).is_none(), "packs and segments never share a number");
     }
 
-    /// Adds a segment that was scanned afresh. It yields to every record that is already here, and
-    /// to the trims and releases.
-    pub fn underlay(&mut self, segment: Segment) {
-        for (number, extent) in segment.extents.iter().enumerate().rev() {
+    /// Adds a segment that was scanned afresh.
+    pub fn load_scanned(&mut self, segment: Segment) {
+        for (number, extent) in segment.extents.iter().enumerate() {
             let ExtentTable::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
             let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
             let id = ExtentId { segment: segment.id.number, number };
             let whole = Piece { first, last, extent: id, bound, bytes, is_estimate: false };
-            self.stream(extent.stream).underlay(&whole);
+            self.insert_in_turn(&segment, extent.stream, whole);
         }
         self.segments.insert(segment.id.number, segment);
+    }
+
+    /// Reads these records from `file`, but for what is trimmed, released, or in a later file. Whenever a file is added,
+    /// the copy that wins is then the one that a start-up would choose. Any other may be deleted, or be a hole.
+    fn insert_in_turn(&mut self, file: &Segment, stream: Stream, whole: Piece) {
+        let log = self.streams.entry(stream).or_default();
+        let untrimmed = whole.first.max(log.trim.index() + 1)..=whole.last;
+        let mut kept = RangeSet::default();
+        log.released.gaps(untrimmed.clone()).for_each(|range| kept.insert(range));
+        for piece in log.extent_map.overlapping(untrimmed) {
+            match self.segments.get_mut(&piece.extent.segment) {
+                Some(other) if other.turn() > file.turn() => kept.remove(piece.first..=piece.last),
+                Some(other) => other.live_bytes = None,
+                None => {}
+            }
+        }
+        kept.iter().for_each(|range| log.extent_map.insert(whole.part(*range.start(), *range.end())));
     }
 
     /// The pieces that are read from a segment.

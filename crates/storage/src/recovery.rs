@@ -283,13 +283,13 @@ fn load(
     let read_errors = disk.read_errors();
     let segment = rescan(disk, origin, segment, &proofs_in_opening(disk, next, next_bytes)?)?;
     if disk.read_errors() > read_errors {
-        replay.catalog.underlay(Segment { is_partly_read: true, ..segment });
+        replay.catalog.load_scanned(Segment { is_partly_read: true, ..segment });
         return Ok(());
     }
     // Written at once, so that losing every index does not need memory for all of their tables.
     match IndexDirectory::write(disk, id, rolled_ms, &segment.extents)? {
         Some((directory, index_bytes)) => replay.catalog.load(id, log_bytes, &directory, index_bytes),
-        None => replay.catalog.underlay(segment),
+        None => replay.catalog.load_scanned(segment),
     }
     Ok(())
 }

@@ -33,6 +33,8 @@ pub struct DiskRead {
 pub struct ReadSnapshot {
     /// How many indexes had been rebuilt.
     pub rebuilds: u64,
+    /// How many holes had been punched. Only a read that fails can have met a later one.
+    pub holes: u64,
     /// The trim, if the seek fell inside it.
     pub trimmed: Index,
     /// The tip, if it fell short of the seek. Then the read is only for its holds.

@@ -127,7 +127,7 @@ impl Store {
             BackgroundOutcome::Rescanned(segment) => {
                 let number = segment.id.number;
                 self.catalog.remove(number);
-                self.catalog.underlay(*segment);
+                self.catalog.load_scanned(*segment);
                 // They name its extents by numbers that may have changed. Those of other segments keep them from deletion.
                 for log in self.catalog.streams.values_mut() {
                     log.damaged.retain(|piece| piece.extent.segment != number);

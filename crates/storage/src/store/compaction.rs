@@ -9,7 +9,7 @@
 //!
 //! A disk may have no room for the pack of a file that is far larger than a segment should be, as those of release 0.3 are
 //! on a small disk. Such a file is *shortened*: its last live records go into a pack, a hole is punched where they were,
-//! and so on. Its length and its index do not change. See journal/bug-366.
+//! and so on. Its index does not change. See journal/bug-366.
 
 use std::ops::Range;
 
@@ -160,8 +160,7 @@ impl Store {
     /// The emptiest of the files that pay, and that are too large to compact at once.
     fn choose_oversized(&self, candidates: &[&Segment]) -> Option<u64> {
         let room_bytes = self.pack_room_bytes();
-        // A hole must take no record whose trim, release or newer copy a power cut could still undo. And the file needs
-        // an index, since a scan would miss the proofs of commits that were in the hole.
+        // A hole must take no record whose trim, release or newer copy a power cut could still undo.
         let is_ready = self.writer.durable == self.writer.written && !self.compactor.cannot_punch_holes;
         let oversized = candidates.iter().filter(|it| {
             is_ready
@@ -176,20 +175,24 @@ impl Store {
 
     fn begin_shortening(&mut self, number: u64) -> Shortening {
         let (spans, room_bytes) = (self.spans_in(number).collect(), self.pack_room_bytes());
+        self.reads.holes += 1;
         let segment = self.catalog.segment(number);
         // Moving any of its records forgets this.
         segment.too_little_room_bytes = Some(room_bytes);
         let extent_ends = Shortening::extent_ends(&segment.extents);
-        Shortening { id: segment.id, log_bytes: segment.log_bytes, extent_ends, spans, room_bytes }
+        let (id, log_bytes, origin) = (segment.id, segment.log_bytes, self.identity.origin);
+        Shortening { id, log_bytes, origin, extent_ends, spans, room_bytes }
     }
 
     pub(super) fn handle_shortened(&mut self, number: u64, shortened: Shortened) {
-        let Shortened::Next(firsts) = shortened else {
+        let Shortened::Next { firsts, log_bytes } = shortened else {
             tracing::warn!(
                 "a large file cannot be compacted, since the filesystem cannot punch holes; give the disk more space"
             );
             return self.compactor.cannot_punch_holes = true;
         };
+        self.catalog.segment(number).log_bytes = log_bytes;
+        self.count_rolled_bytes();
         let last_part = |span: Span| {
             let first = span.first.max(*firsts.get(&span.id.number)?);
             (first <= span.last).then_some(Span { first, ..span })

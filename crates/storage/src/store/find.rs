@@ -38,6 +38,8 @@ pub struct Reads {
     early: VecDeque<(Lsn, DiskRead)>,
     /// How many indexes have been rebuilt.
     pub rebuilds: u64,
+    /// How many holes have been punched in files, or are about to be.
+    pub holes: u64,
     /// What all the answers from memory have cost.
     scan_cost: u64,
 }
@@ -147,7 +149,7 @@ impl Store {
         let StreamLog { trim, tip, .. } = self.log(query.stream);
         let trimmed = if query.seek.is_reached_by(&trim.through) { trim.index() } else { 0 };
         let short_tip = (!query.seek.is_reached_by(&tip.stream_state)).then(|| tip.index());
-        ReadSnapshot { rebuilds: self.reads.rebuilds, trimmed, short_tip }
+        ReadSnapshot { rebuilds: self.reads.rebuilds, holes: self.reads.holes, trimmed, short_tip }
     }
 
     fn plan(&self, query: &Query) -> ReadPlan {
@@ -262,9 +264,10 @@ impl Store {
         result: Result<Answer, ReadFault>,
     ) -> Option<Answer> {
         self.reads.count -= 1;
+        let holes = if result.is_ok() { self.reads.holes } else { snapshot.holes };
         match result {
             // What a read found says nothing if its records were trimmed, moved or overtaken while it was out.
-            _ if snapshot != self.snapshot(&query) => self.begin(ticket, query),
+            _ if ReadSnapshot { holes, ..snapshot } != self.snapshot(&query) => self.begin(ticket, query),
             Ok(answer) => Some(self.complete(&query, answer)),
             // A reader that seeks by clock would only ask the same again.
             Err(ReadFault::Short(last)) => {

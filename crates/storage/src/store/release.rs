@@ -114,7 +114,13 @@ impl Store {
         let log = self.catalog.stream(stream);
         log.released.insert(first..=last);
         log.extent_map.carve(first..=last);
-        log.damaged.retain(|piece| piece.last < first || last < piece.first);
+        // What is left of a damaged piece must still keep its file, since a read error may pass.
+        let outside = |piece: &Piece| {
+            let before = (piece.first < first).then(|| piece.part(piece.first, piece.last.min(first - 1)));
+            let after = (last < piece.last).then(|| piece.part(piece.first.max(last + 1), piece.last));
+            before.into_iter().chain(after)
+        };
+        log.damaged = log.damaged.iter().flat_map(outside).collect();
         log.cache.drop_through(last);
         (self.background.due, self.checkpoints.is_occupied) = (true, true);
     }

@@ -85,7 +85,7 @@ impl Store {
             self.catalog.unread_packs.retain(|(other, _)| *other != id);
         }
         if let Some(directory) = opened.directory.filter(|it| self.identity.check(it.label.clone()).is_ok()) {
-            self.catalog.underlay_pack(id, file_bytes, &directory);
+            self.catalog.load_pack(id, file_bytes, &directory);
             self.catalog.segment(id.number).index_is_damaged = !opened.is_sound;
             self.count_rolled_bytes();
         }

@@ -178,7 +178,7 @@ fn full_of_large_files(in_packs: bool) -> Rig {
 }
 
 /// Compaction makes bundles of the records.
-fn entries_of(rig: &mut Rig, stream: Stream) -> Vec<(Stamp, Vec<u8>)> {
+fn entries_of<D: Disk>(rig: &mut Rig<D>, stream: Stream) -> Vec<(Stamp, Vec<u8>)> {
     let records = rig.read(stream, 1);
     let entries = records.iter().flat_map(Record::chunks).flat_map(|chunk| chunk.entries());
     entries.map(|entry| entry.unwrap()).map(|entry| (entry.stamp, entry.data.to_vec())).collect()
@@ -230,5 +230,134 @@ fn shortening_large_files_loses_nothing_whenever_the_power_is_cut() {
                 break;
             }
         }
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-366"]
+fn open_bug_a_full_disk_that_cannot_punch_holes_frees_what_is_released() {
+    let full = full_of_large_files(false);
+    let mut rig = Rig::open(MeteredDisk::over(full.disk), full.options, full.wall_ms);
+    rig.store.release(REMOTE, 1..=64);
+    (0..90).for_each(|_| rig.pass(1000));
+    assert!(rig.disk.capacity().unwrap().free_bytes > 700 << 10, "nothing was freed");
+}
+
+/// Runs jobs until a file has had some live records moved out of it, and a hole punched where they were.
+fn shorten_a_little(rig: &mut Rig) {
+    let mut packs = rig.files(".pack");
+    let mut new_packs = 0;
+    while new_packs < 2 {
+        assert!(rig.wall_ms < 1_000_000, "nothing was shortened");
+        if rig.store.wants_checkpoint() {
+            rig.roll();
+        }
+        match rig.store.poll_job() {
+            Some(job) => drop(rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap()),
+            None => {
+                rig.wall_ms += 1000;
+                rig.store.maintain(rig.wall_ms, &rig.shipped);
+            }
+        }
+        let now = rig.files(".pack");
+        new_packs += now.iter().filter(|name| !packs.contains(name)).count();
+        packs = now;
+    }
+}
+
+const KEPT: Stream = Stream { lane: Lane(1), ..REMOTE };
+
+#[test]
+fn a_pack_that_is_read_late_takes_the_place_of_a_hole() {
+    let mut rig = full_of_large_files(false);
+    let entries = entries_of(&mut rig, KEPT);
+    rig.store.release(REMOTE, 1..=64);
+    shorten_a_little(&mut rig);
+    rig.disk.set_capacity(1 << 30);
+    let mut disk = MeteredDisk::over(rig.disk);
+    disk.fail_reads(Some(".pack"));
+    let mut rig = Rig::open(disk, Options { compact_after: None, ..rig.options }, rig.wall_ms);
+    rig.disk.fail_reads(None);
+    (0..3).for_each(|_| rig.pass(60_000));
+    assert!(entries_of(&mut rig, KEPT) == entries, "{:?}", rig.gaps(KEPT));
+}
+
+#[test]
+fn a_segment_with_no_room_for_its_index_takes_the_place_of_a_hole() {
+    let mut rig = full_of_large_files(false);
+    let (released, entries) = (rig.read(REMOTE, 1), entries_of(&mut rig, REMOTE));
+    rig.store.release(REMOTE, 1..=64);
+    shorten_a_little(&mut rig);
+    rig.disk.set_capacity(1 << 30);
+    let mut rig = Rig { options: Options { compact_after: None, ..rig.options }, ..rig }.restart();
+    let indexes = rig.files(".index");
+    for record in released {
+        rig.store.add(record);
+        rig.settle();
+    }
+    rig.roll();
+    rig.settle();
+    let mut newer = rig.files(".index");
+    newer.retain(|name| !indexes.contains(name));
+    assert!(!newer.is_empty());
+    newer.iter().for_each(|name| rig.disk.remove(name).unwrap());
+    rig.disk.set_capacity(rig.disk.used_bytes());
+    let mut rig = rig.restart();
+    rig.disk.set_capacity(1 << 30);
+    (0..3).for_each(|_| rig.pass(1000));
+    assert!(entries_of(&mut rig, REMOTE) == entries, "{:?}", rig.gaps(REMOTE));
+}
+
+#[test]
+fn a_read_that_finds_a_hole_follows_its_records_to_their_pack() {
+    for in_packs in [false, true] {
+        let mut full = full_of_large_files(in_packs);
+        for index in 1..=64 {
+            let mut rig = Rig::open(full.disk.clone(), full.options.clone(), full.wall_ms);
+            let want = Want::Records { until: index };
+            rig.store.find(Query { stream: KEPT, seek: from(index), want, max_bytes: 1, last_epoch: None });
+            let read = rig.store.poll_job().unwrap();
+            rig.store.release(REMOTE, 1..=64);
+            shorten_a_little(&mut rig);
+            let answered = rig.store.handle_done(read.run(&rig.disk, &mut Scratch::default())).unwrap();
+            let answer = answered.map(|(_, answer)| answer).or_else(|| rig.settle());
+            assert!(matches!(answer, Some(Answer::Records(_))), "{index}: {answer:?}");
+        }
+        assert_eq!(entries_of(&mut full, KEPT).len(), 64);
+    }
+}
+
+/// Each local record is proven by the next, and the next checkpoint is of another generation.
+#[test]
+fn a_segment_with_a_hole_needs_no_index() {
+    let mut rig = Rig::new(Options { segment_bytes: 4 << 20, cache_bytes: 0, ..Options::default() });
+    let mut random = fastrand::Rng::with_seed(1);
+    for index in 1..=64 {
+        let mut local = header(LOCAL, index);
+        local.stream_state.position.generation = Generation(1 + index / 64);
+        let mut noisy = |header: Header| {
+            let (mut chunks, data) = (ChunksBuilder::default(), (0..16_000).map(|_| random.u8(..)));
+            chunks.add(Shard(0), header.stream_state.clock, None, data.collect());
+            Record::build(header, b"", &mut chunks)
+        };
+        assert!(rig.store.stage(noisy(local)));
+        rig.store.commit_next(LANE, index).unwrap();
+        rig.store.add(noisy(header(REMOTE, index)));
+        rig.settle();
+    }
+    rig.roll();
+    rig.settle();
+    rig.disk.set_capacity(rig.disk.used_bytes() + (160 << 10));
+    let mut rig = rig.restart();
+    let entries = entries_of(&mut rig, LOCAL);
+    rig.store.release(REMOTE, 1..=64);
+    for _ in 0..2 {
+        shorten_a_little(&mut rig);
+        let disk = rig.disk.clone();
+        disk.set_capacity(1 << 30);
+        rig.files(".index").iter().for_each(|name| disk.remove(name).unwrap());
+        let mut scanned = Rig::open(disk, rig.options.clone(), rig.wall_ms);
+        assert_eq!(scanned.gaps(LOCAL), []);
+        assert!(entries.len() == 64 && entries_of(&mut scanned, LOCAL) == entries);
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use sennit_storage::*;
-use sennit_wire::{Record, Shard};
+use sennit_wire::{ChunksBuilder, Generation, Record, Shard, Stream};
 
 use crate::rig::*;
 
@@ -65,6 +65,7 @@ impl Disk for Flaky {
         allocate(name: &str, length: u64) -> ();
         write_at(name: &str, offset: u64, bytes: &[u8]) -> ();
         sync(name: &str) -> ();
+        punch_hole(name: &str, range: Range<u64>) -> ();
         remove(name: &str) -> ();
         sync_folder() -> ();
         capacity() -> Capacity;
@@ -293,6 +294,101 @@ fn read_errors_at_random_lose_nothing() {
     }
 }
 
+/// It does not compress, and a local stream has a new generation every eight records.
+fn noisy_record(stream: Stream, index: u64) -> Record {
+    let (mut header, mut random) = (header(stream, index), fastrand::Rng::with_seed(index));
+    header.stream_state.position.generation = Generation(index.div_ceil(8));
+    header.previous = Generation((index - 1).div_ceil(8));
+    let (mut chunks, data) = (ChunksBuilder::default(), (0..5000).map(|_| random.u8(..)));
+    chunks.add(Shard(0), clock(stream, index), None, data.collect());
+    Record::build(header, b"", &mut chunks)
+}
+
+/// Large segments are shortened on a full disk, among read errors, lost indexes, releases, copies and power cuts.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn holes_at_random_lose_nothing() {
+    for seed in 0..500 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::open(Flaky::default(), Options { segment_bytes: 400 << 10, ..compacting() }, 0);
+        let mut wanted = BTreeSet::new();
+        for index in 1..=60 {
+            assert!(rig.store.stage(noisy_record(LOCAL, index)));
+            rig.store.commit_next(LANE, index).unwrap();
+            rig.store.add(noisy_record(REMOTE, index));
+            rig.settle();
+            wanted.extend([(LOCAL, index), (REMOTE, index)]);
+        }
+        rig.roll();
+        rig.settle();
+        rig.options = compacting();
+        for step in 0..60 {
+            let (stream, first) = (if random.bool() { LOCAL } else { REMOTE }, random.u64(1..=60));
+            let range = first..=60.min(first + random.u64(..30));
+            match if step == 0 { u8::MAX } else { random.u8(..14) } {
+                0 | 1 => {
+                    wanted.retain(|it| it.0 != stream || !range.contains(&it.1));
+                    rig.store.release(stream, range);
+                }
+                2 => {
+                    rig.disk.disk.set_capacity(1 << 30);
+                    rig.pass(0);
+                    for index in range.take(8) {
+                        // A copy that is claimed in error is found out only when it is read.
+                        if !rig.store.holds(stream, index..=index) {
+                            rig.store.add(noisy_record(stream, index));
+                            wanted.insert((stream, index));
+                        }
+                    }
+                    rig.pass(0);
+                    rig.disk.disk.set_capacity(rig.disk.disk.used_bytes() + random.u64(..80 << 10));
+                }
+                3 => rig.disk.fail_reads(rig.files("").into_iter().filter(|_| random.u8(..4) == 0).collect()),
+                4 | 5 => rig.disk.fail_reads(Vec::new()),
+                6 => drop(rig.read(stream, first)),
+                7..=11 => {
+                    rig.wall_ms += [100, 21_000, 61_000][random.usize(..3)];
+                    rig.store.maintain(rig.wall_ms, &rig.shipped);
+                    for _ in 0..random.u8(..40) {
+                        if rig.store.wants_checkpoint() {
+                            rig.roll();
+                        }
+                        let Some(job) = rig.store.poll_job() else { break };
+                        rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap();
+                    }
+                }
+                _ => {
+                    rig.disk.disk.power_loss(seed);
+                    for name in rig.files(".index").into_iter().filter(|_| random.u8(..4) == 0) {
+                        rig.disk.remove(&name).unwrap();
+                    }
+                    rig.disk.disk.set_capacity(rig.disk.disk.used_bytes() + random.u64(..120 << 10));
+                    rig.wall_ms += 1;
+                    let open =
+                        || Store::open(&rig.disk, IDENTITY, rig.options.clone(), rig.wall_ms, rig.wall_ms);
+                    let opened = open().or_else(|_| {
+                        rig.disk.fail_reads(Vec::new());
+                        open()
+                    });
+                    rig.store = opened.unwrap().0;
+                    rig.roll();
+                }
+            }
+        }
+        rig.disk.fail_reads(Vec::new());
+        rig.disk.disk.set_capacity(1 << 30);
+        rig.pass(100);
+        let mut rig = rig.restart();
+        for (stream, index) in wanted {
+            let answer = rig.ask(stream, from(index), Want::Records { until: index }, 1);
+            assert!(
+                matches!(answer, Answer::Records(it) if !it.is_empty()),
+                "seed {seed}: {stream:?} {index}"
+            );
+        }
+    }
+}
+
 /// On the last replica, its readers are told until then that the record is lost.
 #[test]
 fn a_record_that_once_failed_a_read_is_found_again_without_a_restart() {
@@ -348,4 +444,20 @@ fn what_was_released_while_its_pack_could_not_be_read_stays_released() {
     rig.pass(61_000);
     assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
     assert_eq!(rig.restart().gaps(REMOTE), [(1, 20)]);
+}
+
+/// BUG-1181. A whole block of a pack fails at once.
+#[test]
+fn a_release_of_some_records_that_failed_a_read_keeps_the_others() {
+    let mut rig = Rig::open(Flaky::default(), compacting(), 0);
+    rig.fill(REMOTE, 1..=40);
+    (0..5).for_each(|_| rig.pass(61_000));
+    rig.disk.fail_reads(rig.files(".pack"));
+    (1..=40).for_each(|index| drop(rig.read(REMOTE, index)));
+    rig.store.release(REMOTE, 2..=2);
+    rig.pass(100);
+    rig.disk.fail_reads(Vec::new());
+    (0..2).for_each(|_| rig.pass(61_000));
+    assert_eq!(rig.gaps(REMOTE), [(2, 2)]);
+    assert_eq!(rig.restart().gaps(REMOTE), [(2, 2)]);
 }

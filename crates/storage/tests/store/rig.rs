@@ -263,6 +263,10 @@ struct Failing {
 }
 
 impl MeteredDisk {
+    pub fn over(disk: MemoryDisk) -> Self {
+        Self(disk, AtomicU64::default(), Failing::default())
+    }
+
     /// Every read of a file with this suffix fails, as on a bad sector.
     pub fn fail_reads(&mut self, suffix: Option<&'static str>) {
         self.2.suffix = suffix;
