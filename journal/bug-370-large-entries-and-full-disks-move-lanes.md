@@ -11,7 +11,7 @@ These are three bugs, all seen in the simulator. [Entry 186](186-a-node-that-is-
 **The cause.** A head that sends a large record on sixteen connections fills its own link, and everything else that it sends waits for up to half a second. Only the record's followers saw parts arrive. So the controller took the head for
 silent, and other lanes' heads complained of its acks. And between two parts, which can be 0.3 s apart, a link did not count as busy, so followers were taken for slow.
 
-**The fix.** A head that sends a record larger than any that has lately been quick says so at once, in a heartbeat. The controller then gives it two failure timeouts, and ignores other heads' complaints of it unless its disk is slow.
+**The fix.** A head that sends a record larger than any that has lately been quick says so at once, in a heartbeat. The controller then gives it two failure timeouts, and ignores other heads' complaints of it for 2 s, unless its disk is slow.
 It gives its own followers two as well, while some transfer is slow. A link is busy for as long as another node's slow message is arriving.
 
 **The tests.** `a_large_entry_costs_no_lane_on_links_of_1_or_2_mb_a_second` and `nor_does_it_with_many_lanes_or_on_a_link_that_has_widened`. The test of one lane at 1 MB/s now runs 24 seeds, where it ran the one that passed (BUG-307).
@@ -48,6 +48,12 @@ and would stop a lane that works. `min_replicas = 3` chooses that instead. `senn
 
 ## What is left
 
-- The controller's part of the first fix needs a finalized upgrade, since version 4 has no field for it. We tried no link under 1 MB/s.
-- A busy node whose link was late before its load came cannot be told from an overloaded one. It is found when it has no more work than the others.
+- The controller's part of the first fix needs a finalized upgrade, since version 4 has no field for it (`open_bug_a_large_entry_costs_no_lane_before_…`). We tried no link under 1 MB/s.
+- A busy node whose link was late before its load came cannot be told from an overloaded one. It is found when it has no more work than the others (`open_bug_a_busy_head_whose_link_was_late_…`).
+- A healthy head can lose its lanes if clients keep its link full, as four entries of 1 MiB at a time do at 20 MB/s (`open_bug_a_head_whose_clients_fill_its_link_…`). That was not traced.
 - A slow client's large entries leave few samples. With one at 0.5 MB/s on each connection, a late head was replaced after 1.2 s.
+
+## Review
+
+An independent review found that the excuse for a large record had no limit, which was [BUG-1182](bug-1182-large-entries-excused-a-follower-for-ever.md). It also ran 26 kinds of steady or rising load on one lane, in the simulator.
+Six cost the head its lanes, but just as often without the rule for the busiest node.

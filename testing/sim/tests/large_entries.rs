@@ -22,8 +22,12 @@ fn placements(world: &World) -> Vec<Vec<NodeId>> {
 }
 
 fn assert_keeps_its_members(lanes: u16, node_bytes_per_s: u64, seeds: u64) {
+    assert_keeps_its_members_in(&shape(4, lanes, node_bytes_per_s), lanes, node_bytes_per_s, seeds);
+}
+
+fn assert_keeps_its_members_in(shape: &Shape, lanes: u16, node_bytes_per_s: u64, seeds: u64) {
     for seed in 1..=seeds {
-        let mut world = World::new(shape(4, lanes, node_bytes_per_s), seed);
+        let mut world = World::new(shape.clone(), seed);
         world.await_health();
         let (sessions, before) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
         let large = world.append_sized(sessions[0], &[0], MIB);
@@ -248,6 +252,78 @@ fn assert_a_slow_head_is_found_beside_a_client_that_sends(bytes_per_s: u64) {
         assert!(!is_replaced_within_a_second(&mut world), "it was healthy, seed {seed}");
         world.delay_link(head, SECOND / 20);
         assert!(is_replaced_within_a_second(&mut world), "seed {seed}");
+        world.finish();
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-370"]
+fn open_bug_a_large_entry_costs_no_lane_before_an_upgrade_is_finalized() {
+    assert_keeps_its_members_in(&Shape { is_unfinalized: true, ..shape(4, 4, MB) }, 4, MB, 16);
+}
+
+#[test]
+#[ignore = "open bug: BUG-370"]
+fn open_bug_a_busy_head_whose_link_was_late_before_its_load_came_is_found() {
+    for seed in 1..=6 {
+        let mut world = World::new(shape(5, 5, 1250 * MB), seed);
+        world.await_health();
+        world.limit_uplinks(MB);
+        let (sessions, head) = ([(); 2].map(|()| world.new_session(EAST)), world.replicas(EAST, LANE)[0]);
+        world.delay_link(head, SECOND / 20);
+        let mut large = Vec::new();
+        for _ in 0..250 {
+            large.retain(|it| world.result(*it).is_none());
+            large.resize_with(2, || world.append_sized(sessions[0], &[0], MIB));
+            (0..5).for_each(|shard| _ = world.append(sessions[1], &[shard]));
+            world.run_for(SECOND / 50);
+        }
+        assert!(!placements(&world).concat().contains(&head), "it has its lanes after 5 s, seed {seed}");
+        world.finish();
+    }
+}
+
+/// BUG-1182. That node's own lane is well, and it says all the time that it is sending a large record.
+#[test]
+fn large_entries_do_not_excuse_a_follower_that_another_head_cannot_hear() {
+    for mb in [5, 10, 20] {
+        let mut world = World::healthy(shape(5, 5, mb * MB));
+        let (sessions, lanes) = ([(); 2].map(|()| world.new_session(EAST)), placements(&world));
+        let (busy, other) = (lanes[1][0], lanes[2][0]);
+        assert!(lanes[2].contains(&busy) && !lanes[1].contains(&other), "{lanes:?}");
+        let mut large = Vec::new();
+        let mut run = |world: &mut World| {
+            large.retain(|it| world.result(*it).is_none());
+            large.resize_with(1, || world.append_sized(sessions[0], &[1], MIB));
+            world.run_for(SECOND / 50);
+        };
+        (0..50).for_each(|_| run(&mut world));
+        world.cut(Party::Node(busy), Party::Node(other));
+        let (began, append) = (world.now(), world.append(sessions[1], &[2]));
+        while world.result(append).is_none() {
+            assert!(world.now() - began < 3 * SECOND, "at {mb} MB/s");
+            run(&mut world);
+        }
+        world.mend_all();
+        world.finish();
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-370"]
+fn open_bug_a_head_whose_clients_fill_its_link_keeps_its_lanes() {
+    for seed in 1..=6 {
+        let mut world = World::new(shape(5, 5, 20 * MB), seed);
+        world.await_health();
+        let (sessions, head) = ([(); 2].map(|()| world.new_session(EAST)), world.replicas(EAST, Lane(1))[0]);
+        let mut large = Vec::new();
+        for _ in 0..150 {
+            large.retain(|it| world.result(*it).is_none());
+            large.resize_with(4, || world.append_sized(sessions[0], &[1], MIB));
+            (0..5).for_each(|shard| _ = world.append(sessions[1], &[shard]));
+            world.run_for(SECOND / 50);
+            assert!(placements(&world).concat().contains(&head), "it has no lane, seed {seed}");
+        }
         world.finish();
     }
 }

@@ -400,6 +400,15 @@ impl Planner {
             && (!is_transferring || age >= MAX_TRANSFER_WAIT)
     }
 
+    /// How long ago the lane's head first complained at this tip.
+    fn standstill(&mut self, lane: Lane, tip: Position, now: Time) -> Duration {
+        let standstill = self.standstills.entry(lane).or_insert((tip, now));
+        if standstill.0 != tip {
+            *standstill = (tip, now);
+        }
+        now - standstill.1
+    }
+
     /// The members to drop for holding the lane up, going by the head's complaint.
     fn blame(
         &mut self,
@@ -413,7 +422,13 @@ impl Planner {
         let status = view.heartbeat(head).filter(is_current).and(view.detector.status(head, lane));
         let mut blamed = status.map_or_else(Vec::new, |status| status.laggards.clone());
         blamed.retain(|node| !view.is_writing_state(*node));
-        blamed.retain(|node| *node == head || !view.is_sending_large_record(*node));
+        let tip = status.map(|status| status.tip).unwrap_or_default();
+        // It may be sending one large record after another, so that excuses it only for a while.
+        blamed.retain(|node| {
+            *node == head
+                || !view.is_sending_large_record(*node)
+                || self.standstill(lane, tip, now) >= STANDSTILL_TIMEOUT
+        });
         let is_stalled_everywhere =
             2 * view.alive.keys().filter(|node| view.is_disk_slow(**node)).count() > view.alive.len();
         // A member that has fallen silent is about to be dropped for that, and others may be behind
@@ -430,16 +445,11 @@ impl Planner {
         {
             return Vec::new();
         }
-        let tip = status.map(|status| status.tip).unwrap_or_default();
-        let standstill = self.standstills.entry(lane).or_insert((tip, now));
-        if standstill.0 != tip {
-            *standstill = (tip, now);
-        }
         let is_suspect = |node: &NodeId| map.set_aside.contains(node) || view.is_disk_slow(*node);
         let is_busy =
             !map.set_aside.is_empty() || is_usual(view, &map.set_aside, view.ctx.tuning.failure_timeout);
         let is_overloaded = blamed.iter().all(|node| is_overloaded_without(view, *node));
-        if now - standstill.1 < STANDSTILL_TIMEOUT
+        if self.standstill(lane, tip, now) < STANDSTILL_TIMEOUT
             && (is_overloaded || (is_busy && !blamed.iter().any(is_suspect)))
         {
             return Vec::new();
