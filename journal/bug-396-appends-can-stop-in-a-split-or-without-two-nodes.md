@@ -18,11 +18,13 @@ takes an append within 3 s, and nothing is lost. Until the failed nodes' records
 ## A long split with retention
 
 **Why no fix exists.** A region must keep each entry until every other has it, and disks are finite. So without a bucket, some length of split stops appends in any design.
-Nor can a region use its whole disk. After the heal, every region stores every region's backlog, and keeps it for its retention. A region that is cut off cannot know how much the others have taken, and they run the same rule.
-So if each of *n* regions could take over 1/*n* of a disk, the backlogs would fit nowhere, and the regions could wait for each other for ever, as [they once did](23-room-for-the-others.md).
 
-Sennit stops at 1/(*n* + 1). The spare share holds the records that have no entries, and what is freed only by the segment. The proof does not show that all of it is needed: with three regions, a split could last at most a third longer.
+**How soon they stop is a choice.** After the heal, every region stores every region's backlog, and a region that is cut off cannot know how much the others have taken. So Sennit gives each of *n* regions 1/(*n* + 1) of a disk,
+and all of the backlogs fit at once. A design that freed space as it copied could allow more, and nothing here proves that none exists. [Our attempt at one](23-room-for-the-others.md) ran out of space with three regions, which then waited for each other for ever.
 
 **What to do.** Size the disks for the longest split, or use a bucket, with which only what is not yet uploaded counts.
 
 **The tests.** `testing/open_bugs/bug_396.py` and `open_bug_appends_go_on_whichever_two_of_four_nodes_crash` still show both.
+
+**Review.** An independent review found the proof for four nodes sound. In the simulator it crashed each pair of five nodes under load, at once and in turn, also in a region that had grown from four. Appends went on.
+That takes the defaults of three replicas and `min_replicas = 2`. It withdrew a claim that no design could give a region over 1/*n* of a disk, which assumed that nothing is freed during a heal.

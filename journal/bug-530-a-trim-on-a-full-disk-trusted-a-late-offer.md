@@ -12,3 +12,5 @@ Date: 2027-01-02. Severity: high (lost data). Status: fixed. It was in no releas
 
 **The cost.** [BUG-483](bug-483-a-full-disk-cannot-hear-from-a-region.md) is wider: a full region with a living neighbour trims no topic behind a snapshot. Before, it could still go to an earlier floor that it had not yet trimmed to.
 So the two-region case of `a_trim_on_a_full_disk_goes_to_the_earlier_floor` is now a test of that open bug. Plain trims and retention work as before.
+
+**Review.** An independent review, only by reading, found no way for a trim of a topic that has no record to go on while another region lives.

@@ -16,3 +16,5 @@ as it joined them decided it. In the simulator, syncs of 33 ms for 0.12 s at tha
 **The cost.** A slow node that has been idle is found about 0.1 s later.
 
 **A shorter lull.** With other timing, the test failed again: a lull of 0.2 s fitted inside the window, so two samples of one hiccup made a floor. Any gap between samples that their own delay does not explain now counts as a lull.
+
+**Review.** An independent review read the fix, and found nothing.

@@ -15,3 +15,5 @@ A head that was fetching a state was spared in the same way.
 **The cost.** A node that gets less than 1 MiB in 8 s cannot join a lane with a large state, if the lane can do without it. No format changed.
 
 **What is left.** With no spare node, a lane still waits for as long as a slow member needs for its state ([BUG-361](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left)).
+
+**Review.** An independent review let the link fail in the middle of a transfer. With a spare node, appends waited 1.2 s. With none they waited 8.6 s, and 20 s if the link worked for a moment every 6 s. Both are the limits above.

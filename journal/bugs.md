@@ -868,3 +868,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1045, high.** [A replacement that was not yet committed ended a repair](bug-1045-an-uncommitted-replacement-ended-a-repair.md).
 - **BUG-1140, medium.** [A tear just after a failover was called healthy](bug-1140-inherited-entries-were-not-announced.md).
 - **BUG-1141, high.** [A torn lane went on if the region started without one of its members](bug-1141-a-missing-member-excused-a-torn-lane.md).
+- **BUG-1180, high** (loss). [A hole took the place of a good copy, which was then deleted](bug-1180-a-hole-took-the-place-of-a-good-copy.md).
+- **BUG-1181, high** (loss). [A release dropped other records that had failed a read](bug-1181-a-release-dropped-records-that-had-failed-a-read.md).
+- **BUG-1182, high** (outage). [Large entries on one lane let a cut link stall another](bug-1182-large-entries-excused-a-follower-for-ever.md).
+- **BUG-1183, medium** (loss). [A hole took the proof that a record was committed](bug-1183-a-hole-took-the-proof-of-a-commit.md).
+- **BUG-1184, low**. [A read took a new hole for a missing record](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
