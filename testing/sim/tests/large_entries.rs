@@ -259,13 +259,13 @@ fn assert_a_slow_head_is_found_beside_a_client_that_sends(bytes_per_s: u64) {
 #[test]
 #[ignore = "open bug: BUG-370"]
 fn open_bug_a_large_entry_costs_no_lane_before_an_upgrade_is_finalized() {
-    assert_keeps_its_members_in(&Shape { is_unfinalized: true, ..shape(4, 4, MB) }, 4, MB, 16);
+    assert_keeps_its_members_in(&Shape { is_unfinalized: true, ..shape(4, 4, MB) }, 4, MB, 48);
 }
 
 #[test]
 #[ignore = "open bug: BUG-370"]
 fn open_bug_a_busy_head_whose_link_was_late_before_its_load_came_is_found() {
-    for seed in 1..=6 {
+    for seed in 1..=32 {
         let mut world = World::new(shape(5, 5, 1250 * MB), seed);
         world.await_health();
         world.limit_uplinks(MB);
