@@ -873,3 +873,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1182, high** (outage). [Large entries on one lane let a cut link stall another](bug-1182-large-entries-excused-a-follower-for-ever.md).
 - **BUG-1183, medium** (loss). [A hole took the proof that a record was committed](bug-1183-a-hole-took-the-proof-of-a-commit.md).
 - **BUG-1184, low**. [A read took a new hole for a missing record](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
+- **BUG-1120, medium** (open). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).

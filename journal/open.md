@@ -26,6 +26,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
+- On links of 1 MB/s, large entries in two lanes at once cost healthy nodes their lanes ([BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of.

@@ -1,6 +1,7 @@
 //! Entries that take longer than `failure_timeout` to cross a link. That is no failure if all links are as slow,
 //! and it is one if only one node's is.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sennit_sim::{Limits, Party, Shape, World};
@@ -114,6 +115,33 @@ fn assert_keeps_its_members_among_small_appends(lanes: u16, node_bytes_per_s: u6
     }
     assert_eq!(placements(&world), before, "{lanes} lanes at {node_bytes_per_s} bytes a second, seed {seed}");
     world.finish();
+}
+
+/// Each pair needs about 4 s of its heads' links, and the next comes 10 s later.
+#[test]
+#[ignore = "open bug: BUG-1120"]
+fn open_bug_large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes() {
+    let mut losses = Vec::new();
+    for seed in 1..=8 {
+        let mut world = World::new(shape(4, 4, MB), seed);
+        world.await_health();
+        let sessions = [(); 3].map(|()| world.new_session(EAST));
+        let members = |world: &World| placements(world).into_iter().flatten().collect::<BTreeSet<_>>();
+        let before = members(&world);
+        for turn in 0..800 {
+            if turn % 200 == 0 {
+                world.append_sized(sessions[0], &[turn / 200], MIB);
+                world.append_sized(sessions[1], &[(turn / 200 + 2) % 4], MIB);
+            }
+            world.append(sessions[2], &[turn % 4]);
+            world.run_for(SECOND / 20);
+            if members(&world) != before {
+                losses.push((seed, turn));
+                break;
+            }
+        }
+    }
+    assert_eq!(losses, [], "the seeds and turns in which a healthy node lost all its lanes");
 }
 
 #[test]
