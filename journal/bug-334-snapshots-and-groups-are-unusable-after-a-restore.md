@@ -39,3 +39,5 @@ Both are refusals, and lose nothing in the log.
 
 **Review.** An independent review found no new fault. In 40 seeds, readers in two regions took bookmarks and contexts while uploads lagged, through two restores. Of 1,440 uses of a bookmark, 511 were taken, and none of those hid a lost entry, or skipped or repeated one. Three of the seeds are now a test.
 Sixty seeds of restores passed with state machines that save by themselves, and so finish each other's trims. A trim that waited for a bucket that was down freed the disks once it was back, after a restart too. Restores past an accepted loss were only read.
+
+A second review looked for needless refusals. It saw none in over 200 seeds with buckets, nor with a bucket that the real 0.3.0 had begun. The refusal's own test was only read, and is as strict as the open one that it replaced.

@@ -40,4 +40,5 @@ It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-
 That was before the news of commits and the bases were added.
 
 A second review attacked those. No lane waited in 300 power cuts under load, mixed with crashes, pauses and wipes, and with an upgrade that was finalized just before a cut. A trim that survives what it followed is noticed.
-Two tears were missed, and both are fixed: [BUG-1140](bug-1140-inherited-entries-were-not-announced.md) and [BUG-1141](bug-1141-a-missing-member-excused-a-torn-lane.md). The bases were only read. They leave 2^27 generations for each lane and controller.
+Two tears were missed, and both are fixed: [BUG-1140](bug-1140-inherited-entries-were-not-announced.md) and [BUG-1141](bug-1141-a-missing-member-excused-a-torn-lane.md). The lab's `restore_region` passed three runs of three. On real processes, a cluster of 0.3.0 was upgraded, rolled back, upgraded, finalized and restored, with cold starts between, and both command lines went on.
+The bases were only read. They leave 2^27 generations for each lane and controller.

@@ -93,7 +93,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
-- Some checks were loosened after a failure, and still are (BUG-307). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods. The last line of this page has two more.
+- Some checks were loosened after a failure, and still are (BUG-307). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
 - The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
@@ -107,4 +107,5 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
 - Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
-- The simulator does not judge a committed record that a former member drops from its tail, though H2's check counts such a copy. And it puts a harmed object back however long after the harm its last copy goes.
+- The simulator now puts a harmed object back only if its last copy goes within about a second. No seed is known to fail by that rule alone: a planted late eviction failed 13 of 237 seeds, with it and without.
+  Its check of a dropped tail was seen to catch a planted drop that the old one missed, but that script is not a test.
