@@ -12,3 +12,5 @@ half a second of what its feed has lately taken, so a slow link or disk never us
 **Test.** `a_hot_shards_backlog_is_readable_within_five_seconds` in `testing/sim/tests/slow_heals.rs`, and mutant 592.
 
 **Cost.** In a fast catch-up, a node may hold 256 MiB more of records that wait for its disk, and its source as much that waits for the link. The budget is used only once an upgrade is finalized, since a node of 0.3.0 would drop the excess.
+
+**Review.** An independent review found two faults in how the budget was shared ([BUG-1005](bug-1005-the-credit-budget-was-miscounted.md)), and added a test of its bound.

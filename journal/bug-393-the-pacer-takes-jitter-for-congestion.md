@@ -14,3 +14,5 @@ After two seconds with no queue, unused class 4 goes back to its first rate. The
 **Cost.** On a noisy machine, class 4 gives way to a small queue 80 ms later.
 
 **What is left.** Noise is measured only while class 4 uses under 2 MiB a second. So jitter that begins in the middle of a catch-up still cuts the rate to that, before it is known for noise.
+
+**Review.** An independent review gave a pacer the most noise that it can learn, and then a full link. It still gave way, with a queue of 21 to 68 ms, where a quiet one keeps under 30 (`a_pacer_that_has_seen_the_most_noise_still_gives_way_to_a_queue`).

@@ -14,3 +14,5 @@ A pull is forwarded to a holder that still has lanes, if there is one. The test'
 One seed in sixteen now times two heals, each with a node that crashes, falls silent, freezes or fills its disk (`testing/sim/src/heals.rs`).
 
 **Cost.** A few more probes in each heal. If the usual source's link comes back over 0.1 s after another's, the first records cross twice.
+
+**Review.** An independent review narrowed the seeds' check. It had passed over any append that failed, and now does so only for `DiskFull` in the region whose disk it filled.

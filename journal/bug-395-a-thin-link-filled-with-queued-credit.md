@@ -45,3 +45,5 @@ At first the pause and the small credit also held for a feed whose lane had only
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
 **What is left.** Local delivery is still ten times its usual 25 ms for about a second.
+
+**Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::{Start, Until};
-use sennit_wire::{NodeId, Origin, Time};
+use sennit_wire::{NodeId, Origin, Refusal, Time};
 
 use crate::rng::{RngExt, ms};
 use crate::{AppendId, Death, ReaderId, SessionId, Shape, World};
@@ -41,6 +41,8 @@ pub struct Heals {
     clients: Vec<(Origin, SessionId, ReaderId)>,
     appends: Vec<(Origin, AppendId, Time)>,
     fault: Option<(Time, NodeId, Fault)>,
+    /// The region in which this split's fault fills a disk.
+    full_region: Option<Origin>,
 }
 
 impl Heals {
@@ -65,7 +67,7 @@ impl Heals {
             let (writing, reading) = (world.new_session(region), world.new_session(region));
             (region, writing, world.read(reading, &shards, Start::Oldest, Until::Forever))
         }));
-        let mut this = Self { random, world, clients, appends: Vec::new(), fault: None };
+        let mut this = Self { random, world, clients, appends: Vec::new(), fault: None, full_region: None };
         (0..SPLITS).for_each(|_| this.split_and_heal());
         this.world.finish();
         SPLITS as u64
@@ -89,6 +91,7 @@ impl Heals {
             1 => cut_at + (length - ms(200)) + random.up_to(ms(500)),
             _ => world.now() + random.up_to(ms(1000) + length),
         };
+        self.full_region = matches!(fault, FullDisk).then(|| world.region_of(node));
         self.fault = Some((fault_at, node, fault));
         self.load_until(cut_at);
         self.world.isolate(region);
@@ -143,9 +146,9 @@ impl Heals {
         }
     }
 
-    /// A head whose disk has just filled may refuse an append, which is then no entry. One that waits is still owed.
-    fn is_refused(&self, append: AppendId) -> bool {
-        self.world.result(append).is_some_and(|result| result.is_err())
+    /// A head whose disk has just filled may refuse an append, which is then no entry. Any other append is owed.
+    fn is_refused(&self, origin: Origin, append: AppendId) -> bool {
+        self.full_region == Some(origin) && self.world.result(append) == Some(Err(Refusal::DiskFull.into()))
     }
 
     /// The readers that lack some of another region's appends of that time.
@@ -156,7 +159,7 @@ impl Heals {
             for &(origin, ..) in self.clients.iter().filter(|(origin, ..)| *origin != reader) {
                 let appends = || {
                     self.appends.iter().filter(|(from, append, at)| {
-                        *from == origin && during.contains(at) && !self.is_refused(*append)
+                        *from == origin && during.contains(at) && !self.is_refused(origin, *append)
                     })
                 };
                 let delivered = appends().filter(|(_, append, _)| seen.contains(append)).count();

@@ -479,3 +479,29 @@ fn a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up() {
         println!("the longest pause was {longest:?}");
     }
 }
+
+/// BUG-395's pause holds for as long as local appends keep a queue. Here they come in bursts that fill central's links.
+#[test]
+fn a_catch_up_ends_though_local_appends_keep_the_links_full() {
+    for local_bytes in [9_000, 12_000, 14_000] {
+        let limits = sennit_sim::Limits { node_bytes_per_s: Some(3_000_000), ..Default::default() };
+        let mut world = World::healthy(Shape { limits, ..Shape::of(&[3, 3], 3, 6) });
+        let sessions = [EAST, CENTRAL].map(|region| world.new_session(region));
+        let mut tail = Tail::new(&mut world, CENTRAL, &[0, 1, 2]);
+        world.isolate(CENTRAL);
+        let caught_up = (0..6000).find(|turn| {
+            if *turn == 400 {
+                world.mend_all();
+            }
+            tail.sent.insert(world.append_sized(sessions[0], &[turn % 3], 1000), world.now());
+            if turn % 10 == 0 {
+                (0..30).for_each(|it| _ = world.append_sized(sessions[1], &[3 + it % 3], local_bytes / 2));
+            }
+            world.run_for(ms(10));
+            tail.lag(&world) < ms(1000) && *turn > 400
+        });
+        println!("{local_bytes}: caught up at turn {caught_up:?}");
+        // Class 3 alone gains a quarter of a second in each.
+        assert!(caught_up.is_some_and(|turn| turn < 400 + 5 * 400), "{local_bytes}: {caught_up:?}");
+    }
+}

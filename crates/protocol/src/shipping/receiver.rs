@@ -205,9 +205,17 @@ impl MirrorReceiver {
         }
     }
 
-    /// How much of [`NODE_CREDIT_BYTES`] it may use, or has granted and not got back.
+    /// How much of [`NODE_CREDIT_BYTES`] it may use, or has granted and not got back. An earlier feed's records use no
+    /// credit, but they do use memory.
     fn borrowed_bytes(&self) -> u64 {
-        self.window.extra_bytes.max(self.allowed.saturating_sub(self.taken + MAX_CREDIT_BYTES))
+        let granted_bytes = self.allowed.saturating_sub(self.taken + MAX_CREDIT_BYTES);
+        let held_bytes = self.arrived_bytes.saturating_sub(2 * MAX_CREDIT_BYTES);
+        self.window.extra_bytes.max(granted_bytes).max(held_bytes)
+    }
+
+    /// Its backlog, unless it is too slow to use more credit than it has of its own.
+    fn claim_bytes(&self) -> u64 {
+        if self.window.taken.bytes() < MAX_CREDIT_BYTES / 8 { 0 } else { self.backlog_bytes }
     }
 
     fn grant(&self, ctx: &NodeContext) -> u64 {
@@ -383,12 +391,12 @@ impl MirrorReceiver {
 /// Divides [`NODE_CREDIT_BYTES`] in proportion to backlogs. Credit cannot be recalled, so a share grows only by what is free.
 pub(super) fn share_node_credit(mut receivers: Vec<&mut MirrorReceiver>) {
     receivers.retain(|it| !it.feed.is_backfill);
-    let all_bytes = 1 + receivers.iter().map(|it| u128::from(it.backlog_bytes)).sum::<u128>();
+    let all_bytes = 1 + receivers.iter().map(|it| u128::from(it.claim_bytes())).sum::<u128>();
     receivers.iter_mut().for_each(|it| it.window.extra_bytes = 0);
     let mut free_bytes =
         NODE_CREDIT_BYTES.saturating_sub(receivers.iter().map(|it| it.borrowed_bytes()).sum());
     for receiver in receivers {
-        let share_bytes = u128::from(NODE_CREDIT_BYTES) * u128::from(receiver.backlog_bytes) / all_bytes;
+        let share_bytes = u128::from(NODE_CREDIT_BYTES) * u128::from(receiver.claim_bytes()) / all_bytes;
         let held_bytes = receiver.borrowed_bytes();
         receiver.window.extra_bytes = (share_bytes as u64).min(held_bytes + free_bytes);
         free_bytes -= receiver.window.extra_bytes.saturating_sub(held_bytes);
@@ -610,5 +618,61 @@ impl LossDetector {
         let is_due = self.awaited.take_if(|it| now - it.since >= it.timeout + self.caution).is_some();
         self.is_suspected |= is_due;
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_storage::MemoryDisk;
+    use sennit_wire::{Lane, Region, Stream};
+
+    use super::*;
+    use crate::tests::{Process, cluster, member};
+
+    /// Feeds from another region, each with a backlog that it has been taking as fast as any window allows.
+    fn busy_feeds<const N: usize>() -> [MirrorReceiver; N] {
+        let mut cluster = cluster(1, 1);
+        cluster.regions.push(Region { name: "far".into(), nodes: Vec::new() });
+        let mut process = Process::start(&cluster, member(0, 0), MemoryDisk::new()).0;
+        let feed = FeedKey { stream: Stream { lane: Lane(0), origin: Origin(1) }, is_backfill: false };
+        [(); N].map(|()| {
+            let (ctx, source) = (process.server.parts().0, (Origin(1), NodeId(9)));
+            let mut receiver = MirrorReceiver::new(ctx, feed, source, (1, Index::MAX), Stamp::ZERO);
+            receiver.backlog_bytes = 1 << 30;
+            receiver.window.taken.set(1 << 30);
+            receiver
+        })
+    }
+
+    /// Backlogs change, records arrive and are taken, and feeds begin afresh with what has arrived.
+    #[test]
+    fn a_nodes_feeds_never_hold_more_than_its_budget() {
+        let (mut feeds, mut random, mut most) = (busy_feeds::<8>(), fastrand::Rng::with_seed(1), 0);
+        for _ in 0..20_000 {
+            let it = &mut feeds[random.usize(..8)];
+            let outstanding = it.allowed.saturating_sub(it.taken);
+            match random.u8(..8) {
+                0 | 1 => it.backlog_bytes = [0, 0, 0, 1 << 30, u64::MAX][random.usize(..5)],
+                2 | 3 => it.allowed = it.allowed.max(it.taken + it.window.bytes()),
+                4 | 5 => it.arrived_bytes = it.arrived_bytes.max(outstanding),
+                6 => it.taken += outstanding.min(std::mem::take(&mut it.arrived_bytes)),
+                _ => it.allowed = 0,
+            }
+            share_node_credit(feeds.iter_mut().collect());
+            let held = |it: &MirrorReceiver| it.arrived_bytes.max(it.allowed.saturating_sub(it.taken));
+            let borrowed: u64 = feeds.iter().map(|it| held(it).saturating_sub(2 * MAX_CREDIT_BYTES)).sum();
+            assert!(borrowed <= NODE_CREDIT_BYTES, "they hold {borrowed} bytes more than their own");
+            most = most.max(borrowed);
+        }
+        assert!(most > NODE_CREDIT_BYTES / 2, "the budget was never used");
+    }
+
+    #[test]
+    fn a_feed_on_a_thin_link_leaves_the_budget_to_one_that_can_use_it() {
+        let [mut slow, mut fast] = busy_feeds();
+        slow.backlog_bytes *= 100;
+        slow.window.taken.set(1 << 20);
+        share_node_credit(vec![&mut slow, &mut fast]);
+        assert!(fast.window.bytes() > NODE_CREDIT_BYTES, "{}", fast.window.bytes());
     }
 }
