@@ -13,3 +13,5 @@
 **Cost.** On such a topic, an entry whose shards are chosen by id can be refused for a tag that is no key. Giving the topic always works. On any unsettled topic, such an entry takes a lookup.
 
 **What is left.** The client cannot check a shard that was chosen by a key which is neither the entry's nor one of its tags.
+
+**Review.** An independent review overdrew an account with a transfer to a second topic ([BUG-1002](bug-1002-a-guard-was-met-only-on-another-topic.md)).

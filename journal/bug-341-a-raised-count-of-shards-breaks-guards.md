@@ -52,3 +52,5 @@ The real 0.3.0 was run against this by hand. Its keys stayed where it had moved 
 **Review.** An independent review overdrew an account by reading only `shard_for` ([BUG-620](bug-620-a-guard-rested-on-part-of-a-keys-shards.md)), and made guards miss each other in three more ways
 ([BUG-621](bug-621-guards-on-a-chosen-shard-missed-each-other.md)). A restore gave tagged entries a second shard ([BUG-622](bug-622-a-restore-gave-tagged-entries-a-second-shard.md)). All three are fixed, the first two at version 4 too.
 A group kept each key's order beside an added region with a count of its own, and after an overrule of the epoch lane. No SDK of 0.3.0 was run. The simulator again encodes answers at version 4 as well.
+
+A second review overdrew an account after a restore from a backup that knew of only one count ([BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md)). It added `open_bug_` tests of the keys that 0.3.0 moves, and of its SDK's guards before an upgrade is finalized. It ran no lane that mixes the two releases.

@@ -15,3 +15,5 @@ Date: 2027-01-02. Severity: low (late). Status: the wait is fixed, and the trim 
 **What is left.** Every such trim of a topic takes a round trip between regions, and fails in a split. No fix can both trim then and spare a group that the region has not heard of.
 
 **Review.** An independent review read the fix, and found no fault. Giving up early can only fail a trim: it succeeds only once every region is heard or retired, as before.
+
+A second review added `open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`.

@@ -14,3 +14,5 @@ The lane cannot enforce this. An append does not say which shards its writer rea
 **Tests.** `an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved` and `an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettled_topic`, in `testing/sim/tests/shard_counts.rs`. Mutant 870.
 
 **Cost.** Until its client has seen a topic settled, `try_submit_if` is refused a guard on part of it, and a chosen shard that is not its key's and its tags' own. That lasts through a split in which the topic was created. `submit_if` works then, and so does a guard on the whole topic.
+
+**Review.** An independent review traced every conditional append of Rust, Python, HTTP, the command line and state machines to this rule. It held for a client that had seen the topic settled before a region was added with another count. A late answer got round it ([BUG-1003](bug-1003-a-late-lookup-let-a-guard-through.md)).

@@ -874,3 +874,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1183, medium** (loss). [A hole took the proof that a record was committed](bug-1183-a-hole-took-the-proof-of-a-commit.md).
 - **BUG-1184, low**. [A read took a new hole for a missing record](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
 - **BUG-1120, medium** (open). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
+- **BUG-1002, high.** [A transfer read another region's shard, and its guard was met only on another topic](bug-1002-a-guard-was-met-only-on-another-topic.md).
+- **BUG-1003, medium.** [A late answer to an old lookup let a guard through](bug-1003-a-late-lookup-let-a-guard-through.md).
+- **BUG-1004, high.** [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
+- **BUG-1005, low.** [A node's budget of credit went to feeds that could not use it, and missed what they held](bug-1005-the-credit-budget-was-miscounted.md).

@@ -111,7 +111,7 @@ impl Session {
 
     /// Like [`Self::submit`], but does nothing if the lane has no room. A task that feeds many shards
     /// can then set that lane's entries aside, and go on with the others. A shard of a topic that is
-    /// given by its id, or a topic from another region's lookup, may be refused unless this client has looked the topic up.
+    /// given by its id, or a topic from another client's lookup, is refused unless this client has looked the topic up.
     #[inline]
     pub fn try_submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Result<Pending, NoRoom> {
         let mut sets = [shard.into()];
@@ -257,7 +257,8 @@ impl Session {
         start: Start,
         until: Until,
     ) -> Result<Reader, ReadError> {
-        let open = OpenReader::new(&self.seen, shards.into_iter().collect(), start, until);
+        let shards = shards.into_iter().map(|set| self.client.unsettle_unless_known(set.into()));
+        let open = OpenReader::new(&self.seen, shards.collect(), start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
     }
 

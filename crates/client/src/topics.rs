@@ -125,8 +125,8 @@ impl Client {
         }
     }
 
-    /// Replaces each topic that was looked up in another region, which may place keys otherwise (K1). It waits for
-    /// one that has yet to arrive here.
+    /// Replaces each topic that was looked up in another region, or before a restore, and so may place keys otherwise (K1).
+    /// Only the client's own lookup can tell. It waits for a topic that has yet to arrive here.
     pub(crate) async fn localize(&self, sets: &mut [ShardSet]) -> Result<(), AppendError> {
         while let Some(id) = self.replace_known(sets) {
             // The box keeps the future of every append small.
@@ -146,15 +146,28 @@ impl Client {
     #[inline]
     fn replace_known(&self, sets: &mut [ShardSet]) -> Option<TopicId> {
         for set in sets {
-            if let ShardSet::Topic { id, placed_in, .. } = *set
-                && placed_in & 1 << self.origin().0 == 0
-            {
-                let known = self.shared().state.lock().machine.known_topic(id).map(ShardSet::from);
-                let Some(known) = known else { return Some(id) };
-                *set = known;
+            if let ShardSet::Topic { id, placed_in, first_shards, .. } = *set {
+                let is_foreign = placed_in & 1 << self.origin().0 == 0;
+                let machine = &self.shared().state.lock().machine;
+                let Some(known) = machine.known_topic(id) else { return Some(id) };
+                if is_foreign || first_shards != known.first_shards() {
+                    *set = known.into();
+                }
             }
         }
         None
+    }
+
+    /// A topic that was settled before a restore may have been created again since, with more shards. So unless the
+    /// client's own lookup agrees, a reader takes every shard that it could have.
+    pub(crate) fn unsettle_unless_known(&self, mut set: ShardSet) -> ShardSet {
+        if let ShardSet::Topic { id, shards, settled_among, .. } = &mut set {
+            let machine = &self.shared().state.lock().machine;
+            if !machine.known_topic(*id).is_some_and(|it| it.is_settled() && it.shard_count() == *shards) {
+                *settled_among = 0;
+            }
+        }
+        set
     }
 
     /// Refuses conditions that rival counts of shards would defeat (K2). If that turns on a count which the client may
@@ -168,7 +181,10 @@ impl Client {
         for id in self.topics_in_doubt(conditions, shards, chooser) {
             // The box keeps the future of every append small.
             let lookup = Box::pin(self.shared().run(FindTopics::fresh(id)));
-            lookup.await.map_err(|error| self.refuse_for(error))?;
+            let found = lookup.await.map_err(|error| self.refuse_for(error))?;
+            // A late answer to an older lookup may yet replace what the client remembers of this one.
+            let checked = found.iter().try_for_each(|topic| conditions.check_counts(topic, shards, chooser));
+            checked.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         }
         self.check_last_counts(conditions, shards, chooser)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit::{Conditions, Entry, NewEntry, Session, Shard, ShardSet, Start, Topic, Until};
 use sennit_sim::{Fate, Message, Process, Shape, World};
-use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Request};
+use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Request, Response};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -712,4 +712,211 @@ fn a_lane_refuses_the_guards_of_an_sdk_of_0_3_once_it_hears_of_rival_counts() {
         finalize(&mut world, &processes);
         assert_eq!(is_guard_of_0_3_accepted(&mut world, &processes[1], topic), counts[0] == counts[1]);
     }
+}
+
+/// West is paid 100. Its program moves that to another topic twice, and reads the account where east's lookup has it.
+#[test]
+fn a_transfer_between_topics_is_refused_if_it_read_only_another_regions_shard() {
+    let (mut world, [east, west], [narrow, _]) = split(Shape::plain(2), [4, 12]);
+    let key = keys_apart(&narrow, [4, 12]).next().unwrap();
+    let (topic, account) = (narrow.clone(), key.clone());
+    run(&mut world, &east, async move |it| {
+        it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
+    });
+    heal(&mut world);
+    run(&mut world, &west, async move |session| {
+        let (savings, mut spent) = (session.client().create_topic("savings", 1).await.unwrap(), 0);
+        for _ in 0..2 {
+            let shards = [narrow.shard_for(&key), savings.shard_for(&key)];
+            let (mut reader, mut balance) =
+                (session.read(shards, Start::Beginning, Until::End).await.unwrap(), 0);
+            while let Some(entry) = reader.next().await.transpose().unwrap() {
+                if entry.shards().contains(&shards[0]) {
+                    balance += str::from_utf8(&entry.data).unwrap().parse::<i64>().unwrap();
+                }
+            }
+            let unchanged = Conditions::new().tag(&key).unless_changed(&reader.bookmark());
+            let transfer =
+                session.append_if([&narrow, &savings], NewEntry::new("-100").key(&key), &unchanged);
+            spent += usize::from(balance >= 100 && is_appended(transfer.await));
+        }
+        assert!(spent < 2, "100 was spent twice");
+    });
+}
+
+/// The answer to a lookup from the split reaches west's client just after that to the guard's own.
+#[test]
+fn a_late_answer_to_an_old_lookup_lets_no_guard_through() {
+    let (mut world, [_, west], [_, wide]) = split(Shape::plain(2), [4, 12]);
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    let (topic, account) = (wide.clone(), key.clone());
+    run(&mut world, &west, async move |it| {
+        it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
+    });
+    run(&mut world, &west, async |it| it.client().create_topic("savings", 2).await.unwrap());
+    let savings = run(&mut world, &west, async |it| it.client().topic("savings").await.unwrap());
+    // Only answers that still know of one count are held, and all of those about the second topic.
+    let is_old = |it: &sennit_wire::TopicListing| it.definition.key_stride == 0;
+    world.filter(move |it| match it.response() {
+        Some(Response::Topics { topics, .. }) if topics.iter().all(is_old) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let client = west.client().clone();
+    world.spawn(&west, async move { client.describe_topic("bank").await.ok() });
+    world.run_for(ms(20));
+    let old = world.take_held();
+    // Its repeats are lost, so that the call stays open.
+    let call = old.iter().find_map(|it| match it.response() {
+        Some(Response::Topics { id, .. }) => Some(*id),
+        _ => None,
+    });
+    world.filter(move |it| match it.response() {
+        Some(Response::Topics { id, .. }) if Some(*id) == call => Fate::Lose,
+        Some(Response::Topics { topics, .. }) if topics.iter().all(is_old) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    world.mend_all();
+    world.run_for(ms(1500));
+    let session = west.client().session();
+    let appended = world.spawn(&west, async move {
+        let shards = [wide.shard_for(&key), savings.shard_for(&key)];
+        let read = session.read(shards, Start::End, Until::End).await.unwrap();
+        let unchanged = Conditions::new().tag(&key).unless_changed(&read.bookmark());
+        is_appended(session.append_if([&wide, &savings], NewEntry::new("-100").key(&key), &unchanged).await)
+    });
+    world.run_for(ms(200));
+    world.clear_filter();
+    let held = world.take_held();
+    old.into_iter().chain(held).for_each(|envelope| world.deliver(envelope));
+    world.run_until("the append's answer", |_| appended.is_ready());
+    assert!(!appended.take().unwrap(), "a guard rested on one of its key's shards");
+}
+
+/// The cluster is restored from a backup that east made in the split. West's program connects again, and keeps its topic.
+fn keep_a_topic_through_a_restore() -> (World, Process, Topic, String) {
+    let mut shape = Shape::plain(2);
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, ms(100));
+    let (mut world, _, [_, kept]) = split(shape, [12, 4]);
+    world.run_for(ms(3000));
+    world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    world.mend_all();
+    world.run_until("the restored cluster", |world| world.status().healthy);
+    let (process, key) = (world.new_process(WEST), keys_apart(&kept, [4, 12]).next().unwrap());
+    (world, process, kept, key)
+}
+
+#[test]
+fn a_guard_holds_though_its_topic_was_looked_up_before_a_restore() {
+    let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
+    let (stranger, present) = (world.new_process(WEST), describe(&mut world, &process));
+    let (topic, account) = (present.clone(), key.clone());
+    let bookmark = run(&mut world, &process, async move |session| {
+        let read = session.read([&topic], Start::End, Until::End).await.unwrap();
+        session
+            .append_if([&topic], NewEntry::new("-100").key(&account), &Conditions::new().tag(&account))
+            .await
+            .unwrap();
+        read.bookmark()
+    });
+    // One client has looked the topic up again, and one has not.
+    for process in [&process, &stranger] {
+        let (kept, entry) = (kept.clone(), NewEntry::new("-100").key(&key));
+        let unchanged = Conditions::new().tag(&key).unless_changed(&bookmark);
+        let outcome =
+            run(&mut world, process, async move |it| it.append_if([&kept], entry, &unchanged).await);
+        assert!(outcome.is_err_and(|error| error.conflict().is_some()), "100 was spent twice: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_topic_from_before_a_restore_puts_a_plain_entry_on_its_keys_shard() {
+    let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
+    run(&mut world, &process, async move |session| {
+        session.append(&kept, NewEntry::new("100").key(&key)).await.unwrap();
+        let shard = session.client().topic("bank").await.unwrap().shard_for(&key);
+        assert_eq!(read_all(&session, shard.into()).await.len(), 1, "the entry is not on its key's shard");
+    });
+}
+
+/// East's client has seen the topic settled, before the third region was added with a count of its own.
+#[test]
+fn a_guard_on_one_shard_is_refused_once_an_added_region_has_given_another_count() {
+    let mut world = World::with_regions(2, Shape::plain(3), 1);
+    world.run_until("two healthy regions", |world| world.status().healthy);
+    let founder = world.new_process(EAST);
+    run(&mut world, &founder, async |it| it.client().create_topic("bank", 4).await.unwrap());
+    world.run_for(ms(1000));
+    let narrow = describe(&mut world, &founder);
+    let key = keys_apart(&narrow, [4, 6]).next().unwrap();
+    let (topic, account) = (narrow.clone(), key.clone());
+    assert!(topic.is_settled());
+    run(&mut world, &founder, async move |it| {
+        it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
+    });
+    let added = world.add_region();
+    world.run_for(ms(3000));
+    let creator = world.new_process(added);
+    run(&mut world, &creator, async |it| it.client().create_topic("bank", 6).await.unwrap());
+    for node in [EAST, WEST].map(|region| world.nodes_of(region)).concat() {
+        world.crash(node);
+        world.start(node);
+        world.run_for(ms(2000));
+    }
+    world.run_until("three healthy regions", |world| world.status().healthy);
+    heal(&mut world);
+    run(&mut world, &founder, async move |session| {
+        assert!(!spend(&session, &key, vec![narrow.shard_for(&key)], (&narrow).into()).await);
+    });
+}
+
+/// The backup is older than the topic, which is then created again with more shards.
+#[test]
+fn a_reader_and_a_member_miss_no_shard_of_a_topic_that_was_settled_before_a_restore() {
+    let mut shape = Shape::plain(1);
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, ms(100));
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |it| it.append(RESULTS, "0").await.unwrap());
+    world.run_for(ms(3000));
+    let backup = world.bucket().clone();
+    let kept = run(&mut world, &process, async |it| it.client().create_topic("bank", 4).await.unwrap());
+    assert!(kept.is_settled());
+    world.restore_cluster(&backup, EAST).unwrap();
+    world.run_until("the restored cluster", |world| world.status().healthy);
+    let (creator, process) = (world.new_process(EAST), world.new_process(EAST));
+    run(&mut world, &creator, async |session| {
+        let topic = session.client().create_topic("bank", 12).await.unwrap();
+        session.append(topic.shard(11).unwrap(), "1").await.unwrap();
+        session.append(topic.shard(0).unwrap(), "2").await.unwrap();
+    });
+    run(&mut world, &process, async move |session| {
+        let read = read_all(&session, (&kept).into()).await.len();
+        let mut member = session.join_group("mailer", &kept, Default::default()).await.unwrap();
+        assert_eq!((read, number(&member.next().await.unwrap().unwrap())), (2, 1));
+    });
+}
+
+#[test]
+#[ignore = "open bug: BUG-1004"]
+fn open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore() {
+    let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
+    let targets = [kept.shard_for(&key).into(), (&kept).into()];
+    assert_eq!(run(&mut world, &process, async move |it| withdraw(&it, &key, targets).await), 1);
+}
+
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_an_epoch_lane_of_0_3_moves_no_key() {
+    let (mut world, processes, [narrow, _]) = split(before_the_upgrade(), [4, 12]);
+    heal(&mut world);
+    let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
+    assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
+}
+
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_the_guards_of_an_sdk_of_0_3_are_refused_before_an_upgrade_is_finalized() {
+    let (mut world, processes, [_, topic]) = split(unfinalized(), [4, 12]);
+    heal(&mut world);
+    assert!(!is_guard_of_0_3_accepted(&mut world, &processes[1], topic), "its guard was accepted");
 }

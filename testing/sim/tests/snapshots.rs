@@ -937,3 +937,15 @@ fn open_bug_a_snapshot_can_be_saved_and_loaded_after_a_forged_floor() {
     });
     assert_eq!(loaded.as_deref(), Some(&b"second"[..]), "the name has no snapshot that can be loaded");
 }
+
+#[test]
+#[ignore = "open bug: BUG-460"]
+fn open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split() {
+    let (mut world, processes) = start(2, |_| {});
+    world.isolate(EAST);
+    run(&mut world, &processes[0], async |session| {
+        append(&session).await;
+        save(&session, "1").await;
+        trim(&session).await.unwrap();
+    });
+}

@@ -89,6 +89,11 @@ impl Topic {
         self.listing.settled_among >= origins
     }
 
+    /// Its count of shards when the region first heard of it.
+    pub(crate) fn first_shards(&self) -> u32 {
+        self.listing.first_shards
+    }
+
     /// The shard that this key had when the region first heard of the topic. It differs from [`Self::shard_for`] only
     /// if the count was raised at version 4, which moved keys.
     pub(crate) fn first_shard_for(&self, key: &[u8]) -> Shard {

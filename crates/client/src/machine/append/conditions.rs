@@ -179,7 +179,9 @@ impl Conditions {
         }
         self.check_placement(topic, topic.key_stride(), shards, chooser)?;
         let is_read = |shard: &Shard| self.bookmark.as_ref().is_some_and(|it| has_shard(&it.shards, *shard));
-        let guarded = shards.iter().filter(|it| it.topic() == Some(topic.id()) && is_read(it));
+        // The reader may have had only the shard that the key has elsewhere, with the guard met on another topic.
+        let is_guarded = |shard: &Shard| topic.key_class(*shard).any(|it| is_read(&it));
+        let guarded = shards.iter().filter(|it| it.topic() == Some(topic.id()) && is_guarded(it));
         let unread = guarded.flat_map(|it| topic.key_class(*it)).find(|it| !is_read(it));
         unread.map_or(Ok(()), |shard| Err(BadConditions::KeyPartlyRead(shard)))
     }
