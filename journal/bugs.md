@@ -878,3 +878,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1003, medium.** [A late answer to an old lookup let a guard through](bug-1003-a-late-lookup-let-a-guard-through.md).
 - **BUG-1004, high.** [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
 - **BUG-1005, low.** [A node's budget of credit went to feeds that could not use it, and missed what they held](bug-1005-the-credit-budget-was-miscounted.md).
+- **BUG-1046, high.** [A trim, and a member, passed over a group's lost place](bug-1046-a-group-passed-over-its-lost-place.md).
+- **BUG-1047, medium.** [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
+- **BUG-1048, medium.** [After a restore, lost admissions were called a trim](bug-1048-lost-admissions-were-called-a-trim.md).

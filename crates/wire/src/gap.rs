@@ -22,6 +22,15 @@ pub struct Gap {
 const PREFIX: &[u8; 24] = b"these entries were lost:";
 
 impl ChunkEntry<'_> {
+    /// An admission's data, and the loss if it stands for lost ones.
+    pub fn admission(&self) -> (Bytes, Option<Damage>) {
+        let data = Bytes::copy_from_slice(self.data);
+        match self.is_tombstone.then(|| <(EpochVector, Damage)>::from_bytes(data.clone())) {
+            Some(Ok((deps, loss))) => (deps.to_bytes(), Some(loss)),
+            _ => (data, None),
+        }
+    }
+
     #[inline]
     pub fn gap(&self) -> Option<Gap> {
         let data = self.is_tombstone.then(|| self.data.strip_prefix(PREFIX))??;
@@ -34,8 +43,8 @@ impl ChunksBuilder {
         self.add_tombstone(shard, stamp, time_ms, [PREFIX, &(loss, after).to_bytes()[..]].concat().into());
     }
 
-    pub fn add_lost_admissions(&mut self, stamp: Stamp, deps: EpochVector) {
-        self.add_tombstone(Shard::ADMISSIONS, stamp, 0, deps.to_bytes());
+    pub fn add_lost_admissions(&mut self, stamp: Stamp, deps: EpochVector, loss: Damage) {
+        self.add_tombstone(Shard::ADMISSIONS, stamp, 0, (deps, loss).to_bytes());
     }
 }
 

@@ -123,10 +123,15 @@ impl Restores {
         std::mem::take(&mut self.processes)
             .into_iter()
             .for_each(|process| self.world.kill_client(process.id));
+        self.save_snapshot(region).expect("no other is saving");
+    }
+
+    /// Saves one snapshot of every order, and trims behind it.
+    pub fn save_snapshot(&mut self, region: Origin) -> Result<(), StateError> {
         self.run_in(region, async |session| {
-            let mut machine = tally(&session).await.expect("a state machine opens");
-            machine.save_snapshot().await.map(drop).expect("no other is saving")
-        });
+            tally(&session).await?.save_snapshot().await?;
+            Ok(())
+        })
     }
 
     /// Restores the cluster from the bucket as it is now.

@@ -21,7 +21,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use sennit_storage::{
     Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
     Store, claim, read_cutoffs, read_manifest, upload,
@@ -753,7 +752,7 @@ fn admissions_in(record: &Record) -> impl Iterator<Item = Admission> {
 
 fn admission_of(entry: &ChunkEntry) -> Admission {
     let (deps, _): (EpochVector, Trailing<Sources>) =
-        Wire::from_bytes(Bytes::copy_from_slice(entry.data)).expect("an admission holds links");
+        Wire::from_bytes(entry.admission().0).expect("an admission holds links");
     Admission { epoch: entry.stamp.epoch(), deps }
 }
 

@@ -160,7 +160,7 @@ fn entries_in(page: &Page, shard: Shard) -> impl Iterator<Item = ChunkEntry<'_>>
 fn admissions_in(page: &Page) -> impl Iterator<Item = (Admission, Sources)> {
     entries_in(page, Shard::ADMISSIONS).map(|entry| {
         let (deps, Trailing(sources)) =
-            Wire::from_bytes(entry.data.to_vec().into()).expect("an admission holds links");
+            Wire::from_bytes(entry.admission().0).expect("an admission holds links");
         (Admission { epoch: entry.stamp.epoch(), deps }, sources)
     })
 }

@@ -96,7 +96,7 @@ impl GapFiller {
             }
             let opening =
                 Stamp::new(Epoch(before.clock.epoch().0 + 1), 0, loss.stream.lane, loss.stream.origin);
-            marks.add_lost_admissions(opening.min(end.clock), end.deps);
+            marks.add_lost_admissions(opening.min(end.clock), end.deps, *loss);
             for definition in definitions.take().into_iter().flatten() {
                 marks.add(Shard::CATALOGUE, end.clock, None, definition);
             }

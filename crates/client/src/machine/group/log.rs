@@ -164,10 +164,19 @@ pub struct GroupLog {
     shard: Shard,
     feed: LazyReader,
     stage: LoadStage,
-    /// If retention has dropped the last plan, or records since then are lost, go on with what is left.
-    takes_what_is_left: bool,
+    tolerance: Tolerance,
     /// Where this stage has gone on after lost records. Two regions' losses could each lead back to the other.
     resumed_at: Vec<Stamp>,
+}
+
+/// What a log may lack since its last plan, and still be loaded from what is left.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tolerance {
+    Nothing,
+    /// What retention has dropped.
+    Expiry,
+    /// Lost records too. They may have had the group's place, and may come back, so only a deletion can do without them.
+    Loss,
 }
 
 enum LoadStage {
@@ -183,7 +192,7 @@ enum LoadStage {
 }
 
 impl GroupLog {
-    pub fn new(session: &SessionState, shard: Shard, takes_what_is_left: bool) -> Self {
+    pub fn new(session: &SessionState, shard: Shard, tolerance: Tolerance) -> Self {
         let feed =
             LazyReader::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
         let stage = LoadStage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
@@ -194,7 +203,7 @@ impl GroupLog {
             shard,
             feed,
             stage,
-            takes_what_is_left,
+            tolerance,
             resumed_at: Vec::new(),
         }
     }
@@ -236,16 +245,25 @@ impl GroupLog {
                     LoadStage::Searching { wanted: Some(_), .. },
                     Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }),
                 ) => self.search(client, None),
-                (LoadStage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
+                (LoadStage::Replaying, Err(ReadError::Trimmed { .. }))
+                    if self.tolerance >= Tolerance::Expiry =>
+                {
                     self.replay(client, Start::Oldest)
                 }
                 // A later plan has all that the lost records said. If there is none, the replay meets them again.
                 (stage, Err(ReadError::Damaged { resume_at: Some(stamp), .. }))
-                    if (matches!(stage, LoadStage::Searching { .. }) || self.takes_what_is_left)
+                    if (matches!(stage, LoadStage::Searching { .. })
+                        || self.tolerance == Tolerance::Loss)
                         && !self.resumed_at.contains(&stamp) =>
                 {
                     self.resumed_at.push(stamp);
                     self.read(client, Start::Stamp(stamp))
+                }
+                (_, Err(ReadError::Damaged { resume_at: None, .. }))
+                    if self.tolerance == Tolerance::Loss && !self.resumed_at.contains(&Stamp::MAX) =>
+                {
+                    self.resumed_at.push(Stamp::MAX);
+                    self.read(client, Start::End)
                 }
                 // The record that gave the place is in the region's history, so the place is forged.
                 (LoadStage::Replaying, Err(ReadError::Bookmark(error))) if !error.is_retryable() => {

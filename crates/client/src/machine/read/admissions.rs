@@ -7,10 +7,9 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use sennit_wire::{
-    Epoch, EpochVector, Lane, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp, Stream,
-    StreamState, Time, Wire, chunks,
+    Damage, Epoch, EpochVector, Lane, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp,
+    Stream, StreamState, Time, Wire, chunks,
 };
 
 use crate::machine::OpContext;
@@ -26,6 +25,8 @@ pub struct SeenAdmission {
     /// None stands for all the admissions that retention has dropped, or that a gap record stands for.
     pub epoch: Option<Epoch>,
     pub deps: EpochVector,
+    /// What a gap record says was lost.
+    pub loss: Option<Damage>,
 }
 
 /// The highest stamp of `origin` that `deps` admit.
@@ -85,16 +86,19 @@ impl AdmissionCursor {
 
     pub fn decode(&mut self) -> Result<(), Malformed> {
         let Some(page) = self.undecoded.take() else { return Ok(()) };
-        let mut found = vec![SeenAdmission { epoch: None, deps: page.trimmed_deps.unwrap_or_default() }];
+        let mut found =
+            vec![SeenAdmission { epoch: None, deps: page.trimmed_deps.unwrap_or_default(), loss: None }];
         for chunk in page.fragments.iter().flat_map(|fragment| chunks(fragment)) {
             let chunk = chunk?;
             for entry in chunk.entries().filter(|_| chunk.shard == Shard::ADMISSIONS) {
                 let entry = entry?;
                 if entry.stamp.epoch() > self.known_through {
-                    let deps = EpochVector::from_bytes(Bytes::copy_from_slice(entry.data))?;
+                    let (data, loss) = entry.admission();
+                    let deps = EpochVector::from_bytes(data)?;
                     found.push(SeenAdmission {
                         epoch: (!entry.is_tombstone).then_some(entry.stamp.epoch()),
                         deps,
+                        loss,
                     });
                 }
             }

@@ -1,7 +1,6 @@
 //! Finding an entry's epoch vector, which is in the header of the record that stamped it. If that
 //! has become part of a bundle, it is in the admission before it.
 
-use bytes::Bytes;
 use sennit_wire::{
     EpochVector, Page, Position, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, chunks,
 };
@@ -51,9 +50,7 @@ fn deps_in(page: &Page, stamp: Stamp) -> EpochVector {
         .flat_map(|chunk| chunk.entries());
     let latest =
         admissions.flatten().filter(|it| it.stamp.epoch() <= stamp.epoch()).max_by_key(|it| it.stamp);
-    latest
-        .and_then(|it| EpochVector::from_bytes(Bytes::copy_from_slice(it.data)).ok())
-        .unwrap_or(page.through.deps)
+    latest.and_then(|it| EpochVector::from_bytes(it.admission().0).ok()).unwrap_or(page.through.deps)
 }
 
 impl Operation for FindDeps {

@@ -172,7 +172,7 @@ impl Merge {
             }
             let Some(admission) = next else { break };
             let Some(epoch) = admission.epoch else {
-                self.check_trimmed(&admission.deps)?;
+                self.check_orphans(&admission)?;
                 break;
             };
             if watermark < Stamp::start_of(epoch) {
@@ -204,10 +204,18 @@ impl Merge {
         self.admissions.next(self.awaited(), &self.newest)
     }
 
-    fn check_trimmed(&self, deps: &EpochVector) -> Result<(), Stop> {
+    /// Fails if an entry is next whose own admission is gone.
+    fn check_orphans(&self, SeenAdmission { deps, loss, .. }: &SeenAdmission) -> Result<(), Stop> {
         let mut fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
         let orphan = fronts.find(|front| *front <= admitted(deps, front.origin()));
-        orphan.map_or(Ok(()), |orphan| Err(Stop::Trimmed(orphan.origin())))
+        match (orphan, *loss) {
+            (None, _) => Ok(()),
+            (Some(orphan), None) => Err(Stop::Trimmed(orphan.origin())),
+            (Some(_), Some(loss)) => {
+                let cursor = self.local.iter().find(|it| it.stream == loss.stream);
+                Err(Stop::Lost(loss, cursor.map_or(Selection::All, |it| it.selection.clone())))
+            }
+        }
     }
 
     fn drain_admitted(&mut self, deps: &EpochVector, out: &mut VecDeque<Entry>) {
@@ -224,7 +232,7 @@ impl Merge {
         let first_local = self.local.iter().filter_map(|cursor| cursor.buffer.front()).chain(self.end).min();
         let mut remote_fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
         let (admitting, deps) = match next {
-            Some(SeenAdmission { epoch, deps }) => {
+            Some(SeenAdmission { epoch, deps, .. }) => {
                 self.admissions.is_needed = false;
                 let has_entry = remote_fronts.any(|front| front <= admitted(&deps, front.origin()));
                 (epoch.filter(|_| has_entry).map(Stamp::start_of), deps)

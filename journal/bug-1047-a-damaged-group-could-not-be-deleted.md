@@ -1,0 +1,15 @@
+# A group whose last records were lost could not be deleted
+
+2027-01-02. Severity: medium (disks fill). Status: fixed. It was never released.
+
+**How it showed.** [BUG-1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) left such a group, and advised another name. But a trim behind a snapshot waits for every group that it cannot load, so none could be made again.
+
+**The cause.** A deletion went on at the first entry after the loss, and there was none.
+
+**The fix.** It then goes on at the end of the log.
+
+**The test.** `a_group_can_be_deleted_if_nothing_follows_its_lost_records`, with mutant 1247.
+
+**The cost.** If the search for a later entry times out, a deletion may miss a live member, which then ends with `Deleted`.
+
+**What is left.** By reading, the deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. The test has one region.
