@@ -11,3 +11,6 @@
 **The test.** That one, unchanged, and mutant 1240.
 
 **The cost.** While any lane is down, or its new members have yet to look at the bucket, retention deletes nothing there, and a lane that has trimmed writes no manifest.
+
+**Review.** An independent review saw the test fail with its mutant. In the simulator it filled the disks while the bucket was down, with and without a power cut and a dead node.
+Once the bucket was back, appends went on and retention emptied it.

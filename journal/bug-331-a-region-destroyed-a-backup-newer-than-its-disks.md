@@ -49,3 +49,5 @@ makes its other checks of the new bucket.
 abandoned cutoffs. The test now checks both (mutant 694). What is left is shown by `open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`.
 
 A second review ran the three reproductions again after the latest change, and they passed.
+
+A third review saw mutant 1259 fail. Uploads began after a power cut though a node died, paused or was wiped a second after the region was healthy again.

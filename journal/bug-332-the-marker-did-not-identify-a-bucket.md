@@ -38,3 +38,6 @@ The simulator's operator gave `mark-bucket` again and again, which could have hi
 
 A second review ran the reproductions again, and checked the argument above. It holds for a copy that every node sees from the same moment on. While some node still sees the original, only a check by several nodes
 before each eviction could tell them apart in time. That check is the later fix above.
+
+A third review saw mutant 1258 fail. At both versions, uploads and eviction went on with a node dead, paused, slow, wiped or new, and with a follower that lacked the bucket. A head that lacks it uploads nothing, and `status` names it.
+The tests on S3, the runbook and the recipes under load all passed.

@@ -19,3 +19,5 @@ Seed 71002763 then showed that those records came from another node one at a tim
 **The cost.** If two regions lack different shards, each 60 KiB or so takes a round of every node. No format changes.
 
 **What is left.** If a bundle's tombstones reach into a second loss that cannot be repaired either, it is refused, and the first loss stays accepted.
+
+**Review.** An independent review read the fix, and saw its tests fail with mutants 175, 840 and 1254. It made no new case.
