@@ -16,11 +16,11 @@ or the replica's. And a reader that is a second behind is a replay, for which th
 
 **Tests.** In `backlogs.rs`: `queued_reads_are_served_once` (mutant 569), `a_read_stays_in_a_queue_that_moves` (1280) and `readers_catch_up_though_the_scheduler_leaves_them_less_than_is_appended` (1281). Each fails with its mutant.
 
-The case that first showed it, 1,000 polling readers on real processes, has not been seen to pass. On four shared cores with debug builds and the earlier SDK, the readers' own process was short of processor time, and they were behind
-even before their pause. With 200 readers they caught up, with or without the fix.
-
 **Cost.** A replay can now take as much of a node as two tails of its shards, whatever that does to appends. A read that is lost while earlier ones are being answered is repeated later. No message has changed.
 
 **What is left.** A replay from the bucket has no least speed. An SDK of 0.3.0 gets only the replica's half of the fix.
 From disks of 0.5 MB/s or less, 150 reads of 400 KB are sent about two thirds of their bytes, and then all fail with `Unavailable`, which can be retried (`open_bug_reads_end_well_from_very_slow_disks`). The cause was not traced.
 It may be that reads near their end are tails, of which 64 go to the disk at once. Reminding those too, while earlier ones finish, let 40 end well at 0.5 MB/s and none at 0.4, so it was not kept.
+
+**Review.** An independent review reran the case that first showed it, 1,000 polling readers on real processes, unchanged, with release builds on four cores. From 5 s after their pause they ended 952 to 994 reads a second, so it did not show.
+That was one run, and the case depends on noise. It was not run there without the fix. From reading, the shared window and the wait for earlier pages leave every cursor a page, and hold up no read for ever.

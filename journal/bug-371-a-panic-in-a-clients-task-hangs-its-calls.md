@@ -17,3 +17,4 @@ A node makes a new client for the token's next request. A waker that panics no l
 **What is left.** A call whose own state is dropped by the panic gets no answer.
 
 **Review.** An independent review read the driver, and saw both tests fail with mutant 571. It found nothing new. Background tasks and reports were dealt with after it.
+A second review read that part, and found that no background task calls the application's functions, so their panics cannot fail the client. It ran nothing new.

@@ -15,10 +15,12 @@ The same load now takes 16 MB for each follower, with 16 lanes. The node admitte
 A first fix only counted the parts as readers. That has been deleted, with its test.
 
 **The tests.** `a_bookmark_of_more_parts_than_a_reader_has_room_for_gets_one_cursor_for_each_stream` (mutant 583) and `a_follower_that_does_not_read_is_closed_when_its_token_is_revoked`.
-The first checks the order against a model, and counts the cursors. No test measures a node's memory.
+The first checks the order against a model, and counts the cursors. `a_follower_of_128_parts_with_large_entries_holds_at_most_32_mb` measures a reader's memory in the simulator, with the load and the limit of the script that it replaces.
 
 **The cost.** Such a reader takes a round trip for each part, and may fetch a window twice for each. It learns that a later part is trimmed when it gets there, and not as it begins.
 
 **What is left.** A follower still holds a record for each stream, so many lanes or regions with large entries cost more. The node's memory was not given back to the system within 40 s.
 
-**Review.** An independent review read the check of the token, and found no way round it. The shared cursors came after it.
+**Review.** An independent review read the check of the token, and found no way round it. A second one attacked the shared cursors, in `shared_cursors.rs`: bookmarks joined from several regions' readers, reads from `oldest`
+with ten cutoffs, atomic entries, dead clients, failovers, lost messages and resumes on the way. In 540 seeds of each test no entry was skipped, repeated or out of order. The old script, unchanged, measured 19 MB for each follower, against its limit of 32.
+One doubt is from reading only. A reader from `oldest` with few cutoffs over many lanes shares cursors without first hearing from every stream, so it might fail as trimmed if one lane's retention is far ahead of the others'.
