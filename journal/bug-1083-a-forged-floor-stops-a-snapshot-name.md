@@ -1,12 +1,17 @@
-# BUG-1083: a forged record stops its snapshot name for good
+# BUG-1083: a forged record stopped its snapshot name for good
 
-2027-01-02. Severity: low. Status: **open**. No fix has been tried.
+2027-01-02. Severity: low. Status: **partly fixed**.
 
-**How it shows.** A program appends a record of its own making to `_snapshot.NAME`, with a floor that no snapshot can cover. Later saves succeed, but the name has no snapshot to load. Other names are unaffected.
+**How it showed.** A program appends a record of its own making to `_snapshot.NAME`, with a floor that no snapshot can cover. Later saves succeeded, but the name had no snapshot to load. Other names were unaffected.
 
-**Cause.** Floors only rise, and a snapshot that does not cover its region's floor is never loaded, since the entries after it may be trimmed. Nodes do not interpret these records. It takes a token that may
+**Cause.** Floors only rise, and a snapshot that does not cover its region's floor was never loaded, since the entries after it may be trimmed. Nodes do not interpret these records. It takes a token that may
 append to and trim `_snapshot.NAME`, which could as well save a false snapshot.
 
-**Test.** `open_bug_a_snapshot_can_be_saved_and_loaded_after_a_forged_floor`.
+**Fix.** If no snapshot covers the floor, the client asks what is trimmed in fact, and loads one that covers that, as after a restore (S4).
 
-**What to try.** Pass over a floor that is beyond the region's clock, or let an administrator delete a name.
+**Test.** `a_snapshot_can_be_saved_and_loaded_after_a_forged_floor` (mutant 1283).
+
+**Cost.** One more round trip for each lookup of such a name.
+
+**What is left.** Trims behind that name fail with `Behind` for good (`open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor`). From reading, there is still nothing to load if the floor names other shards, or the token
+may not read them, and a forged manifest can stop saves. Letting an administrator delete a name would cure all of these.

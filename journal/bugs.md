@@ -859,7 +859,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-461, medium** (now fixed). [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-592, medium** (now fixed). [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-1082, low** (open). [An append or a trim for a topic that does not exist is told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
-- **BUG-1083, low** (open). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
+- **BUG-1083, low** (partly fixed). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
 - **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).
 - **BUG-1042, medium.** [A loss that could be repaired stayed accepted for five minutes](bug-1042-a-repairable-loss-stayed-accepted.md).

@@ -917,23 +917,33 @@ fn a_replica_finishes_no_trim_that_began_over_a_timeout_ago() {
     assert_eq!(entries_left(&mut world, &processes[0]), 13);
 }
 
-#[test]
-#[ignore = "open bug: BUG-1083"]
-fn open_bug_a_snapshot_can_be_saved_and_loaded_after_a_forged_floor() {
+/// Saves a snapshot, forges a floor beyond it that nothing can cover, and saves another.
+async fn save_around_a_forged_floor(session: &Session) {
     use sennit_wire::{BookmarkPart, Epoch, Stamp, Wire};
 
+    append(session).await;
+    let mut floor = save(session, "first").await.bookmark;
+    floor.began[EAST] = Stamp::end_of(Epoch(1 << 40));
+    let index = session.client().topic("_snapshot.count").await.unwrap().shard(0).unwrap();
+    let as_of = Bookmark::new(floor.cluster, BookmarkPart::default().on(vec![(index, index)]));
+    let record = ((as_of.to_bytes(), Vec::<u64>::new()), vec![(EAST, floor.to_bytes())]);
+    session.append(index, record.to_bytes()).await.unwrap();
+    append(session).await;
+    save(session, "second").await;
+}
+
+/// BUG-1083. The forged floor must not be trimmed to, either.
+#[test]
+fn a_snapshot_can_be_saved_and_loaded_after_a_forged_floor() {
     let (mut world, processes) = start(1, |_| {});
     let loaded = run(&mut world, &processes[0], async |session| {
+        save_around_a_forged_floor(&session).await;
         append(&session).await;
-        let mut floor = save(&session, "first").await.bookmark;
-        floor.began[EAST] = Stamp::end_of(Epoch(1 << 40));
-        let index = session.client().topic("_snapshot.count").await.unwrap().shard(0).unwrap();
-        let as_of = Bookmark::new(floor.cluster, BookmarkPart::default().on(vec![(index, index)]));
-        let record = ((as_of.to_bytes(), Vec::<u64>::new()), vec![(EAST, floor.to_bytes())]);
-        session.append(index, record.to_bytes()).await.unwrap();
-        append(&session).await;
-        save(&session, "second").await;
-        load(&session).await
+        _ = trim(&session).await;
+        let loading = session.load_snapshot("count").await.unwrap()?;
+        let rest = count(&session, Start::Bookmark(loading.snapshot().bookmark.clone())).await;
+        assert_eq!(rest.unwrap().0, 1);
+        Some(loading.read_to_end().await.unwrap())
     });
     assert_eq!(loaded.as_deref(), Some(&b"second"[..]), "the name has no snapshot that can be loaded");
 }
@@ -948,4 +958,15 @@ fn open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split() {
         save(&session, "1").await;
         trim(&session).await.unwrap();
     });
+}
+
+#[test]
+#[ignore = "open bug: BUG-1083"]
+fn open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
+    let (mut world, processes) = start(1, |_| {});
+    let trimmed = run(&mut world, &processes[0], async |session| {
+        save_around_a_forged_floor(&session).await;
+        trim(&session).await
+    });
+    assert!(matches!(trimmed, Ok(Some(_))), "nothing is trimmed: {trimmed:?}");
 }

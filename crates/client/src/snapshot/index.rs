@@ -150,8 +150,10 @@ impl SnapshotIndex {
     }
 
     /// Whether some region may have trimmed what the newest lacks, as after a split. That is seldom so.
+    /// If no snapshot covers the region's own floor, that was forged (BUG-1083).
     pub fn has_uncovered_floor(&self, here: Origin) -> bool {
-        self.newest(here).is_some_and(|it| self.floors.values().any(|floor| !it.bookmark.0.covers(floor)))
+        let Some(newest) = self.newest(here) else { return !self.manifests.is_empty() };
+        self.floors.values().any(|floor| !newest.bookmark.0.covers(floor))
     }
 
     /// Appends the index, unless this region has appended one with this tag since it was loaded.
