@@ -1,6 +1,6 @@
 # BUG-384: small requests took unbounded time
 
-2027-01-02. Severity: high. Status: fixed.
+2027-01-02. Severity: high. Status: **partly fixed**.
 
 **How it showed.** Reads of `ADMISSIONS`, which need no grant, cut another token's appends from 701 to 6 in 20 s, and changed replica sets 49 times. One HTTP request held the only HTTP thread for 2 s.
 
@@ -11,14 +11,23 @@
 
 - The store counts the lookups that each answer from memory takes, and ends a page at 16,384. A round has 32,768 for all readers, shared among tokens. Reads beyond that wait for a later round, in a queue for each
   token (`memory_reads`). That covers a window's later pages, and the reads that one record wakes, which no charge on a request could.
-- A read counts as 2 KiB in the node's inbox, so few can be ahead of an append. A round also stops taking requests after 10 ms, whatever they were charged.
+- A read counts as 2 KiB in the node's inbox, so under 8,000 can be ahead of an append. A round also stops taking requests after 10 ms, whatever they were charged.
 - Each part finds its shards by binary search.
 
 With the flood and three nodes on four cores, in a debug build, the appends then fell from 572 to 177. None failed or took over 0.22 s, and replica sets changed no more than before. Beside the HTTP request, `/healthz` took 0.13 s at most.
 
-**Tests.** `the_time_of_a_round` (mutant 584) and `a_bookmark_of_very_many_parts_is_quick_to_group`. The script that showed the flood on real processes compared two rates, so it was not kept.
+**Tests.** `the_time_of_a_round` (mutant 584) and `a_bookmark_of_very_many_parts_is_quick_to_group`.
 No test fails without the inbox's charge or its 10 ms. `waiting_reads` and `waiting_reads_of_many_shards` now let several rounds pass before they count the same pages.
 
 **Cost.** A record that wakes over 2,000 reads on one node answers them in several rounds. A connection has at most about 450 reads waiting for the protocol thread. Speed has not been measured.
 
-**What is left.** A flood still keeps the protocol thread busy, so it slows others, most where cores are short. Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.
+**What is left.** A flood still keeps the protocol thread busy. With two regions and the flood on four cores, it cut another token's appends, made one at a time, to a quarter or less, in a release build too, and some
+replica sets changed (`testing/open_bugs/bug_384.py`). Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.
+
+**Review.** The fix had deleted that script, and called the bug fixed. An independent review ran it unchanged: appends fell from 615 to 109, and from 631 to 158 in a release build, with 6 and 4 changes of replica sets.
+None failed or took 0.4 s. The script is back, and now keeps to two cores, so that it shows the bug on a machine of any size. Two further fixes were built, and neither was kept:
+
+- At most 256 of a token's reads in the inbox. Appends fell from 671 to 161.
+- That, and a rest after each round that leaves reads queued. In shorter runs, 47% of the appends were left with a rest of 20 ms, and 52% with 100 ms. It would slow every node with many honest readers.
+
+The review also made the two `waiting_reads` tests as strict as before: the other token's page must come before the extra rounds. From reading, a token's reads wait in one queue, so its own flood delays its groups' heartbeats.

@@ -34,7 +34,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
-- [BUG-1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md): a forged record can stop its own snapshot name for good, as with a floor that nothing covers (`open_bug_a_snapshot_can_be_saved_and_loaded_after_a_forged_floor`).
+- [BUG-384](bug-384-small-requests-take-unbounded-time.md), in part: where cores are short, any token's flood of small reads cuts others' appends to a quarter, and changes some replica sets (`testing/open_bugs/bug_384.py`).
+- [BUG-1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md), in part: a forged record can stop trims behind its own snapshot name for good, and some stop its saves or loads (`open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor`).
 - [BUG-1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md): any token's group keeps a token that may not read it from trimming behind snapshots (`open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot`).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md): an append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why (`open_bug_an_append_to_a_shard_that_no_topic_has_is_refused`).

@@ -41,8 +41,8 @@ fn waiting_reads() {
     (0..20_000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor, Stamp::MAX)));
     region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
     region.stamp(&batch(0, 0));
-    (0..20).for_each(|_| end_round(&mut region));
     assert!(paged(&region).contains(&MARKED));
+    (0..20).for_each(|_| end_round(&mut region));
     assert_eq!(paged(&region).len(), (1 << 14) + 1);
 }
 
@@ -59,8 +59,8 @@ fn waiting_reads_of_many_shards() {
     }
     region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
     region.stamp(&batch(0, 0));
-    (0..20).for_each(|_| end_round(&mut region));
     assert!(paged(&region).contains(&MARKED));
+    (0..20).for_each(|_| end_round(&mut region));
     assert_eq!(paged(&region).len(), 128 + 1);
 }
 
