@@ -23,4 +23,4 @@ The first checks the order against a model, and counts the cursors. `a_follower_
 
 **Review.** An independent review read the check of the token, and found no way round it. A second one attacked the shared cursors, in `shared_cursors.rs`: bookmarks joined from several regions' readers, reads from `oldest`
 with ten cutoffs, atomic entries, dead clients, failovers, lost messages and resumes on the way. In 540 seeds of each test no entry was skipped, repeated or out of order. The old script, unchanged, measured 19 MB for each follower, against its limit of 32.
-One doubt is from reading only. A reader from `oldest` with few cutoffs over many lanes shares cursors without first hearing from every stream, so it might fail as trimmed if one lane's retention is far ahead of the others'.
+It found that a reader from `oldest` could fail as trimmed: [BUG-1160](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).

@@ -881,3 +881,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1046, high.** [A trim, and a member, passed over a group's lost place](bug-1046-a-group-passed-over-its-lost-place.md).
 - **BUG-1047, medium.** [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
 - **BUG-1048, medium.** [After a restore, lost admissions were called a trim](bug-1048-lost-admissions-were-called-a-trim.md).
+- **BUG-1160, low** (never released). [A read from the oldest entries could fail as trimmed](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).

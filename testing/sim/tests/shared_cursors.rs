@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::{Bookmark, Start, Until};
+use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{AppendId, NetworkFaults, Scope, SessionId, Shape, World};
-use sennit_wire::{BookmarkPart, Epoch, Lane, Origin, Shard, ShardSet, Stamp};
+use sennit_wire::{BookmarkPart, Epoch, Lane, Origin, Response, Shard, ShardSet, Stamp};
 
 const EAST: Origin = Origin(0);
 const SEEDS: u64 = 12;
@@ -210,4 +211,30 @@ fn a_follower_of_128_parts_with_large_entries_holds_at_most_32_mb() {
         let held_mb = world.block_on(&process, freed) >> 20;
         assert!((1..=32).contains(&held_mb), "after {taken} entries it holds {held_mb} MB");
     }
+}
+
+/// BUG-1160. One cutoff on two lanes makes two extra parts. Lane 1 hears of no horizon, so only lane 0 drops records.
+#[test]
+fn a_read_from_the_oldest_hears_of_retention_before_it_shares_cursors() {
+    let mut shape = Shape::of(&[3], 2, 4);
+    (shape.client.reader_bytes, shape.client.page_bytes) = (4 << 10, 4 << 10);
+    (shape.storage.retain_age, shape.trims_shards) = (Some(Duration::from_secs(2)), true);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
+    let old = world.append_sized(session, &[1], 2000);
+    world.await_append(old).unwrap();
+    let marker = world.read(session, &[2, 3], Start::End, Until::End);
+    world.run_until("a bookmark", |world| world.reading(marker).ending.is_some());
+    world.trim(session, sets([2, 3]), world.reading(marker).bookmark.clone().unwrap());
+    world.append_in_turn(session, 2, 3);
+    world.run_for(Duration::from_secs(5));
+    let new = world.append_in_turn(session, 0, 1);
+
+    // The cutoffs come before the first pages.
+    world.delay_messages(STEP, |it| matches!(it.response(), Some(Response::Read { .. })));
+    let reader = world.read(session, &[0, 1, 2, 3], Start::Oldest, Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).ending, Some(Ok(())));
+    assert_eq!(world.reading(reader).delivered, new);
 }

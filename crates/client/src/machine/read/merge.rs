@@ -12,7 +12,7 @@
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use sennit_wire::{
     Damage, Epoch, EpochVector, Lane, Origin, PerOrigin, Selection, Shard, SharedCutoff, Stamp, Stream,
@@ -61,7 +61,7 @@ impl Merge {
         let (here, origins, tuning) = (ctx.view.origin, ctx.view.origins, &ctx.view.tuning);
         let mut lanes = BTreeMap::<Lane, Vec<&Group>>::new();
         groups.iter().for_each(|group| lanes.entry(group.lane).or_default().push(group));
-        let shared: Vec<Vec<&Group>> = match groups.len() - lanes.len() > Self::max_extra_cursors(tuning) {
+        let shared: Vec<Vec<&Group>> = match Self::shares_cursors(tuning, groups) {
             true => lanes.into_values().collect(),
             false => groups.iter().map(|group| vec![group]).collect(),
         };
@@ -96,8 +96,13 @@ impl Merge {
 
     /// A cursor holds a whole record, however small its share. So a bookmark with more parts than this, beyond one for
     /// each lane, gets only one cursor for each stream, which costs a round trip for each part.
-    pub fn max_extra_cursors(tuning: &Tuning) -> usize {
+    fn max_extra_cursors(tuning: &Tuning) -> usize {
         tuning.reader_bytes / tuning.page_bytes.max(1)
+    }
+
+    pub fn shares_cursors(tuning: &Tuning, groups: &[Group]) -> bool {
+        let lanes = BTreeSet::from_iter(groups.iter().map(|group| group.lane));
+        groups.len() - lanes.len() > Self::max_extra_cursors(tuning)
     }
 
     pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {

@@ -346,6 +346,13 @@ impl ReaderCore {
         }
     }
 
+    /// Whether it would, once it had skipped these. One cutoff makes a part on each lane of its shards (BUG-1160).
+    fn would_share_cursors(&self, view: &View, cutoffs: &[SharedCutoff]) -> bool {
+        let mut bookmark = self.bookmark.clone();
+        skip_cutoffs(&mut bookmark, cutoffs.to_vec());
+        Merge::shares_cursors(&view.tuning, &self.scope.groups(view, &bookmark, bookmark.began))
+    }
+
     fn exchange_messages(&mut self, ctx: &mut OpContext) -> Result<bool, ReadError> {
         if ctx.view.is_made_anew() {
             return Err(ReadError::MadeAnew);
@@ -380,7 +387,7 @@ impl ReaderCore {
         if let Some(find) = &mut self.find_cutoffs
             && let Some(cutoffs) = find.poll(ctx, &self.lanes)?
             // Shards that join a cursor late would hear too late what retention has dropped. So that is asked first.
-            && (cutoffs.len() <= Merge::max_extra_cursors(&ctx.view.tuning) || self.merge.has_all_answers())
+            && (self.merge.has_all_answers() || !self.would_share_cursors(ctx.view, &cutoffs))
         {
             (self.find_cutoffs, has_news) = (None, true);
             self.skip(ctx, cutoffs);
