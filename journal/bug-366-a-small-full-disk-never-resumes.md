@@ -31,3 +31,4 @@ Three real nodes of 0.3.0 filled disks of 1 GiB, and were upgraded. A trim of ha
 
 **Review of the holes.** An independent review broke this in three ways, now fixed: [BUG-1180](bug-1180-a-hole-took-the-place-of-a-good-copy.md), [1183](bug-1183-a-hole-took-the-proof-of-a-commit.md) and [1184](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
 It then ran 8,000 seeds of `holes_at_random_lose_nothing`, and 140 of the simulator with every file made to be compacted this way, which punched 14,000 holes. Nothing was lost.
+It also repeated the run on real nodes three times, and a trim freed the space each time. But it looked for holes as that happened, and saw none. So that run probably does not need them, and no test shortens a file on a real filesystem.

@@ -56,4 +56,4 @@ and would stop a lane that works. `min_replicas = 3` chooses that instead. `senn
 ## Review
 
 An independent review found that the excuse for a large record had no limit, which was [BUG-1182](bug-1182-large-entries-excused-a-follower-for-ever.md). It also ran 26 kinds of steady or rising load on one lane, in the simulator.
-Six cost the head its lanes, but just as often without the rule for the busiest node.
+Six cost the head its lanes, but just as often without the rule for the busiest node. The margin for merges passed 152 new seeds with small disks.
