@@ -142,6 +142,7 @@ class Drill(Trial, Mishaps):
                        "rivals": {"east": "1h", "far": "2h"}}
             for topic in changes:
                 self.client("east").create_topic(topic, 2)
+            self.settle(REGIONS)
             posters = self.post(REGIONS, [*changes, 0, 1])
             self.pause(AGE_S)
 
