@@ -820,7 +820,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-522, high**. [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
 - **BUG-532, medium.** [A new region trusted one that still lacked the topics](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).
 - **BUG-306, test.** [The audit timed many HTTP reads as one wait](bug-306-the-audit-timed-many-http-reads-as-one.md).
-- **BUG-307, test** (open). Some checks were loosened after a failure, and still are ([open.md](open.md#not-checked)).
+- **BUG-307, test** (in part). [Checks were loosened after they failed](bug-307-checks-were-loosened-after-failures.md).
 - **BUG-308, medium**. [The documents of 0.3.0 made untrue statements](bug-308-untrue-statements.md).
 - **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
@@ -882,3 +882,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1047, medium.** [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
 - **BUG-1048, medium.** [After a restore, lost admissions were called a trim](bug-1048-lost-admissions-were-called-a-trim.md).
 - **BUG-1160, low** (never released). [A read from the oldest entries could fail as trimmed](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).
+- **BUG-681, medium** (open). [A head that cannot reach the bucket uploads nothing](bug-681-a-head-without-the-bucket-uploads-nothing.md).
+- **BUG-682, medium.** [A range stayed short of a copy, since its bundle ended too late](bug-682-a-bundle-that-ended-too-late-was-never-copied.md).

@@ -29,6 +29,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
 - On links of 1 MB/s, large entries in two lanes at once cost healthy nodes their lanes ([BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
+- [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
+- From reading, with no test: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (BUG-1047). A repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of (`open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).

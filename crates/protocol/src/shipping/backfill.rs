@@ -167,7 +167,12 @@ impl Backfill {
                 record.index() > tip && closed.max(newest_entry) > admitted
             };
             self.needs_state |= records.iter().any(is_early);
-            records.first().is_some_and(|first| first.first_index() > tip + 1 && is_early(first))
+            // It may even end later, and be all that any node has of its first records.
+            let follows_admitted =
+                |first: &Record| first.is_bundle() && first.clock_before() <= Stamp::end_of(admitted);
+            records.first().is_some_and(|first| {
+                first.first_index() > tip + 1 && is_early(first) && !follows_admitted(first)
+            })
         };
         if is_unfit {
             receiver.fault = Some(SourceFault::Missing);

@@ -1,0 +1,12 @@
+# BUG-681: a head that cannot reach the bucket keeps its lane, and uploads nothing
+
+2027-01-02. Severity: medium (the backup falls behind). Status: **open**. No fix has been tried.
+
+**How it showed.** In a review of [BUG-332](bug-332-the-marker-did-not-identify-a-bucket.md)'s fix, one node of four lost its way to the bucket. Nothing more of its lane was uploaded. Just after a power cut, such a head can stop the other lanes' uploads too.
+`status` warns of the lag, and names the node. After two minutes it still said "healthy".
+
+**The cause.** A head reads each object before it commits it, and the controller does not ask whether a head can.
+
+**The test.** `open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`.
+
+**What to try.** Move a lane whose head's requests fail while other nodes' succeed.

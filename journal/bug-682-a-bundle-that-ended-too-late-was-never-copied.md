@@ -1,0 +1,15 @@
+# BUG-682: a range stayed short of a copy, since its bundle ended too late
+
+2027-01-02. Severity: medium (a repair never ends). Status: fixed.
+
+**How it showed.** In seed 875, one range of a destroyed region's stream stayed short of a copy, so `status` was never healthy. The same node asked for it a dozen times a second.
+
+**The cause.** Its holders had it only in a bundle, which went on into epochs that the region will never admit. A node takes records beyond a gap only if all of the gap is admitted (H3), and it judged that by where the bundle ends.
+
+**The fix.** It also takes a bundle that has an admitted entry, since nothing before that can be later.
+
+**The test.** Seed 875, in `regressions.txt`, and mutant 882. There is no script, so a later change may move the seed off this case.
+
+**The cost.** None.
+
+**What is left.** From reading: a bundle whose admitted records have no plain entry is still refused.
