@@ -12,3 +12,6 @@ was stored, found that, and called them intact. The head then saw no need to com
 **The test.** `a_replacement_that_is_not_yet_committed_ends_no_loss`, and mutant 1245. The seed passes.
 
 **The cost.** While one object is lost, the one before it may be uploaded again, if it is a replacement or has a twin.
+
+**Review.** An independent review lost up to four objects in a row, three times in each of 16 seeds, and cut heads' power during the repairs. Each ended with nothing lost and nothing found only by listing.
+An operator who accepted the loss of the next object, however soon, did not give up the stand-in's records.

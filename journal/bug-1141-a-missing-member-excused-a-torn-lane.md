@@ -13,3 +13,6 @@ A lane's other two members had snapshots that were two seconds older than the re
 `a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automatically` shows that intact disks do not wait.
 
 **Cost.** As for BUG-671: such a lane waits for its newer disks, or for an overrule.
+
+**Review.** An independent review made 240 cold starts under load in the simulator, each without one of three to seven nodes. No lane waited for a record that it lacked. In 23, all with three nodes of which another had just failed,
+lanes waited for a second disk of their own, as `exclude_after` promises. A torn lane went on after an overrule, or once its missing member came back, in nine cases of nine each.

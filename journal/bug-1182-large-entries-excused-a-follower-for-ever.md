@@ -12,3 +12,5 @@ That other lane answered no append in the 10 s for which the test ran.
 **The test.** `large_entries_do_not_excuse_a_follower_that_another_head_cannot_hear`. Mutant 1382.
 
 **The cost.** None. Such a lane can still wait for about 2.5 s, not the usual 0.4.
+
+**Review.** An independent review sent entries of 1 MiB in turn on sound links of 0.5 to 5 MB/s. Lanes moved exactly as often with this limit as without it.

@@ -11,3 +11,6 @@
 **The test.** `a_segment_with_a_hole_needs_no_index`, which failed before the fix. Mutant 1383.
 
 **The cost.** Each step writes a block and syncs it, and the next step frees that. A disk with no free block takes no step.
+
+**Review.** An independent review cut the power at each change to the disk, and then removed every index. Nothing was lost. That is now `a_segment_with_a_hole_needs_no_index_whenever_the_power_is_cut`.
+With 8 to 14 KiB free and records of 16 kB, compaction stopped for want of room. Without the marks it did so with 4 to 10 KiB, so that is what is left of BUG-366.

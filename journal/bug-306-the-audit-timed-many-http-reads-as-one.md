@@ -17,3 +17,6 @@ We judged one record both ways, from `upgrade` at a load average of 170. In its 
 **The cost.** None to Sennit.
 
 **What is left.** The records of the three audits are gone, so we cannot show that this was their whole cause. A [starved proxy](bug-304-a-starved-proxy-ran-out-of-files.md) is the other suspect.
+
+**Review.** An independent review found the new measure never shorter than the slowest request, and equal to the old one unless a small page came full before the last. It is looser in that one case:
+several small pages that are each just inside the limit now pass. It did not run an audit.

@@ -27,7 +27,7 @@ Three real nodes of 0.3.0 filled disks of 1 GiB, and were upgraded. A trim of ha
 **The cost.** No format changes. Until such a file is gone, `max_bytes` counts its whole length.
 
 **What is left.** The filesystem must be able to punch holes, as ext4, XFS, Btrfs and tmpfs can. On another, the node logs that it needs more space. It also needs more if it has less free than twice one record, or one extent of a pack (8 MiB at most).
-`open_bug_a_full_disk_that_cannot_punch_holes_frees_what_is_released` shows the first.
+`open_bug_a_full_disk_that_cannot_punch_holes_frees_what_is_released` shows the first, and `open_bug_a_full_disk_with_no_room_to_move_one_record_frees_what_is_released` the second.
 
 **Review of the holes.** An independent review broke this in three ways, now fixed: [BUG-1180](bug-1180-a-hole-took-the-place-of-a-good-copy.md), [1183](bug-1183-a-hole-took-the-proof-of-a-commit.md) and [1184](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
 It then ran 8,000 seeds of `holes_at_random_lose_nothing`, and 140 of the simulator with every file made to be compacted this way, which punched 14,000 holes. Nothing was lost.

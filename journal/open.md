@@ -25,7 +25,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
-- A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`).
+- A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
 - On links of 1 MB/s, large entries in two lanes at once cost healthy nodes their lanes ([BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).

@@ -184,6 +184,28 @@ fn entries_of<D: Disk>(rig: &mut Rig<D>, stream: Stream) -> Vec<(Stamp, Vec<u8>)
     entries.map(|entry| entry.unwrap()).map(|entry| (entry.stamp, entry.data.to_vec())).collect()
 }
 
+/// Cuts the power after so many changes to the disk, or after a minute. Says whether the minute ended first.
+fn work_until_power_cut(rig: &mut Rig, operations: u64) -> bool {
+    rig.disk.fail_after(operations);
+    for _ in 0..60 {
+        rig.wall_ms += 1000;
+        rig.store.maintain(rig.wall_ms, &rig.shipped);
+        while !rig.disk.is_dead() {
+            if rig.store.wants_checkpoint() {
+                rig.roll();
+            }
+            let Some(job) = rig.store.poll_job() else { break };
+            _ = rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default()));
+        }
+        if rig.disk.is_dead() {
+            break;
+        }
+    }
+    let has_finished = !rig.disk.is_dead();
+    rig.disk.power_loss(operations);
+    has_finished
+}
+
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn shortening_large_files_loses_nothing_whenever_the_power_is_cut() {
@@ -194,23 +216,7 @@ fn shortening_large_files_loses_nothing_whenever_the_power_is_cut() {
         for operations in 0.. {
             let mut rig = Rig::open(full.disk.clone(), full.options.clone(), full.wall_ms);
             rig.store.release(released, 1..=64);
-            rig.disk.fail_after(operations);
-            for _ in 0..60 {
-                rig.wall_ms += 1000;
-                rig.store.maintain(rig.wall_ms, &rig.shipped);
-                while !rig.disk.is_dead() {
-                    if rig.store.wants_checkpoint() {
-                        rig.roll();
-                    }
-                    let Some(job) = rig.store.poll_job() else { break };
-                    _ = rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default()));
-                }
-                if rig.disk.is_dead() {
-                    break;
-                }
-            }
-            let has_finished = !rig.disk.is_dead();
-            rig.disk.power_loss(operations);
+            let has_finished = work_until_power_cut(&mut rig, operations);
             let mut rig = rig.restart();
             assert!(
                 entries_of(&mut rig, kept) == entries,
@@ -328,8 +334,7 @@ fn a_read_that_finds_a_hole_follows_its_records_to_their_pack() {
 }
 
 /// Each local record is proven by the next, and the next checkpoint is of another generation.
-#[test]
-fn a_segment_with_a_hole_needs_no_index() {
+fn full_of_local_and_remote_records() -> Rig {
     let mut rig = Rig::new(Options { segment_bytes: 4 << 20, cache_bytes: 0, ..Options::default() });
     let mut random = fastrand::Rng::with_seed(1);
     for index in 1..=64 {
@@ -348,7 +353,12 @@ fn a_segment_with_a_hole_needs_no_index() {
     rig.roll();
     rig.settle();
     rig.disk.set_capacity(rig.disk.used_bytes() + (160 << 10));
-    let mut rig = rig.restart();
+    rig.restart()
+}
+
+#[test]
+fn a_segment_with_a_hole_needs_no_index() {
+    let mut rig = full_of_local_and_remote_records();
     let entries = entries_of(&mut rig, LOCAL);
     rig.store.release(REMOTE, 1..=64);
     for _ in 0..2 {
@@ -359,5 +369,37 @@ fn a_segment_with_a_hole_needs_no_index() {
         let mut scanned = Rig::open(disk, rig.options.clone(), rig.wall_ms);
         assert_eq!(scanned.gaps(LOCAL), []);
         assert!(entries.len() == 64 && entries_of(&mut scanned, LOCAL) == entries);
+    }
+}
+
+/// BUG-1183.
+#[test]
+fn a_segment_with_a_hole_needs_no_index_whenever_the_power_is_cut() {
+    let mut full = full_of_local_and_remote_records();
+    let entries = entries_of(&mut full, LOCAL);
+    for operations in 0.. {
+        let mut rig = Rig::open(full.disk.clone(), full.options.clone(), full.wall_ms);
+        rig.store.release(REMOTE, 1..=64);
+        let has_finished = work_until_power_cut(&mut rig, operations);
+        rig.disk.set_capacity(1 << 30);
+        rig.files(".index").iter().for_each(|name| rig.disk.remove(name).unwrap());
+        assert!(entries_of(&mut rig.restart(), LOCAL) == entries, "after {operations} operations");
+        if has_finished {
+            assert!(entries.len() == 64 && operations > 30, "{operations}");
+            break;
+        }
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-366"]
+fn open_bug_a_full_disk_with_no_room_to_move_one_record_frees_what_is_released() {
+    for free_bytes in (0..8).map(|blocks| blocks << 12) {
+        let mut rig = full_of_local_and_remote_records();
+        let used_bytes = rig.disk.used_bytes();
+        rig.disk.set_capacity(used_bytes + free_bytes);
+        rig.store.release(REMOTE, 1..=64);
+        (0..90).for_each(|_| rig.pass(1000));
+        assert!(rig.disk.used_bytes() + (700 << 10) < used_bytes, "little was freed, from {free_bytes} free");
     }
 }
