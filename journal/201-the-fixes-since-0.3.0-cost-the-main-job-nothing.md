@@ -20,3 +20,17 @@ Each bug's entry lists its costs in availability and in formats.
 The same command, in turn with be846a7, three times each. The whole run, with its load generator, took 339 CPU-seconds (338 to 340), against 336 (335 to 429).
 In the third second at the full rate, append p99 was 8.7 to 8.8 ms, against 8.8 in the two undisturbed runs of 0.3.0. Its other run was short of processor time.
 So the later fixes, with their new fields in receipts and their two small writes a second, cost this job about 1% or less.
+
+## Again, at 2e0de715
+
+Heads now tell every node of each commit ([BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md)). The same command, in turn with be846a7, three times each:
+
+| | Before | After |
+|---|--:|--:|
+| Servers' CPU-seconds for a million appends | 13.4 (12.7 to 16.3) | 14.2 (14.0 to 14.4) |
+| Append p99, ms | 8.8 (8.5 to 12.2) | 8.7 (8.6 to 8.8) |
+| Atomic append p99, ms | 19.5 (18.4 to 26.0) | 18.8 (18.7 to 19.3) |
+| Remote delivery p99, ms | 123 (122 to 140) | 123 (123 to 123) |
+
+So the title no longer holds: the servers use about 6% more CPU, or 9% against the two undisturbed runs of 0.3.0. Its first run was slow, which makes the ranges overlap. Latency has not changed.
+Those messages are the likely cause, but no fix was measured alone. Each goes to every node, so larger regions will pay more.

@@ -1,6 +1,6 @@
 # BUG-370: large entries and nearly full disks moved lanes needlessly
 
-2027-01-02. Severity: high. Status: fixed, within [the limits below](#what-is-left).
+2027-01-02. Severity: high. Status: partly fixed. See [what is left](#what-is-left), and [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
 
 These are three bugs, all seen in the simulator. [Entry 186](186-a-node-that-is-receiving-is-not-silent.md) has the background.
 

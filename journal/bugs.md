@@ -738,7 +738,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-343, high** (wrong answer). [`sennit append` exited with "not appended" after appending](bug-343-append-says-not-appended-after-appending.md).
 - **BUG-345, medium** (wrong answer). [HTTP changed a key in silence, and a read from `oldest` could not be resumed](bug-345-a-key-is-changed-and-oldest-is-not-resumed.md).
 - **BUG-347, medium** (wrong answer). [Four `admin` commands claimed what they had not done](bug-347-commands-claim-success.md).
-- **BUG-366, high** (stall). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
+- **BUG-366, high** (partly fixed). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
 - **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
 - **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).
 - **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).
@@ -771,7 +771,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-386, medium** (early expiry). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
 - **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).
 - **BUG-400, low** (crash). [A variant of version 5 was decoded in a message of version 4](bug-400-a-new-variant-was-read-under-an-old-label.md).
-- **BUG-395, medium** (partly). [A catch-up queued seconds of records on a thin link](bug-395-a-thin-link-filled-with-queued-credit.md).
 - **BUG-470, high** (loss). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
 - **BUG-471, medium** (outage). [A read error that passed could leave a node down for good](bug-471-a-passing-read-error-stranded-a-node.md).
 - **BUG-480, high.** [A trim behind a snapshot on a full disk passed a group beyond a split](bug-480-a-trim-on-a-full-disk-passed-a-group.md).
@@ -785,20 +784,14 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-336, critical.** [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
 - **BUG-341, critical** (partly fixed). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-348, critical**. [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
-- **BUG-341, critical.** [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
 - **BUG-349, critical** (open, and now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
 - **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
-- **BUG-369, high** (stall). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
-- **BUG-370, high** (open). [Large entries and nearly full disks move lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
-- **BUG-369, high** (open). [Many readers from bookmarks starve](bug-369-queued-readers-starve.md).
-- **BUG-370, high** (needless failover). [Large entries and nearly full disks moved lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
+- **BUG-369, high** (partly fixed). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
+- **BUG-370, high** (partly fixed). [Large entries and nearly full disks moved lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
 - **BUG-371, medium**. [After a panic in one of a client's tasks, its calls waited out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
-- **BUG-384, high** (stall). [Small requests took unbounded time](bug-384-small-requests-take-unbounded-time.md).
+- **BUG-384, high** (partly fixed). [Small requests took unbounded time](bug-384-small-requests-take-unbounded-time.md).
 - **BUG-387, high**. [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
-- **BUG-392, medium** (open). [One lane catches up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
-- **BUG-393, medium** (open). [The pacer takes jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
-- **BUG-394, medium** (open). [A heal misses its second if a node goes silent as the link returns](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
-- **BUG-396, high** (open). [Appends can stop in a long split, or when two of four nodes crash](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md).
+- **BUG-396, high** (open, with no fix). [Appends can stop in a long split, or when two of four nodes crash](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md).
 - **BUG-397, medium** (open). [A catch-up paused for 12 s, once](bug-397-a-catch-up-paused-once.md).
 - **BUG-490, high.** [The loss of the newest object went unnoticed](bug-490-the-loss-of-the-newest-object-went-unnoticed.md).
 - **BUG-491, critical.** [A copy from before an upgrade was taken for the bucket](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
@@ -822,13 +815,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-306, test.** [The audit timed many HTTP reads as one wait](bug-306-the-audit-timed-many-http-reads-as-one.md).
 - **BUG-307, test** (in part). [Checks were loosened after they failed](bug-307-checks-were-loosened-after-failures.md).
 - **BUG-308, medium**. [The documents of 0.3.0 made untrue statements](bug-308-untrue-statements.md).
-- **BUG-461, medium** (open). [Heals over thin links miss their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
 - **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).
-- **BUG-550, high**. [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
+- **BUG-550, high** (partly fixed). [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
 - **BUG-590, medium**. [A region's first trim counted one that still lacked the topics](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md).
 - **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
-- **BUG-592, medium** (open). [A delay of two seconds shrinks a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).
 - **BUG-630, medium**. [A client of 0.3 took a record's peak for a time in the far future](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md).
 - **BUG-631, medium** (partly fixed). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).
@@ -847,17 +838,16 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-660, high**. [A new member that never got a large state held its lanes for ever](bug-660-a-member-that-got-no-part-held-its-lanes.md).
 - **BUG-670, high.** [An append that cannot wait trusted an old lookup](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).
 - **BUG-671, high.** [An automatic exclusion let a restored lane go on](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md).
-- **BUG-611, low** (open). [A mended node is set aside again, and a slow one then keeps its lanes](bug-611-a-mended-node-is-set-aside-again.md).
 - **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
 - **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
 - **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
 - **BUG-1020, low** (partly fixed). [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
-- **BUG-392, medium** (now fixed). [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
-- **BUG-393, medium** (now fixed). [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
-- **BUG-394, medium** (now fixed). [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
-- **BUG-395, medium** (now fixed). [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
-- **BUG-461, medium** (now fixed). [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
-- **BUG-592, medium** (now fixed). [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
+- **BUG-392, medium**. [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
+- **BUG-393, medium**. [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
+- **BUG-394, medium**. [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
+- **BUG-395, medium**. [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
+- **BUG-461, medium**. [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
+- **BUG-592, medium**. [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-1082, low** (open). [An append or a trim for a topic that does not exist is told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
 - **BUG-1083, low** (partly fixed). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
@@ -876,7 +866,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1120, medium** (open). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
 - **BUG-1002, high.** [A transfer read another region's shard, and its guard was met only on another topic](bug-1002-a-guard-was-met-only-on-another-topic.md).
 - **BUG-1003, medium.** [A late answer to an old lookup let a guard through](bug-1003-a-late-lookup-let-a-guard-through.md).
-- **BUG-1004, high.** [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
+- **BUG-1004, high** (partly fixed). [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
 - **BUG-1005, low.** [A node's budget of credit went to feeds that could not use it, and missed what they held](bug-1005-the-credit-budget-was-miscounted.md).
 - **BUG-1046, high.** [A trim, and a member, passed over a group's lost place](bug-1046-a-group-passed-over-its-lost-place.md).
 - **BUG-1047, medium.** [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).

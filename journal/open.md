@@ -54,7 +54,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Missed targets
 
-- The main job costs what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
+- The fixes since 0.3.0 [cost the main job 6 to 9% more CPU](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md#again-at-2e0de715). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
@@ -94,11 +94,14 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - The last audit checked 79 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, 47 on older commits, and two not at all. Its upgrade from the real 0.3.0 and its rival counts of shards ran before the last fixes. The changes to its own harness have had no review.
 - In that audit, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
+- The fixes of BUG-348's second part, 349's new mark and 460's second part have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1002 to 1005, 1046 to 1048, 1083, 1160, 1180, 1181 and 1184.
+- Compacting by holes (BUG-366) has run only on simulated disks, and 0.3.0 has never been given a file with such a hole.
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
-- Some checks were loosened after a failure, and still are (BUG-307). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
-- The large model searches last ran whole on 0.2. Of the planted bugs, only the new and the rewritten have run since 0.3.0, mostly several at once.
+- Some checks were loosened after a failure, and still are ([BUG-307](bug-307-checks-were-loosened-after-failures.md)). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
+- The large model searches last ran whole at f6435f60, before records said what they follow (BUG-350). Of the planted bugs, the first 134 by name ran at 9016ac6a. Of the rest, only new and rewritten ones have run since 0.3.0, mostly several at once, and not all of those.
+- Planted bug 191 survives its named test, and seven other files of scripts. Later rules may have made it harmless. Its whole suite has not been run.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.
@@ -110,6 +113,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
-- Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
+- Seventeen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177, 179 and 682.
 - The simulator now puts a harmed object back only if its last copy goes within about a second. No seed is known to fail by that rule alone: a planted late eviction failed 13 of 237 seeds, with it and without.
   Its check of a dropped tail was seen to catch a planted drop that the old one missed, but that script is not a test.
