@@ -874,3 +874,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1160, low** (never released). [A read from the oldest entries could fail as trimmed](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).
 - **BUG-681, medium** (open). [A head that cannot reach the bucket uploads nothing](bug-681-a-head-without-the-bucket-uploads-nothing.md).
 - **BUG-682, medium.** [A range stayed short of a copy, since its bundle ended too late](bug-682-a-bundle-that-ended-too-late-was-never-copied.md).
+- **BUG-1121, medium** (open). [A backlog of 30 million took 13 s to read](bug-1121-thirty-million-entries-took-13-s.md).
+- **BUG-1122, low** (open). [On a link of 4 Mbit/s, entries flowed 2 s after a heal](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md).

@@ -18,6 +18,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
+- [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The cause is not known, and no test shows it.
+- [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal. No test shows it.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
@@ -92,8 +94,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
-- The last audit checked 79 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, 47 on older commits, and two not at all. Its upgrade from the real 0.3.0 and its rival counts of shards ran before the last fixes. The changes to its own harness have had no review.
-- In that audit, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
+- The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its own changes to the harness (BUG-306, and two to drills) have had no review.
+- In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - The fixes of BUG-348's second part, 349's new mark and 460's second part have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1002 to 1005, 1046 to 1048, 1083, 1160, 1180, 1181 and 1184.
 - Compacting by holes (BUG-366) has run only on simulated disks, and 0.3.0 has never been given a file with such a hole.
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.

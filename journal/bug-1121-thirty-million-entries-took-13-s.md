@@ -1,0 +1,16 @@
+# BUG-1121: a backlog of 30 million took 13 s to read
+
+2027-01-02. Severity: medium. Status: open.
+
+**How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` once on `542890a`, with three regions of four real nodes on one quiet machine of 32 cores. Logs were in memory, and links had 150 ms round trips and no limit.
+Two regions wrote 600,000 entries a second of 200 bytes, on 400 shards picked by Zipf 0.99, while the third was cut off. That left it 30.1 million behind. The load fell to 31,000 a second just before the heal.
+
+The first remote entry came after 0.63 s, and the last after **13.2 s**, where 5 are promised. Nothing was lost. Meanwhile the p99 of appends was 13 ms, and of local deliveries 21 ms, about twice what it had been.
+
+**The cause** is not known. The promise assumes hardware that can carry 6 GB in 5 s, and here one machine did the work of twelve servers, their links and the readers. But deliveries ran at 3 million a second, fell to 1 million for three seconds,
+and ended at 6 million. So the processors were probably not the only limit. Readers wait for the slowest lane, which makes the hottest lane and the pacer the first suspects.
+
+**The test.** There is none, since the run needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
+Let the split last 54 s, and give the load a `curve` that is at a twentieth except for 50 s within it.
+
+**What is left.** All of it. It was measured after the last change to the code, and no fix has been tried.

@@ -1,0 +1,12 @@
+# BUG-1122: on a link of 4 Mbit/s, entries flowed 2 s after a heal
+
+2027-01-02. Severity: low. Status: open.
+
+**How it showed.** In [an audit](../testing/audit/README.md#results) of `542890a` on a quiet machine, central was cut off while far wrote 10 MB. Their link had 4 Mbit/s, and the other two had no limit.
+A reader in central got its first entry from far 2.06 s after the heal, where 1 s is promised. It had them all within 3 s, and the other three directions were on time. Before the fix of BUG-461, two of the four were late.
+
+**The cause** was not traced. The 10 MB were on shards that this reader does not follow, but in the same lanes. They need 20 s on that link, so we suppose that it waited until shipping went round through east.
+
+**The test.** There is none. To repeat it, run `sennit dev --direct --link central,far,rtt=150ms,mbit=4`, cut central off, append 50,000 entries of 200 bytes in far, and heal.
+
+**What is left.** All of it. It was measured after the last change to the code, and no fix has been tried.
