@@ -505,3 +505,40 @@ fn a_catch_up_ends_though_local_appends_keep_the_links_full() {
         assert!(caught_up.is_some_and(|turn| turn < 400 + 5 * 400), "{local_bytes}: {caught_up:?}");
     }
 }
+
+/// Only far's link to central is thin. Far's backlog is on shards that the reader does not follow, but in the same lanes.
+#[test]
+#[ignore = "open bug: BUG-1122"]
+fn open_bug_an_entry_behind_a_backlog_on_one_thin_link_comes_within_a_second_of_a_heal() {
+    let mut world = World::healthy(Shape::of(&[3, 3, 3], 16, 32));
+    let (session, mut tail) = (world.new_session(FAR), Tail::new(&mut world, CENTRAL, &[0]));
+    world.isolate(CENTRAL);
+    world.run_for(ms(500));
+    for shard in (16..32).cycle().take(500) {
+        world.append_sized(session, &[shard], 20_000);
+        world.run_for(ms(2));
+    }
+    tail.sent.insert(world.append(session, &[0]), world.now());
+    world.run_for(ms(2000));
+    let [central, far] =
+        [CENTRAL, FAR].map(|region| Vec::from_iter(world.nodes_of(region).into_iter().map(Party::Node)));
+    let now = Rc::new(Cell::new(world.now()));
+    let (clock, mut free_at, healed) = (now.clone(), world.now(), world.now());
+    world.filter(move |envelope| match &envelope.message {
+        Message::Peer(it)
+            if it.channel() == Channel::Bulk
+                && central.contains(&envelope.to)
+                && far.contains(&envelope.from) =>
+        {
+            free_at = free_at.max(clock.get()) + Duration::from_secs_f64(it.to_bytes().len() as f64 / 500e3);
+            Fate::Delay(free_at - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    world.mend_all();
+    while world.reading(tail.reader).delivered.is_empty() && world.step(healed + ms(60_000)) {
+        now.set(world.now());
+    }
+    let took = world.now() - healed;
+    assert!(took < Duration::from_secs(1), "the entry took {took:?}");
+}
