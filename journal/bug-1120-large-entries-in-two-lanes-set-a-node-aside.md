@@ -13,4 +13,4 @@ On a quiet machine, and the final code, it was 19 times and 19 s. In 25 s there 
 
 **The test.** `open_bug_large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes`, in the simulator. In each of its eight seeds a healthy node is in no lane within 2 s. The needless moves have no test.
 
-**What is left.** All of it. It was found in the last hour of this work, and no fix has been tried. Use links of 5 MB/s or more for entries of that size.
+**What is left.** All of it. No fix has been tried. Use links of 5 MB/s or more for entries of that size.

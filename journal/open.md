@@ -19,7 +19,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
 - [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The cause is not known, and no test shows it.
-- [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal. No test shows it.
+- [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
@@ -33,6 +33,10 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - From reading, with no test: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (BUG-1047). A repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
+- [BUG-683](bug-683-status-is-healthy-just-after-a-rollback.md): `status` is healthy for a moment after the bucket is rolled back (`open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back`).
+- [BUG-684](bug-684-eviction-stopped-after-losses.md): eviction stopped after losses in the bucket (`open_bug_eviction_goes_on_after_any_losses_in_the_bucket`).
+- [BUG-685](bug-685-entries-waited-in-a-partial-split.md): remote entries waited in a partial split (`open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other`).
+- [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a heal was late as a disk filled (`open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of (`open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
@@ -94,7 +98,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
-- The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its own changes to the harness (BUG-306, and two to drills) have had no review.
+- The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its wait for topics in `retention_in_a_split` has had no review. A review found its new measure of HTTP reads (BUG-306) looser in one case, and justified.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - The fixes of BUG-348's second part, 349's new mark and 460's second part have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1002 to 1005, 1046 to 1048, 1083, 1160, 1180, 1181 and 1184.
 - Compacting by holes (BUG-366) has run only on simulated disks, and 0.3.0 has never been given a file with such a hole.
@@ -103,6 +107,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are ([BUG-307](bug-307-checks-were-loosened-after-failures.md)). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
 - The large model searches last ran whole at f6435f60, before records said what they follow (BUG-350). Of the planted bugs, the first 134 by name ran at 9016ac6a. Of the rest, only new and rewritten ones have run since 0.3.0, mostly several at once, and not all of those.
+- At 2e0de715, 8,630 new seeds ran, from 73000000. Four failed, and are BUG-683 to 686.
 - Planted bug 191 survives its named test, and seven other files of scripts. Later rules may have made it harmless. Its whole suite has not been run.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
