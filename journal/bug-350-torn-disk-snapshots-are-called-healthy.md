@@ -22,7 +22,7 @@ Taking the number from the clock was rejected: machines that resume from one sna
 
 **Tests.** `testing/sim/tests/torn_snapshots.rs`, `no_two_children_of_one_controller_epoch_are_taken_for_one`, and planted bugs 550.
 
-**Cost.** Each record with entries costs one small message to each other node of the region, and grows by about three bytes for each lane that has committed entries since the last. With the other fixes, that costs the main job [6 to 9% more CPU](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md#again-at-2e0de715).
+**Cost.** Each record with entries costs one small message to each other node of the region, and grows by about three bytes for each lane that has committed entries since the last. With the other fixes, that costs the main job [6 to 9% more CPU](201-what-the-fixes-since-0.3.0-cost.md#again-at-2e0de715).
 A node makes two more small writes a second while the region commits, unless its disk is full. After a cold start, a client waits for every lane that it has seen, so one that cannot serve holds up its appends to the others. A new client does not wait.
 Snapshots of a busy region are never of one moment, so a start from them will now nearly always need an overrule. An SDK of 0.3.0 spends a round trip on verifying each local context, bookmark and guard.
 Version 5 has a new message and two new changes, and new fields in the hard state, a lane's state, an ancestry, a promise and a placement. A cluster at version 4 has only the client's check.

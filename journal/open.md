@@ -60,7 +60,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Missed targets
 
-- The fixes since 0.3.0 [cost the main job 6 to 9% more CPU](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md#again-at-2e0de715). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
+- The fixes since 0.3.0 [cost the main job 6 to 9% more CPU](201-what-the-fixes-since-0.3.0-cost.md#again-at-2e0de715). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
@@ -115,7 +115,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
-- Since 3175872, only [the main job at a sixth of its load](201-the-fixes-since-0.3.0-cost-the-main-job-nothing.md) has been benchmarked.
+- Since 3175872, only [the main job at a sixth of its load](201-what-the-fixes-since-0.3.0-cost.md) has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.

@@ -1,4 +1,4 @@
-# The first fixes since 0.3.0 cost the main job nothing that we could measure
+# What the fixes since 0.3.0 cost the main job
 
 2027-01-02. Status: a measurement, to be repeated on the release's code. Before is be846a7, and after is 9455c15, which lacks the last few fixes of that day.
 Repeat with `sennit bench testing/workloads/kestrel.toml --duration 20 --rate 500000 --dir /dev/shm/kestrel`.
@@ -32,5 +32,5 @@ Heads now tell every node of each commit ([BUG-350](bug-350-torn-disk-snapshots-
 | Atomic append p99, ms | 19.5 (18.4 to 26.0) | 18.8 (18.7 to 19.3) |
 | Remote delivery p99, ms | 123 (122 to 140) | 123 (123 to 123) |
 
-So the title no longer holds: the servers use about 6% more CPU, or 9% against the two undisturbed runs of 0.3.0. Its first run was slow, which makes the ranges overlap. Latency has not changed.
+So the servers use about 6% more CPU, or 9% against the two undisturbed runs of 0.3.0. Its first run was slow, which makes the ranges overlap. Latency has not changed.
 Those messages are the likely cause, but no fix was measured alone. Each goes to every node, so larger regions will pay more.
