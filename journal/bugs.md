@@ -505,7 +505,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Test: `a_copy_with_a_hole_reports_no_epoch_until_that_is_filled`, and planted 198.
 - **BUG-158, medium** (never released, was U2). **In a quiet region, a healthy node was set aside as lanes moved to another.** The time that a new member took to join
   was counted as a slow commit, and there were no others to outweigh it.
-  Test: `a_move_for_balance_leaves_no_range_looking_short`.
+  Tests: `a_move_for_balance_leaves_no_range_looking_short` and `the_time_that_a_member_takes_to_join_is_not_reported_as_a_commit_delay`.
 - **BUG-159, high** (in 0.2, was U3). **A web page could append to a node without tokens, or read from it by DNS rebinding.** Only the console's faults checked `Origin` and
   `Host`. See [journal 121](121-pages-are-refused-by-origin-and-host.md). Test: `without_tokens_another_sites_page_can_neither_append_nor_read`.
 - **BUG-160, medium** (never released, was G1). **The recipe for a full disk stopped half-way.** No lane takes a full node back after its restart, so the lanes stayed at two replicas,

@@ -108,7 +108,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Some checks were loosened after a failure, and still are ([BUG-307](bug-307-checks-were-loosened-after-failures.md)). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
 - The large model searches last ran whole at f6435f60, before records said what they follow (BUG-350). Of the planted bugs, the first 134 by name ran at 9016ac6a. Of the rest, only new and rewritten ones have run since 0.3.0, mostly several at once, and not all of those.
 - At 2e0de715, 8,630 new seeds ran, from 73000000. Four failed, and are BUG-683 to 686.
-- Planted bug 191 survives its named test, and seven other files of scripts. Later rules may have made it harmless. Its whole suite has not been run.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
   ([results](../testing/audit/README.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.

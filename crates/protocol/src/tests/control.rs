@@ -8,7 +8,7 @@ use super::process::{Effect, Event, Process, announcement, cluster, member, plac
 use super::region::Region;
 use crate::messages::{ControlMessage, Message, ReplicaMessage, ReplicationMessage};
 use crate::state::ClusterMap;
-use crate::timeouts::TICK;
+use crate::timeouts::{DELAY_SAMPLE_PERIOD, TICK};
 
 /// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
 #[test]
@@ -59,4 +59,20 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
         }
     }
     panic!("no controller was formed");
+}
+
+/// BUG-158. The controller finds slow nodes by these delays, and in a quiet region there are no others to outweigh them.
+#[test]
+fn the_time_that_a_member_takes_to_join_is_not_reported_as_a_commit_delay() {
+    let mut region = Region::new(&[&[0, 1]]);
+    for _ in 0..4 {
+        region.place(0, &[0, 1]);
+        region.run();
+        region.place(0, &[0, 2]);
+        region.run();
+        region.wait(2 * DELAY_SAMPLE_PERIOD);
+    }
+    let (ctx, replicas) = region.nodes[0].server.parts();
+    assert!(replicas[0].as_head().is_some() && ctx.tip(Lane(0)).position.index >= 8);
+    assert!(ctx.commit_delays.report(ctx.now).iter().all(|delay| delay.member == NodeId(0)));
 }
