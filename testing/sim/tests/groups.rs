@@ -36,6 +36,7 @@ struct Shop {
 #[derive(Clone)]
 struct Worker {
     client: ClientId,
+    region: Origin,
     waker: Waker,
     state: Rc<RefCell<WorkerState>>,
 }
@@ -87,6 +88,17 @@ impl Shop {
         self.hire_from(region, Start::Beginning)
     }
 
+    /// Its process has had all that the region's members have had so far, and must not go back from that unawares.
+    fn hire_successor(&mut self, region: Origin) {
+        let mut newest = BTreeMap::new();
+        for earlier in self.workers.iter().filter(|it| it.region == region) {
+            for (origin, stamp) in &earlier.state.borrow().newest {
+                newest.entry(*origin).and_modify(|it| *it = *stamp.max(it)).or_insert(*stamp);
+            }
+        }
+        self.hire(region).state.borrow_mut().newest = newest;
+    }
+
     fn hire_from(&mut self, region: Origin, start: Start) -> Worker {
         let (client, state) = (self.world.new_client(region), Rc::<RefCell<WorkerState>>::default());
         let (orders, log, shared, mut member) = (self.orders.clone(), self.log.clone(), state.clone(), None);
@@ -97,7 +109,7 @@ impl Shop {
                 .get_or_insert_with(|| MemberCore::new(client, now, &session, &log, orders.clone(), options));
             shared.borrow_mut().work(member, client, now, waker);
         });
-        self.workers.push(Worker { client, waker, state });
+        self.workers.push(Worker { client, region, waker, state });
         self.workers.last().unwrap().clone()
     }
 
@@ -455,7 +467,7 @@ fn survive(seed: u64) {
         let alive: Vec<_> =
             shop.workers.iter().filter(|it| shop.world.is_alive(it.client)).cloned().collect();
         match (random.choice(&alive), random.u8(..16)) {
-            (None, _) | (_, 0..3) => _ = shop.hire(*random.choice(homes).unwrap()),
+            (None, _) | (_, 0..3) => shop.hire_successor(*random.choice(homes).unwrap()),
             (Some(worker), 3) => shop.world.kill_client(worker.client),
             (Some(worker), 4) => shop.world.freeze_client(worker.client),
             (Some(worker), 5 | 6) => shop.world.pause_client(worker.client),

@@ -93,6 +93,31 @@ fn a_new_member_is_told_that_its_order_starts_anew() {
     });
 }
 
+/// BUG-1460. A member reads 64 records of its group's log at a time, and one of these logs ends with such a turn.
+#[test]
+fn a_new_member_is_told_that_its_order_starts_anew_however_long_the_groups_log_is() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    for commits in 55..70 {
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            let (topic, name) =
+                (session.client().create_topic("events", 1).await.unwrap(), format!("group-{commits}"));
+            let mut first = session.join_group(&name, &topic, Default::default()).await.unwrap();
+            for _ in 0..commits {
+                session.append(&topic, "event").await.unwrap();
+                take(&mut first).await;
+                first.commit().await.unwrap();
+            }
+            session.append(&topic, "event").await.unwrap();
+            let mut second = session.join_group(&name, &topic, Default::default()).await.unwrap();
+            first.leave().await;
+            assert_eq!(take(&mut second).await, "*event", "after {commits} commits");
+            second.leave().await;
+        });
+    }
+}
+
 async fn read(session: &Session, shards: &[u32], start: Start) -> (Vec<Entry>, Bookmark) {
     let (mut reader, mut entries) = (session.read(shards, start, Until::End).await.unwrap(), Vec::new());
     while let Some(entry) = reader.next().await {

@@ -215,10 +215,10 @@ impl GroupLog {
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<(), GroupError>> {
+        if self.is_loaded() {
+            return Poll::Ready(Ok(()));
+        }
         for _ in 0..RECORDS_PER_POLL {
-            if self.is_loaded() {
-                return Poll::Ready(Ok(()));
-            }
             let next = ready!(self.feed.poll(client, now, waker)).transpose();
             match (&mut self.stage, next) {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
@@ -275,6 +275,7 @@ impl GroupLog {
                 (_, Ok(None)) => {
                     self.feed.follow();
                     self.stage = LoadStage::Following;
+                    return Poll::Ready(Ok(()));
                 }
             }
         }
