@@ -838,6 +838,59 @@ fn a_trim_behind_a_snapshot_hears_from_a_region_by_way_of_a_third() {
     assert_eq!(entries_left(&mut world, &processes[0]), 0);
 }
 
+/// BUG-460. Links are cut one way or both, a group begins somewhere, and the cuts may be mended during the trim.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_trim_behind_a_snapshot_passes_no_group_whichever_links_are_cut() {
+    for seed in 0..std::env::var("SEEDS").map_or(8, |count| count.parse().unwrap()) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut world = World::new(Shape::plain(random.usize(3..=4)), seed);
+        world.await_health();
+        world.allow_unfired_faults();
+        let regions = world.regions();
+        let [east, other] = [EAST, regions[random.usize(1..regions.len())]].map(|it| world.new_process(it));
+        run(&mut world, &east, async |session| {
+            append(&session).await;
+            save(&session, "1").await;
+        });
+        world.run_for(ms(1000));
+        for _ in 0..random.usize(1..6) {
+            let [one, two] = [(); 2].map(|()| random.choice(regions.clone()).unwrap());
+            let is_both_ways = random.bool();
+            for from in world.nodes_of(one).into_iter().filter(|_| one != two).map(Party::Node) {
+                for to in world.nodes_of(two).into_iter().map(Party::Node) {
+                    world.cut(from, to);
+                    is_both_ways.then(|| world.cut(to, from));
+                }
+            }
+        }
+        world.run_for(ms(random.u64(..4000)));
+        run(&mut world, &other, async |session| join_and_leave(&session, "mailer").await);
+        let session = east.client().session();
+        let trimmed = world.spawn(&east, async move { trim(&session).await });
+        world.run_for(ms(random.u64(..1500)));
+        if random.bool() {
+            world.crash(random.choice(world.nodes_of(EAST)).unwrap());
+        }
+        if random.bool() {
+            world.mend_all();
+        }
+        world.run_until("the trim", |_| trimmed.is_ready());
+        match trimmed.take().unwrap() {
+            Ok(snapshot) => {
+                assert_eq!(snapshot.unwrap().left_for, ["mailer"], "seed {seed}")
+            }
+            Err(error) => {
+                assert!(matches!(error, SnapshotError::RegionUnheard(_)), "seed {seed}: {error}")
+            }
+        }
+        world.mend_all();
+        assert_eq!(entries_left(&mut world, &east), 1, "seed {seed}");
+        let snapshot = run(&mut world, &east, async |session| trim(&session).await);
+        assert_eq!(snapshot.unwrap().unwrap().left_for, ["mailer"], "seed {seed}");
+    }
+}
+
 /// A replica in east appends an entry, and is killed before any word can have come back from another region.
 fn run_a_brief_replica(world: &mut World) {
     run_a_brief_replica_behind(world, Duration::ZERO);
