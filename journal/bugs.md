@@ -848,7 +848,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-395, medium**. [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
 - **BUG-461, medium**. [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-592, medium**. [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
-- **BUG-1082, low** (open). [An append or a trim for a topic that does not exist is told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
+- **BUG-1082, low.** [An append or a trim for a topic that does not exist was told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
 - **BUG-1083, low** (partly fixed). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
 - **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).
@@ -880,3 +880,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-684, high** (open). [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
 - **BUG-685, medium** (open). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
+- **BUG-1460, high.** [A new member sometimes skipped the end of loading its group](bug-1460-a-new-member-skipped-the-end-of-its-load.md).

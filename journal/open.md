@@ -46,7 +46,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md), in part: a forged record can stop trims behind its own snapshot name for good, and some stop its saves or loads (`open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor`).
 - [BUG-1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md): any token's group keeps a token that may not read it from trimming behind snapshots (`open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot`).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
-- [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md): an append to a shard that no topic has, or a trim of a topic that does not exist, is told to retry for ever, and not why (`open_bug_an_append_to_a_shard_that_no_topic_has_is_refused`).
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: an overrule can destroy the backup while some head still runs 0.3.0. Only that release's code is involved, so it has no fix and no test.
 - BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket if the region is stopped, does not answer in 8 s, or has an `upload_after` shorter than that. The region then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).

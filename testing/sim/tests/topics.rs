@@ -1,16 +1,17 @@
 //! Topics and read starts, at moments that seeds seldom reach.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use sennit::{AppendError, Conditions, NewEntry, Refusal, Start, TopicId, Until};
+use sennit::{Addressed, AppendError, Conditions, NewEntry, Pending, Refusal, Stamp, Start, TopicId, Until};
 use sennit_checker as history;
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Fate, Party, Shape, World};
 use sennit_wire::{Lane, Origin, ReadAnswer, Request, Response};
 
 const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
 
 #[test]
 fn a_read_from_a_time_has_an_atomic_entry_that_was_logged_pages_after_later_ones() {
@@ -117,6 +118,76 @@ fn an_append_by_id_to_a_shard_that_no_topic_has_is_refused() {
         }
     });
     assert_eq!(lookups.count(), 1);
+}
+
+/// Appends as a program that looks nothing up, and as the SDK of 0.3.0 does with another region's `Topic`.
+fn append_unchecked(world: &mut World, topic: &str) -> Pending {
+    let (client, shard) = (world.new_client(EAST), TopicId::of(topic).unwrap().shard(0));
+    let pending = Rc::new(OnceCell::new());
+    let shared = pending.clone();
+    world.run_program(client, move |client, now, _| {
+        let payload = Addressed::new([shard], &"order").unwrap().payload;
+        shared.get_or_init(|| Cell::new(client.submit(now, &client.session(), shard, &payload).ok()));
+    });
+    world.run_until("the append", |_| pending.get().is_some());
+    pending.get().unwrap().take().unwrap()
+}
+
+fn outcome_of(world: &mut World, pending: &Pending) -> Result<Stamp, AppendError> {
+    world.run_until("the outcome", |_| pending.try_result().is_some());
+    pending.try_result().unwrap()
+}
+
+fn create(world: &mut World, region: Origin, name: &'static str) {
+    let process = world.new_process(region);
+    let client = process.client();
+    world.block_on(&process, async move { client.create_topic(name, 1).await.unwrap() });
+}
+
+/// BUG-1082.
+#[test]
+fn a_head_refuses_a_topic_that_no_region_has_and_waits_for_one_that_is_on_its_way() {
+    let mut world = World::healthy(Shape::plain(3));
+    let absent = append_unchecked(&mut world, "absent");
+    let refusal = Refusal::UnknownShard(TopicId::of("absent").unwrap().shard(0));
+    assert_eq!(outcome_of(&mut world, &absent), Err(refusal.into()));
+
+    let delays: [(_, _, fn(&mut World)); 3] = [
+        ("split", WEST, |world| world.isolate(WEST)),
+        ("backlog", WEST, |world| world.drop_messages(|it| it.shipment().is_some())),
+        ("lane", EAST, |world| {
+            world.drop_messages(|it| matches!(it.to_head(), Some((_, HeadMessage::ShardCounts(_)))))
+        }),
+    ];
+    for (name, region, delay) in delays {
+        delay(&mut world);
+        create(&mut world, region, name);
+        let pending = append_unchecked(&mut world, name);
+        world.run_for(Duration::from_secs(4));
+        assert_eq!(pending.try_result(), None, "{name}");
+        world.clear_filter();
+        world.mend_all();
+        outcome_of(&mut world, &pending).expect(name);
+    }
+}
+
+#[test]
+fn a_denial_from_before_a_topic_was_created_refuses_no_later_append() {
+    let mut world = World::healthy(Shape::plain(1));
+    world.filter(|it| match it.to_head() {
+        Some((_, HeadMessage::ShardUnknown { .. })) => Fate::Hold,
+        Some((_, HeadMessage::ShardCounts(_))) => Fate::Lose,
+        _ => Fate::Deliver,
+    });
+    let _early = append_unchecked(&mut world, "orders");
+    world.run_until("the denial", |world| !world.held().is_empty());
+    create(&mut world, EAST, "orders");
+    let late = append_unchecked(&mut world, "orders");
+    world.run_for(Duration::from_millis(200));
+    world.take_held().into_iter().for_each(|denial| world.deliver(denial));
+    world.run_for(Duration::from_secs(3));
+    world.clear_filter();
+    outcome_of(&mut world, &late).unwrap();
 }
 
 #[test]

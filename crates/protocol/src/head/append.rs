@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Stamp, Time, TopicId,
-    WRITER_WINDOW, batch_entries,
+    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Shard, Stamp, Time, WRITER_WINDOW,
+    batch_entries,
 };
 
 use super::Head;
@@ -83,8 +83,8 @@ impl Head {
         }
     }
 
-    /// Ends an append that has waited too long. It is refused if its `after` is a stamp that no lane issued.
-    /// Otherwise its client is told to retry.
+    /// Ends an append that has waited too long. It is refused if its `after` is a stamp that no lane issued, or if no
+    /// region has one of its shards. Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
         let forged = is_stamp_unknown || append.after.lane() > ctx.layout.epoch_lane();
@@ -93,10 +93,22 @@ impl Head {
             && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))
         {
             pending.refuse(ctx, &mut self.builder, Refusal::UnknownContext);
+        } else if let Some(shard) = self.missing_shard(ctx, pending) {
+            pending.refuse(ctx, &mut self.builder, Refusal::UnknownShard(shard));
         } else {
             reached!("an append waited too long and was dropped");
             ctx.respond(pending.from, Response::Retry { lane: self.lane });
         }
+    }
+
+    /// A shard that no region has, if nothing else stands in the way of the append.
+    fn missing_shard(&self, ctx: &NodeContext, pending: &PendingAppend) -> Option<Shard> {
+        let is_due = self.denied_since(ctx, pending.arrived).next().is_some()
+            && self.has_room(ctx)
+            && matches!(pending.lookup(&self.builder), DedupStatus::New)
+            && self.builder.clock.can_follow(ctx.now, pending.append.after);
+        let shard = is_due.then(|| self.validate(ctx, pending))?.ok()?.unknown_shard?;
+        self.denied_since(ctx, pending.arrived).find(|denied| *denied == shard)
     }
 
     /// Deduplicates, validates and writes an append. Returns it, with the reason, if it must wait.
@@ -150,8 +162,8 @@ impl Head {
         }
         match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
             (Err(refusal), _) => pending.refuse(ctx, &mut self.builder, refusal),
-            (Ok(Validated { unknown_topic: Some(topic), .. }), _) => {
-                self.query_topic(ctx, topic);
+            (Ok(Validated { unknown_shard: Some(shard), .. }), _) => {
+                self.query_topic(ctx, shard, None);
                 return Err((BlockedOn::Lane, pending));
             }
             (Ok(Validated { count, .. }), Body::Batch(batch)) => {
@@ -211,8 +223,7 @@ impl Head {
         pending.check_rights(ctx, &self.builder)?;
         let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
             && bytes as u64 <= ctx.store.max_append_bytes();
-        let validated =
-            Validated { count: count as u64, unknown_topic: unknown_shard.and_then(|it| it.topic()) };
+        let validated = Validated { count: count as u64, unknown_shard };
         if fits && !self.pipeline.is_disk_full(ctx) { Ok(validated) } else { Err(Refusal::DiskFull) }
     }
 
@@ -234,8 +245,8 @@ impl Head {
 /// An append that breaks no rule.
 struct Validated {
     count: u64,
-    /// Set if the append names a shard of this topic that the lane has not heard of. It must then wait for the epoch lane.
-    unknown_topic: Option<TopicId>,
+    /// Set if the append names a topic's shard that the lane has not heard of. It must then wait for the epoch lane.
+    unknown_shard: Option<Shard>,
 }
 
 /// What an append is waiting for.

@@ -3,26 +3,133 @@
 //! ```text
 //! the epoch lane commits a topic ──ShardCounts──▶ every lane logs its count
 //! a request names a shard that the lane lacks ──TopicQuery──▶ the epoch lane
+//! the lane still lacks it ──ShardQuery──▶ every region's epoch lane ──ShardUnknown──▶ the lane
 //! ```
 //!
 //! Only committed counts are sent, and counts only rise, so a late or repeated message does no harm. The lane's copy
-//! survives a failover, and serves while the epoch lane is down. It may be behind, so a request that names an unknown
-//! shard is never refused: it is told to retry. See journal/192.
+//! survives a failover, and serves while the epoch lane is down. It may be behind, and so may the region's catalogue. So a
+//! request that names an unknown shard is refused only if every region that is not retired has denied the shard since
+//! the request came. Otherwise it is told to retry. See journal/192 and journal/bug-1082.
 
 use std::ops::RangeBounds;
 
-use sennit_wire::{Lane, Tagging, TopicId};
+use sennit_wire::{Lane, Origin, Refusal, Shard, Tagging, Time, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
-use crate::log::Log;
-use crate::messages::HeadMessage;
-use crate::state::Change;
+use crate::log::{Log, OnCommit};
+use crate::messages::{ConnectionId, HeadMessage, HeadTime};
+use crate::state::{Change, bit};
+use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
+
+/// Each costs every region a record. A request that finds no room for its own is only told to retry.
+const MAX_SHARD_QUERIES: usize = 16;
+
+/// The question whether any region has a shard that a request has named.
+#[derive(Debug)]
+pub(super) struct ShardQuery {
+    shard: Shard,
+    /// The request, if it is a trim. An append waits in its queue.
+    trim: Option<(ConnectionId, u64)>,
+    began_at: Time,
+    asked_at: Option<Time>,
+    /// A [`bit`] for each region that has denied the shard.
+    denials: u16,
+}
+
+impl ShardQuery {
+    fn is_denied(&self, ctx: &NodeContext) -> bool {
+        living_regions(ctx).all(|region| self.denials & bit(region) != 0)
+    }
+}
 
 impl Head {
-    pub(super) fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
+    pub(super) fn query_topic(
+        &mut self,
+        ctx: &mut NodeContext,
+        shard: Shard,
+        trim: Option<(ConnectionId, u64)>,
+    ) {
+        let Some(topic) = shard.topic() else { return };
         ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
+        let serves = |it: &ShardQuery| (it.shard, it.trim) == (shard, trim) && it.asked_at.is_none();
+        if ctx.version() >= 5
+            && self.shard_queries.len() < MAX_SHARD_QUERIES
+            && !self.shard_queries.iter().any(serves)
+        {
+            self.shard_queries.push(ShardQuery {
+                shard,
+                trim,
+                began_at: ctx.now,
+                asked_at: None,
+                denials: 0,
+            });
+        }
+    }
+
+    pub(super) fn tick_shard_queries(&mut self, ctx: &mut NodeContext) {
+        let known = &self.builder.state.shard_counts;
+        self.shard_queries.retain(|it| known.lacks(it.shard) && ctx.now - it.began_at < SHARD_QUERY_TIMEOUT);
+        let (region, lane, asked) = (ctx.origin, self.lane, ctx.head_time(self.builder.generation));
+        for query in &mut self.shard_queries {
+            if query.asked_at.is_none() && ctx.now - query.began_at >= SHARD_QUERY_DELAY {
+                query.asked_at = Some(ctx.now);
+                for to in Vec::from_iter(living_regions(ctx)) {
+                    let message = HeadMessage::ShardQuery { region, lane, shard: query.shard, asked };
+                    send_to_region(ctx, to, ctx.layout.epoch_lane(), message);
+                }
+            }
+        }
+    }
+
+    /// A deposed head may lack the newest topics, so a denial waits for a commit.
+    pub(super) fn handle_shard_query(
+        &mut self,
+        ctx: &NodeContext,
+        region: Origin,
+        lane: Lane,
+        shard: Shard,
+        asked: HeadTime,
+    ) {
+        let listing = shard.topic().and_then(|topic| self.builder.state.catalogue.topics.get(&topic));
+        if listing.is_none_or(|it| shard.number() >= it.definition.shards)
+            && ctx.version() >= 5
+            && self.has_room(ctx)
+        {
+            self.builder.on_commit(OnCommit::SendShardUnknown(region, lane, shard, asked));
+        }
+    }
+
+    pub(super) fn handle_shard_unknown(
+        &mut self,
+        ctx: &NodeContext,
+        region: Origin,
+        shard: Shard,
+        asked: HeadTime,
+    ) {
+        if asked.generation != self.builder.generation || !self.builder.state.shard_counts.lacks(shard) {
+            return;
+        }
+        let mut refused = Vec::new();
+        for query in &mut self.shard_queries {
+            if query.shard == shard && query.asked_at == Some(Time(asked.nanos)) {
+                query.denials |= bit(region);
+                refused.extend(query.trim.filter(|_| query.is_denied(ctx)));
+            }
+        }
+        self.shard_queries.retain(|it| it.trim.is_none_or(|trim| !refused.contains(&trim)));
+        for (to, id) in refused {
+            self.answer_on_commit(to, id, Err(Refusal::UnknownShard(shard)));
+        }
+    }
+
+    /// The shards that every region has denied, when asked at `since` or later.
+    pub(super) fn denied_since(&self, ctx: &NodeContext, since: Time) -> impl Iterator<Item = Shard> {
+        self.shard_queries
+            .iter()
+            .filter(move |it| it.asked_at >= Some(since) && it.is_denied(ctx))
+            .map(|it| it.shard)
     }
 
     /// Logs those that are news. There are no more of them than the catalogue has, even if the head cannot commit.
@@ -47,6 +154,18 @@ impl Head {
     pub(super) fn guards_a_rival_topic(&self, tagging: &Tagging) -> bool {
         let mut topics = tagging.guards.iter().filter_map(|guard| guard.tag.shard.topic());
         topics.any(|topic| self.builder.state.rival_topics.contains(&topic))
+    }
+}
+
+fn living_regions(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+    ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).chain([ctx.origin])
+}
+
+pub(super) fn send_to_region(ctx: &mut NodeContext, region: Origin, lane: Lane, message: HeadMessage) {
+    if region == ctx.origin {
+        ctx.send_to_head(lane, message)
+    } else {
+        ctx.send_to_remote_head(region, lane, message)
     }
 }
 

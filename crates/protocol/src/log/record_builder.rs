@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit_wire::{
     Anchor, AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout,
-    Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
-    TimePeak, TopicDefinition, TopicId, Trailing, Wire, watermark,
+    Origin, Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging,
+    Time, TimePeak, TopicDefinition, TopicId, Trailing, Wire, watermark,
 };
 
 use super::Log;
 use super::clock::Clock;
 use crate::context::NodeContext;
-use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
+use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, HeadTime, ToParticipant};
 use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
     TagLocks,
@@ -54,6 +54,8 @@ pub(crate) enum OnCommit {
     SendSteps(Lane, Bytes),
     /// Tell a lane that this one never issued the stamp.
     SendStampUnknown(Lane, Stamp),
+    /// Tell a region's lane that no topic here has the shard.
+    SendShardUnknown(Origin, Lane, Shard, HeadTime),
     /// Tell every lane how many shards a topic has.
     SendShardCount(TopicId, u32),
     /// Tell every lane what a changed retention lets go of.

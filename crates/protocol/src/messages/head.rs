@@ -1,7 +1,7 @@
 //! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
 
 use sennit_wire::{
-    Epoch, EpochVector, Generation, Lane, Origin, Position, Stamp, TopicId, TopicRetention, Wire,
+    Epoch, EpochVector, Generation, Lane, Origin, Position, Shard, Stamp, TopicId, TopicRetention, Wire,
 };
 
 use super::atomic::AtomicMessages;
@@ -46,6 +46,12 @@ pub enum HeadMessage {
     /// The answer: every topic of the region.
     #[wire(since = 5)]
     Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, TopicRetention)> },
+    /// To every region's epoch lane, from a head that still does not know a shard that a client has named.
+    #[wire(since = 5)]
+    ShardQuery { region: Origin, lane: Lane, shard: Shard, asked: HeadTime },
+    /// The answer, from a region in which no topic has that shard.
+    #[wire(since = 5)]
+    ShardUnknown { region: Origin, shard: Shard, asked: HeadTime },
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

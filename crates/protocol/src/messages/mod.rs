@@ -108,7 +108,9 @@ impl PeerMessage {
                 | HeadMessage::CatalogueQuery(..)
                 | HeadMessage::Catalogued { .. }
                 | HeadMessage::RetentionsQuery(..)
-                | HeadMessage::Retentions { .. },
+                | HeadMessage::Retentions { .. }
+                | HeadMessage::ShardQuery { .. }
+                | HeadMessage::ShardUnknown { .. },
             ) => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)

@@ -204,7 +204,10 @@ fn nothing_is_appended_to_a_shard_that_no_topic_has() {
     }
     region.wait(Duration::from_secs(3));
     assert_eq!(region.truth.log(Lane(0)).last().unwrap().stream_state().entries, 0);
-    assert_is_appended(&mut region, orders.shard(0));
+    // The writer's first batch has been refused.
+    let next = Append { id: batch(0, 1).id, ..batch_to(orders.shard(0)) };
+    let answer = region.ask(0, Request::Append(next));
+    assert!(matches!(answer, Some(Response::Receipt { receipt: Receipt::Stamped(_), .. })), "{answer:?}");
 }
 
 #[test]
@@ -220,6 +223,17 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
 }
 
 #[test]
+fn a_trim_of_a_topic_that_does_not_exist_is_refused() {
+    let mut region = Region::new(&[&[0, 1]]);
+    create_orders(&mut region);
+    let shard = TopicId::of("other").unwrap().shard(0);
+    let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
+    region.ask(0, Request::Trim { id: 7, lane: Lane(0), cutoffs });
+    region.wait(Duration::from_secs(1));
+    assert_eq!(region.responses, [Response::Refused { id: 7, refusal: Refusal::UnknownShard(shard) }]);
+}
+
+#[test]
 fn a_new_head_takes_appends_to_a_topic_while_the_epoch_lane_is_silent() {
     let mut region = Region::new(&[&[0, 1]]);
     let orders = create_orders(&mut region);
@@ -231,8 +245,7 @@ fn a_new_head_takes_appends_to_a_topic_while_the_epoch_lane_is_silent() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-1082"]
-fn open_bug_an_append_to_a_shard_that_no_topic_has_is_refused() {
+fn an_append_to_a_shard_that_no_topic_has_is_refused() {
     let mut region = Region::new(&[&[0, 1]]);
     create_orders(&mut region);
     let append = batch_to(TopicId::of("other").unwrap().shard(0));
