@@ -21,7 +21,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import sennit
-from record import SMALL_PAGE
+from record import SMALL_PAGE, SmallPage
 
 # Shorter than the longest outage, so that some appends do end as unknown.
 TIMEOUT_S = 4
@@ -166,7 +166,7 @@ class Http:
             if response.status != 200:
                 return False
             client_state.context, client_state.bookmark = page["context"], page["bookmark"]
-            deliver([from_json(entry) for entry in page["entries"]])
+            deliver((SmallPage if query["limit"] == SMALL_PAGE else list)(map(from_json, page["entries"])))
             if page["at_end"]:
                 return True
 

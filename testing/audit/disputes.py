@@ -53,8 +53,9 @@ class Disputes:
                 made.append((self.entry()[0], self.random.sample(RETRIED, self.random.choice([1, 1, 2])), python.client.new_key(), time.monotonic()))
             name, shards, key, born = self.random.choice(made[-self.random.choice([1, 1, 10, len(made)]):])
             is_home, adapter = self.random.choice(self.random.choice([home[:2], home[:2], home, ways]))
+            began = time.monotonic()
             outcome, stamp = adapter.append(ClientState(), shards, name.encode(), key)
-            self.recorder.note("retried", name=name, shards=shards, key=key, home=self.region, is_home=is_home,
+            self.recorder.note("retried", name=name, shards=shards, key=key, home=self.region, is_home=is_home, began=began,
                                age=time.monotonic() - born, outcome=outcome, stamp=stamp)
 
     def tally(self, name):
@@ -151,6 +152,20 @@ def retries_append_once(record):
             yield each["stamp"] and [each["stamp"]] != stamps[each["name"]] and f"{log['where']}, {each} is at {stamps[each['name']]}"
 
 
+def timely_retries_succeed(record):
+    """6: Between the faults, a young key is acknowledged in its own region with its own token. Each pause must have a repeat of that kind."""
+    tried, repeats = set(), []
+    for each in record.marks["retried"]:
+        if each["is_home"] and each["age"] < KEY_WINDOW_S / 2:
+            for calm in record.marks["no_fault"]:
+                if calm["began"] < each["began"] and each["at"] < calm["at"]:
+                    yield not each["stamp"] and f"with no fault, a timely attempt was told {each}"
+                    repeats += [calm] * (each["name"] in tried)
+        tried.add(each["name"])
+    yield not record.marks["no_fault"] and "the drill had no pause, so it shows nothing"
+    yield from (calm not in repeats and f"no timely repeat ended in the pause {calm}" for calm in record.marks["no_fault"])
+
+
 def rival_counts_move_no_key(record):
     """11, 12: In a region a key keeps its shard and its guards hold, and every region has each entry once."""
     for log in record.marks["tallies"]:
@@ -181,5 +196,5 @@ def shared_groups_skip_nothing(record):
                 newest[key] = at
 
 
-KEY_CHECKS = [retries_append_once]
+KEY_CHECKS = [retries_append_once, timely_retries_succeed]
 COUNT_CHECKS = [rival_counts_move_no_key, shared_groups_skip_nothing]

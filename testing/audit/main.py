@@ -135,6 +135,7 @@ def main():
     Cluster.is_unfinalized = options.unfinalized
     Cluster.excuses_slow_nodes = options.excuse_slow_nodes
     self_tests.only_small_pages_are_timed_apart()
+    self_tests.unknown_retries_fail()
     if options.judge:
         return report(options.judge, forge=False)
 

@@ -57,12 +57,16 @@ class Mishaps:
             self.post(REGIONS, [0], rate=20)
             self.await_ready([self.start(f"{region}-r", region, ["retry"]) for region in REGIONS])
             for fault in "kill_a_node", "isolate_a_region", "wipe_all_but_one", "pause_a_head", "cut_the_power":
+                calm = time.monotonic()
                 self.pause(KEY_WINDOW_S)
+                self.recorder.note("no_fault", began=calm)
                 self.region = self.random.choice(REGIONS)
                 self.step(fault)
                 getattr(self, fault)()
                 self.cluster.await_health()
+            calm = time.monotonic()
             self.pause(5)
+            self.recorder.note("no_fault", began=calm)
             # So the backup lacks the newest entries, whose keys are repeated too.
             restored = self.restored(REGIONS, "east")
             with restored:

@@ -18,6 +18,10 @@ from math import inf
 SMALL_PAGE = 20
 
 
+class SmallPage(list):
+    """The answer to such a request."""
+
+
 class Recorder:
     def __init__(self, folder, process):
         self.process = process
@@ -39,7 +43,7 @@ class Recorder:
                 for data, stamp, origin, shards in entries]
 
     def deliver(self, reader, entries):
-        self.note("deliver", reader=reader, entries=self.summaries(entries))
+        self.note("deliver", reader=reader, entries=self.summaries(entries), is_small=isinstance(entries, SmallPage))
 
     def read(self, adapter, client_state, reader, shards, follow_s=None, **traits):
         """One leg of a reader: it goes on from the bookmark that the reader's last leg left in the client's state."""
@@ -112,7 +116,7 @@ class Leg:
     ended: float = inf
     reached_end: bool = False
     deliveries: list = field(default_factory=list)
-    # When each batch came, and how many entries it had. Over HTTP, each is the answer to one request.
+    # When each batch came, and whether it was a small page that came full. Over HTTP, each is the answer to one request.
     pages: list = field(default_factory=list)
     # A replay is a reader of one leg. It starts at "beginning", at "oldest", at a stamp, or with the last so many.
     start: str | int | None = None
@@ -145,7 +149,7 @@ class Record:
         elif event == "deliver":
             leg = self.readers[fields["reader"]][-1]
             leg.deliveries += [Delivery(at, *entry) for entry in fields["entries"]]
-            leg.pages.append((at, len(fields["entries"])))
+            leg.pages.append((at, fields["is_small"] and len(fields["entries"]) == SMALL_PAGE))
         elif event == "stop":
             leg = self.readers[fields["reader"]][-1]
             leg.ended, leg.reached_end = at, fields["reached_end"]

@@ -1,8 +1,12 @@
 """Proof that the checks can fail: each function here spoils a true record in the way that its namesake must catch."""
 
+import json
+import tempfile
 from math import inf
+from pathlib import Path
 
-from record import SMALL_PAGE, Leg
+from disputes import timely_retries_succeed
+from record import SMALL_PAGE, Record
 from timing import longest_wait
 
 
@@ -180,20 +184,38 @@ def backlogs_drain(record):
     delay_deliveries(record, split(record, 2)["healing"], 5)
 
 
-def only_small_pages_are_timed_apart():
-    """Needs no record. Each page is its seconds and its entries."""
-    def wait(*pages, adapter="http", reached_end=True):
-        leg = Leg(0, "reader", adapter, "east", [0], ended=0, reached_end=reached_end)
-        for seconds, entries in pages:
-            leg.ended += seconds
-            leg.pages.append((leg.ended, entries))
-        return longest_wait(leg)
+def record_of(events):
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "made.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
+        return Record(Path(folder))
 
-    small, last = (1, SMALL_PAGE), (1, 3)
+
+def only_small_pages_are_timed_apart():
+    """Needs no record. Each page is its seconds, its entries, and whether a small one was asked for."""
+    def wait(*pages, adapter="http", reached_end=True):
+        events = [dict(event="read", at=0, adapter=adapter, region="east", shards=[0])]
+        for seconds, entries, is_small in pages:
+            events.append(dict(event="deliver", at=events[-1]["at"] + seconds, entries=[["", "", "", [0], 0]] * entries, is_small=is_small))
+        events.append(dict(event="stop", at=events[-1]["at"], reached_end=reached_end))
+        return longest_wait(*record_of(event | {"reader": "reader"} for event in events).legs)
+
+    small, last = (1, SMALL_PAGE, True), (1, 3, True)
     assert wait(*[small] * 8, last) == 1, "a chase"
-    assert wait(small, (5, SMALL_PAGE), last) == 5, "a small page stalls"
-    assert wait(small, (5, 3)) == wait(small, (5, SMALL_PAGE)) == 5, "the last page stalls"
-    assert wait((1, 0), small, (1, 1), small, (1, 0), last) == 4, "pages come short"
-    assert wait((1, 1000), small, (1, 1000), last) == 3, "large pages do not catch up"
+    assert wait(small, (5, SMALL_PAGE, True), last) == 5, "a small page stalls"
+    assert wait(small, (5, 3, True)) == wait(small, (5, SMALL_PAGE, True)) == 5, "the last page stalls"
+    assert wait((1, 0, True), small, (1, 1, True), small, (1, 0, True), last) == 4, "pages come short"
+    assert wait((1, 1000, False), small, (1, 1000, False), last) == 3, "large pages do not catch up"
+    assert wait(*[(1, SMALL_PAGE, False)] * 3, last) == 4, "large pages come as short as small ones"
     assert wait(small, small, last, adapter="python") == 3, "the SDK's read has one end"
     assert wait(small, reached_end=False) == inf, "the read fails"
+
+
+def unknown_retries_fail():
+    """Needs no record. One key is tried in a pause between faults, and gets these stamps."""
+    def fails(*stamps):
+        attempts = [dict(event="retried", at=2, began=1, name="entry", is_home=True, age=1, stamp=stamp) for stamp in stamps]
+        return any(timely_retries_succeed(record_of([*attempts, dict(event="no_fault", began=0, at=3)])))
+
+    assert not fails("1", "1")
+    assert fails("1", None) and fails(None, None) and fails("1", "1", None), "a retry is unknown"
+    assert fails("1"), "nothing is retried"

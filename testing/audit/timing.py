@@ -7,8 +7,6 @@ from itertools import pairwise, permutations
 from math import inf
 from statistics import median
 
-from record import SMALL_PAGE
-
 # An entry acknowledged this long after a cut cannot have been on the wire before it.
 MARGIN_S = 0.05
 
@@ -35,8 +33,8 @@ def longest_wait(leg):
     """
     if not leg.reached_end:
         return inf
-    pages = [(leg.at, 0), *leg.pages[:-1]] if leg.adapter == "http" else []
-    small = [at - before for (before, _), (at, entries) in pairwise(pages) if entries == SMALL_PAGE]
+    pages = [(leg.at, False), *leg.pages[:-1]] if leg.adapter == "http" else []
+    small = [at - before for (before, _), (at, is_full) in pairwise(pages) if is_full]
     return max([leg.ended - leg.at - sum(small), *small])
 
 
