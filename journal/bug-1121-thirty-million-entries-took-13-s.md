@@ -10,7 +10,10 @@ The first remote entry came after 0.63 s, and the last after **13.2 s**, where 5
 **The cause** is not known. The promise assumes hardware that can carry 6 GB in 5 s, and here one machine did the work of twelve servers, their links and the readers. But deliveries ran at 3 million a second, fell to 1 million for three seconds,
 and ended at 6 million. So the processors were probably not the only limit. Readers wait for the slowest lane, which makes the hottest lane and the pacer the first suspects.
 
-**The test.** There is none, since the run needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
+The simulator shows that the pacer can do this alone. On links, disks and processors with no limit, 300 MB drain in 2.6 s under a steady jitter of 5 ms, but in 6.5 s if that jitter begins 1.3 s after the heal.
+That is what is left of [BUG-393](bug-393-the-pacer-takes-jitter-for-congestion.md): the pacer learns a machine's noise only once it has cut its rate to 2 MiB a second. A catch-up that makes the processors busy brings such jitter with it.
+
+**The test.** `open_bug_jitter_that_begins_in_a_catch_up_does_not_make_it_late` in `testing/sim/tests/slow_heals.rs` shows that limit. The run itself needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
 Let the split last 54 s, and give the load a `curve` that is at a twentieth except for 50 s within it.
 
-**What is left.** All of it. It was measured after the last change to the code, and no fix has been tried.
+**What is left.** All of it. No fix has been tried.

@@ -16,6 +16,9 @@ We judged one record both ways, from `upgrade` at a load average of 170. In its 
 
 **The cost.** None to Sennit.
 
+**Review.** An independent review found one way in which the new measure was laxer than it had to be. A request for 1,000 entries that got exactly 20 passed for a full small page, so a node that slowly gave 20 at a time
+would not have shown. The record now says which requests were small, and the self-test has that case.
+
 **What is left.** The records of the three audits are gone, so we cannot show that this was their whole cause. A [starved proxy](bug-304-a-starved-proxy-ran-out-of-files.md) is the other suspect.
 
 **Review.** An independent review found the new measure never shorter than the slowest request, and equal to the old one unless a small page came full before the last. It is looser in that one case:

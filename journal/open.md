@@ -18,7 +18,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
-- [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The cause is not known, and no test shows it.
+- [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
+- [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).

@@ -91,6 +91,11 @@ fn a_region_on_a_thin_link_does_not_hold_up_the_other_two() {
 /// How long a backlog of 100 MB takes to drain, on links, disks and processors that have no limit. Every 20 ms each
 /// node's delay is drawn afresh, with this mean. It does not depend on the load.
 fn drain_time(mean_jitter: Duration) -> Duration {
+    drain_time_with([10_000; 2], mean_jitter, 0)
+}
+
+/// The same, with entries of these sizes before the split and in it, and no jitter before this time. The heal is at 13,000 ms.
+fn drain_time_with(entry_bytes: [usize; 2], mean_jitter: Duration, jitter_from_ms: u64) -> Duration {
     let mut world = World::healthy(Shape::of(&[3, 3], 3, 3));
     let (mut random, nodes) =
         (fastrand::Rng::with_seed(1), [world.nodes_of(EAST), world.nodes_of(CENTRAL)].concat());
@@ -98,7 +103,7 @@ fn drain_time(mean_jitter: Duration) -> Duration {
     let mut tail = Tail::new(&mut world, CENTRAL, &[0, 1, 2]);
     let (cut_ms, heal_ms) = (3000, 13_000);
     for turn in 0..60_000 {
-        if turn % 20 == 0 {
+        if turn % 20 == 0 && turn >= jitter_from_ms {
             nodes
                 .iter()
                 .for_each(|node| world.delay_link(*node, mean_jitter.mul_f64(-(1.0 - random.f64()).ln())));
@@ -109,7 +114,8 @@ fn drain_time(mean_jitter: Duration) -> Duration {
             world.mend_all();
         }
         let shard = [turn as u32 % 3];
-        let append = world.append_sized(sessions[0], &shard, if turn < heal_ms { 10_000 } else { 100 });
+        let bytes = entry_bytes[usize::from(turn >= cut_ms)];
+        let append = world.append_sized(sessions[0], &shard, if turn < heal_ms { bytes } else { 100 });
         tail.sent.extend((turn < heal_ms).then_some((append, world.now())));
         world.append_sized(sessions[1], &shard, 100);
         world.run_for(ms(1));
@@ -126,6 +132,16 @@ fn jitter_does_not_slow_a_catch_up() {
     let times = [0, 1000, 2500, 5000].map(|us| (us, drain_time(Duration::from_micros(us))));
     println!("mean jitter in µs, and the time to drain: {times:?}");
     assert!(times.iter().all(|(_, took)| *took < Duration::from_secs(5)), "{times:?}");
+}
+
+/// A twentieth of promise 9's 6 GB. The jitter begins in the catch-up, as it does on a machine that the catch-up makes busy.
+#[test]
+#[ignore = "open bug: BUG-1121"]
+fn open_bug_jitter_that_begins_in_a_catch_up_does_not_make_it_late() {
+    for from_ms in [14_300, 14_000, 13_700] {
+        let took = drain_time_with([100, 30_000], ms(5), from_ms);
+        assert!(took < Duration::from_secs(5), "300 MB took {took:?}, with jitter from {from_ms} ms");
+    }
 }
 
 /// A quarter of promise 9's 6 GB, all on one shard, with links, disks and processors that have no limit. It needs 4 GB of memory.
