@@ -882,3 +882,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1460, high.** [A new member sometimes skipped the end of loading its group](bug-1460-a-new-member-skipped-the-end-of-its-load.md).
 - **BUG-1500, low** (open). [Recent damage on every replica stops a lane, though intact copies exist](bug-1500-recent-damage-on-every-replica-stops-a-lane.md).
+- **BUG-1480, medium** (open). [A repair waits for an operator if the other regions have trimmed a shard](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).

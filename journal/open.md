@@ -38,6 +38,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-684](bug-684-eviction-stopped-after-losses.md): eviction stopped after losses in the bucket (`open_bug_eviction_goes_on_after_any_losses_in_the_bucket`).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md): remote entries waited in a partial split (`open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other`).
 - [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a heal was late as a disk filled (`open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment`).
+- [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md): lost records are repaired from a region that has trimmed one of their shards only on an operator's word (`open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of (`open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`).
 - BUG-483: in a cluster of several regions, a full disk cannot be freed by a trim behind a snapshot, only by a plain one ([why](bug-483-a-full-disk-cannot-hear-from-a-region.md), `open_bug_a_trim_behind_a_snapshot_frees_a_disk…`, `open_bug_a_trim_on_a_full_disk_goes…`).
