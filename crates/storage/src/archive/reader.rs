@@ -72,9 +72,9 @@ struct Place {
     path: Vec<Object>,
     /// The first record that may reach it.
     from: Index,
-    has_listed: bool,
-    /// An object that ends just before a lost one, and that its lane may never have committed.
-    unnamed: Option<Object>,
+    /// If it went on by a listing, whose objects their lane may never have committed: the first record of the objects
+    /// that it had come to by then.
+    listed_until: Option<Index>,
 }
 
 impl Lost {
@@ -258,8 +258,7 @@ impl ArchiveReader {
                     let (earlier, is_certain) = self.list_earlier(bucket, &next)?;
                     // Nothing will ever replace an accepted loss, so a listing is then the only way to these objects.
                     if !is_certain && !self.archive.accepted.overlaps(next.first..=next.last()) {
-                        place.has_listed = true;
-                        place.unnamed = earlier.last().copied().filter(|it| it.last() + 1 == next.first);
+                        place.listed_until = place.path.iter().map(|object| object.first).min();
                     }
                     earlier
                 }
@@ -413,7 +412,7 @@ impl ArchiveReader {
                 break;
             }
             let place = reader.find(bucket, found.next)?;
-            found.has_listed |= place.has_listed;
+            found.has_listed |= place.listed_until.is_some();
             if let Err(error) = reader.verify_object(bucket, &place, *records.end(), &mut found) {
                 let Some(lost) = Lost::in_error(&error) else { return Err(error) };
                 let names = match &mut names {
@@ -436,8 +435,13 @@ impl ArchiveReader {
     ) -> io::Result<()> {
         let object = place.holder().ok_or_else(|| self.gap_at(place))?;
         let (path, explain) = (self.folder.path_of(self.stream, object), |error| self.explain(error, place));
-        // It is only a stand-in. To call it intact would end the repair that gives the lane a sure way to these records.
-        if place.unnamed == Some(*object) {
+        // A replacement names all that comes before it. So only the last of some listed objects needs one, and it gets none
+        // if it is called intact. It counts as a stand-in.
+        let next = object.last() + 1;
+        if place
+            .listed_until
+            .is_some_and(|until| next >= until || self.archive.accepted.overlaps(next..=next))
+        {
             return Err(explain(io::Error::new(
                 io::ErrorKind::NotFound,
                 "no object that is left names theirs",
