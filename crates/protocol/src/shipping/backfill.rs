@@ -78,7 +78,9 @@ impl Backfill {
     fn fail(&mut self, now: Time, receiver: &MirrorReceiver) {
         self.damage.handle_failure(receiver);
         self.turn += 1;
-        self.resume_at = now + BACKFILL_RETRY_DELAY;
+        if !self.refill.has_news() {
+            self.resume_at = now + BACKFILL_RETRY_DELAY;
+        }
     }
 
     /// A repair can take hours, so it is interrupted for records that something waits for. Those come first
@@ -111,6 +113,7 @@ impl Backfill {
         let everyone = all_sources(ctx);
         self.damage.judge(ctx, log.lane, &everyone, &mut gaps);
         self.refill.judge(ctx, log.lane, &everyone, &mut gaps);
+        let mendable = self.refill.take_news(ctx, &gaps);
         if gaps.is_empty() || everyone.is_empty() {
             return;
         }
@@ -120,6 +123,7 @@ impl Backfill {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
         };
+        let ((stream, range), source) = mendable.unwrap_or(((stream, range), source));
         self.source_log.record(
             source,
             if self.turn == 0 {
@@ -134,7 +138,7 @@ impl Backfill {
             && !std::mem::replace(&mut self.tried_unshipped, true)
             && shipped < ctx.store.tip(stream).newest_entry;
         let after = if unshipped_first { Stamp::end_of(shipped) } else { Stamp::ZERO };
-        let leap = self.refill.leap(ctx.now, stream, range.0, source);
+        let leap = if mendable.is_some() { None } else { self.refill.leap(ctx.now, stream, range.0, source) };
         self.is_leaping = leap.is_some();
         let after = leap.unwrap_or(after);
         let committed =

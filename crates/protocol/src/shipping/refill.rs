@@ -34,6 +34,8 @@ pub(super) struct Refill {
     tried_here: BTreeSet<(Stream, Index)>,
     /// A read of this region's own records, and which it is for.
     reading: Option<(Ticket, Gap)>,
+    /// The gap about which a source has just answered for the first time.
+    news: Option<(Stream, Index)>,
 }
 
 /// Of records that are read here in one go.
@@ -68,10 +70,27 @@ impl Refill {
             (_, evicted) => evicted.as_ref().map(|(records, _)| (Absence::Elsewhere, records)),
         };
         let answers = self.answers.entry((stream, next)).or_default();
+        let known = answers.len();
         match answer.filter(|(_, records)| records.contains(&next)) {
             Some((absence, records)) => answers.insert(receiver.source, (absence, *records.end())),
             None => answers.remove(&receiver.source),
         };
+        self.news = (answers.len() > known).then_some((stream, next));
+    }
+
+    /// Whether the last failure was a source's first answer about its gap, so that the next pull need not wait.
+    pub fn has_news(&self) -> bool {
+        self.news.is_some()
+    }
+
+    /// If that was the last answer which an accepted loss needed: its gap, and a source whose copy can now be mended.
+    pub fn take_news(&mut self, ctx: &NodeContext, gaps: &[Gap]) -> Option<(Gap, Source)> {
+        let key =
+            self.news.take().filter(|(stream, first)| accepted_through(ctx, *stream, *first).is_some())?;
+        let is_it = |(stream, (first, _)): &Gap| (*stream, *first) == key;
+        self.trimmed.iter().find(|(gap, _)| is_it(gap))?;
+        let (source, _) = self.answers.get(&key)?.iter().find(|(_, it)| it.0 == Absence::Tombstoned)?;
+        Some((gaps.iter().copied().find(is_it)?, *source))
     }
 
     /// Publishes the lane's verdicts, and adds to `gaps` what follows the records that some source lacks. The gaps that
