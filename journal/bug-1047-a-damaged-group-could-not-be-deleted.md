@@ -12,4 +12,5 @@
 
 **The cost.** If the search for a later entry times out, a deletion may miss a live member, which then ends with `Deleted`.
 
-**What is left.** By reading, the deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. The test has one region.
+**What is left.** The deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. One that is made elsewhere reports success, and the group still fails as damaged
+(`open_bug_a_damaged_group_can_be_deleted_in_any_region`). `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.

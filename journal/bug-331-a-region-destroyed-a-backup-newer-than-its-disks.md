@@ -36,13 +36,17 @@ makes its other checks of the new bucket.
   The test is `a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone`, with mutant 753.
 - A copy under a minute old still took the bucket from a running region. A head that starts after a power cut now leaves a *knock* in the bucket, and waits 8 s before its first manifest. A running head looks for one every 5 s, and answers with a newer manifest.
   The test is `a_fresh_copy_of_the_disks_of_a_running_region_leaves_its_bucket_alone`, with mutant 1253. It costs those 8 s of uploads after a power cut, and one GET for each lane every 5 s.
+- Nobody knocked or answered if `upload_after` was under 8 s. Now every head does, so those regions too wait 8 s for their first upload after a power cut.
+  The test is `a_fresh_copy_knocks_however_short_upload_after_is`, with mutant 1253. [BUG-1420](bug-1420-a-knock-was-answered-too-late.md) and [BUG-1421](bug-1421-a-refused-knock-counted.md) were two more ways past the knock.
 
 **What is left.**
 
 - A head that still runs 0.3.0 heeds none of this. It deletes its own lane's manifests and objects, and asks no other node first, so no newer code can stop it.
-- A copy of a region that has stopped, or cannot answer in 8 s, has the same disks and sees the same bucket as that region after a power cut. Nothing can tell the two apart, and the region must go on uploading.
-  Nor does a head knock if `tuning.upload_after` is under 8 s, since the wait would break that setting's promise.
-  So such a copy, if it is under a minute behind, takes the bucket, and the live region then stops using it and says so. The runbook therefore gives a copy read-only access.
+- A copy takes the bucket if the bucket has nothing that its log lacks, and the region is stopped or cannot answer in 8 s. No fix exists for that. Take the region itself, had it lost power when the copy was made and
+  been started now. Its nodes would read the same disks, find the same bucket, and get no answer to their knocks. It must go on uploading with no operator, so the copy does too.
+  (A file system can tell a copied file from its original, but not a disk snapshot, nor a copy from a data folder that was moved.)
+  The true region then calls the bucket foreign, and writes nothing there. Nothing is lost by that alone: the copy adds objects and replaces manifests, and the region needs a new bucket with the old one's objects.
+  But the copy deletes whatever its own retention passes, so a shorter one there destroys entries that the region has evicted. The runbook therefore gives a copy read-only access.
 
 **Review.** An independent review ran the reproductions again, and upgraded a cluster of 0.3.0 node by node, with one step back. Nothing tripped the rule. It broke the fix in two ways, both now mended:
 [BUG-492](bug-492-a-good-verdict-outlived-an-overrule.md) and [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md). The changed test did not check that the old backup stayed the same, and nothing took the place of the mutant for

@@ -19,7 +19,8 @@ had an entry between the loss and the end of the bucket.
 
 - A region keeps its gap records for good, even if the lost objects are put back. Only its readers are told of them, and not `status`.
 - A reader of unmarked shards may get an entry whose cause was lost, as it may in the origin.
-- Only a bucket's losses can be accepted, and only a living origin sends gap records. So records that [every disk has damaged](75-when-a-record-is-lost.md) before they were shipped or uploaded still block shipping.
+- Only a bucket's losses can be accepted, and only a living origin sends gap records. So records that [every disk has damaged](75-when-a-record-is-lost.md) before they were shipped or uploaded still block shipping
+  (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`).
 
 **Review.** An independent review tried three regions with atomic entries, causes that cross regions, losses in every lane, power cuts while the gap records were sent, and a restore from them. No reader passed a loss in silence.
 After the restore some were told of a trim, which is [BUG-1048](bug-1048-lost-admissions-were-called-a-trim.md). No loss was longer than one bundle.

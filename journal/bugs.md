@@ -877,9 +877,12 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1121, medium** (open). [A backlog of 30 million took 13 s to read](bug-1121-thirty-million-entries-took-13-s.md).
 - **BUG-1122, low** (open). [On a link of 4 Mbit/s, entries flowed 2 s after a heal](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md).
 - **BUG-683, low** (open). [`status` is healthy for a moment after the bucket is rolled back](bug-683-status-is-healthy-just-after-a-rollback.md).
-- **BUG-684, high** (open). [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
+- **BUG-684, high.** [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
 - **BUG-685, medium** (open). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1460, high.** [A new member sometimes skipped the end of loading its group](bug-1460-a-new-member-skipped-the-end-of-its-load.md).
 - **BUG-1500, low** (open). [Recent damage on every replica stops a lane, though intact copies exist](bug-1500-recent-damage-on-every-replica-stops-a-lane.md).
 - **BUG-1480, medium** (open). [A repair waits for an operator if the other regions have trimmed a shard](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).
+- **BUG-1420, high.** [A knock was answered too late if `upload_after` was long](bug-1420-a-knock-was-answered-too-late.md).
+- **BUG-1421, high.** [A knock that the bucket had refused counted as one](bug-1421-a-refused-knock-counted.md).
+- **BUG-1422, low.** [A repair from two trimmed copies took 3 s for each bundle](bug-1422-a-repair-from-trimmed-copies-was-slow.md).

@@ -17,7 +17,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
-- [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted. `status` does not show a region's gap records.
+- [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`). `status` does not show a region's gap records.
 - [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
 - [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
@@ -33,9 +33,9 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - On links of 1 MB/s, large entries in two lanes at once cost healthy nodes their lanes ([BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
-- From reading, with no test: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (BUG-1047). A repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
+- [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
+- From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-683](bug-683-status-is-healthy-just-after-a-rollback.md): `status` is healthy for a moment after the bucket is rolled back (`open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back`).
-- [BUG-684](bug-684-eviction-stopped-after-losses.md): eviction stopped after losses in the bucket (`open_bug_eviction_goes_on_after_any_losses_in_the_bucket`).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md): remote entries waited in a partial split (`open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other`).
 - [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a heal was late as a disk filled (`open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment`).
 - [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md): lost records are repaired from a region that has trimmed one of their shards only on an operator's word (`open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator`).
@@ -50,7 +50,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: an overrule can destroy the backup while some head still runs 0.3.0. Only that release's code is involved, so it has no fix and no test.
-- BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket if the region is stopped, does not answer in 8 s, or has an `upload_after` shorter than that. The region then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
+- BUG-331, in part: a copy of an idle region's disks that is under a minute behind it, and is given write access, takes the bucket if the region is stopped or does not answer in 8 s. No fix exists. The region then says so and uploads nothing (`open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone`).
 - A wrong bucket is taken for the region's if most nodes see it, and an operator has marked it or it is the first that a new region sees. So is a block-level or S3 copy that lacks nothing, if every node that answers sees it, or before an upgrade is finalized (BUG-332, `open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing`). What is evicted to it must later be copied
   to the true one by hand, and until then `status` calls that an old copy.
 - Without retention, an archive's state and its manifests grow by about ten bytes for each generation in which an object ended.

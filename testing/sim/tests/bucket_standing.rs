@@ -259,6 +259,47 @@ fn lost_manifests_are_written_again_within_seconds() {
     assert_eq!(restored(&mut world, &backup), appends);
 }
 
+/// An idle region whose bucket has just gone back to a copy in which lane 0 had no manifest yet.
+fn just_rolled_back(is_rolled_back: bool) -> World {
+    let mut world = world_with(Shape::plain(1), None);
+    append(&mut world, 0, 10);
+    await_uploads(&mut world);
+    let earlier = world.bucket().clone();
+    earlier.objects().retain(|path, _| !path.contains("/0/manifests/"));
+    world.run_for(SECOND);
+    if is_rolled_back {
+        world.roll_back_bucket(EAST, &earlier);
+    }
+    world
+}
+
+/// BUG-683, and its bound. Until a node next reads the manifests, `status` is word for word that of a sound bucket.
+#[test]
+fn a_rollback_of_the_bucket_is_mended_as_soon_as_a_head_looks() {
+    let [mut harmed, mut sound] = [true, false].map(just_rolled_back);
+    let has_manifest = |world: &World| world.paths_of(EAST).iter().any(|it| it.contains("/0/manifests/"));
+    let began = harmed.now();
+    while !has_manifest(&harmed) {
+        assert!(harmed.now() - began < 5 * SECOND + SECOND / 5, "{}", harmed.status());
+        assert!(!is_backed_up(&harmed) || harmed.status().to_string() == sound.status().to_string());
+        [&mut harmed, &mut sound].into_iter().for_each(|world| world.run_for(SECOND / 100));
+    }
+    await_uploads(&mut harmed);
+    let backup = harmed.bucket().clone();
+    assert_eq!(restored(&mut harmed, &backup).len(), 10);
+}
+
+#[test]
+#[ignore = "open bug: BUG-683"]
+fn open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back() {
+    let mut world = just_rolled_back(true);
+    for _ in 0..60 {
+        world.run_for(SECOND / 10);
+        let has_manifest = world.paths_of(EAST).iter().any(|it| it.contains("/0/manifests/"));
+        assert!(has_manifest || !is_backed_up(&world), "a restore would fail:\n{}", world.status());
+    }
+}
+
 /// BUG-337. No listing shows damage.
 #[test]
 fn a_damaged_object_is_not_forgotten_in_a_power_cut() {
@@ -531,6 +572,67 @@ fn a_fresh_copy_of_the_disks_of_a_running_region_leaves_its_bucket_alone() {
         assert!(live.run_at_most(20 * SECOND, is_backed_up), "{}", live.status());
         assert!(live.paths_of(EAST).iter().all(|path| !path.ends_with("/knock")));
     }
+}
+
+/// Two worlds with one history and one bucket. The second is then started from its disks, and takes an append.
+fn region_and_fresh_copy(upload_after: Duration, idle: Duration) -> [World; 2] {
+    let [live, mut copy] = [(); 2].map(|()| {
+        let mut shape = with_bucket(Shape::plain(1), None);
+        shape.tuning.upload_after = upload_after;
+        let mut world = World::healthy(shape);
+        append(&mut world, 0, 20);
+        await_uploads(&mut world);
+        world.run_for(idle);
+        world
+    });
+    assert_same(live.bucket(), copy.bucket());
+    let disks = copy.back_up_region(EAST);
+    copy.roll_back(&disks);
+    let session = copy.new_session(EAST);
+    copy.append(session, &[0]);
+    [live, copy]
+}
+
+fn run_side_by_side([live, copy]: &mut [World; 2], seconds: u32) {
+    for _ in 0..10 * seconds {
+        copy.run_for(SECOND / 10);
+        replace_contents(live, copy.bucket());
+        live.run_for(SECOND / 10);
+        replace_contents(copy, live.bucket());
+    }
+}
+
+#[track_caller]
+fn assert_the_region_has_kept_its_bucket(mut worlds: [World; 2]) {
+    run_side_by_side(&mut worlds, 30);
+    assert!(is_backed_up(&worlds[0]), "{}", worlds[0].status());
+    assert_problem(&worlds[1], FOREIGN);
+}
+
+/// BUG-331.
+#[test]
+fn a_fresh_copy_knocks_however_short_upload_after_is() {
+    for upload_after in [SECOND / 10, 7 * SECOND] {
+        assert_the_region_has_kept_its_bucket(region_and_fresh_copy(upload_after, 5 * SECOND));
+    }
+}
+
+/// BUG-1420. Such a head is due to write a manifest only every 25 s.
+#[test]
+fn a_knock_is_answered_in_time_however_long_upload_after_is() {
+    for idle in [1, 6] {
+        assert_the_region_has_kept_its_bucket(region_and_fresh_copy(100 * SECOND, idle * SECOND));
+    }
+}
+
+/// BUG-1421.
+#[test]
+fn a_knock_that_the_bucket_refused_does_not_count() {
+    let mut worlds = region_and_fresh_copy(10 * SECOND, 5 * SECOND);
+    worlds[1].refuse_writes(Some("/knock"));
+    run_side_by_side(&mut worlds, 6);
+    worlds[1].refuse_writes(None);
+    assert_the_region_has_kept_its_bucket(worlds);
 }
 
 /// The first start is the copy's, and the second is the real region's after a power cut.

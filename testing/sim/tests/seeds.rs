@@ -43,18 +43,6 @@ fn one_seed_gives_one_output() {
 // These have no script yet. A seed that a change moves off its bug needs one, or another seed.
 
 #[test]
-#[ignore = "open bug: BUG-683"]
-fn open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back() {
-    assert_eq!(run_seed(73_000_753, false).failure, None);
-}
-
-#[test]
-#[ignore = "open bug: BUG-684"]
-fn open_bug_eviction_goes_on_after_any_losses_in_the_bucket() {
-    assert_eq!(run_seed(73_006_203, false).failure, None);
-}
-
-#[test]
 #[ignore = "open bug: BUG-685"]
 fn open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other() {
     assert_eq!(run_seed(73_000_648, false).failure, None);

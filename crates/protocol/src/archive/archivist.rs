@@ -88,7 +88,8 @@ struct Publisher {
     running: Option<(Ticket, Published)>,
     /// For the objects that no manifest names yet, and for those that the running one does: since when they have waited.
     waiting_since: [Option<Time>; 2],
-    next_at: Time,
+    /// When it last looked for something to write.
+    checked_at: Option<Time>,
     /// The manifest is written again at this time even if it has not changed, in case it was lost.
     rewrite_at: Time,
     /// What the published manifest is as of, and when it was in the bucket.
@@ -446,14 +447,17 @@ impl Publisher {
     /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
     fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
+        // Whoever has knocked waits only for seconds, however long `upload_after` is.
+        let usual = ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        let interval = if ends_knock { usual.min(UPLOAD_RETRY_INTERVAL) } else { usual };
         if self.running.is_some()
-            || ctx.now < self.next_at
+            || self.checked_at.is_some_and(|at| ctx.now - at < interval)
             || (!may_trim && ctx.cluster.origins().any(is_trimmed))
         {
             return;
         }
         let lane = log.lane;
-        self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        self.checked_at = Some(ctx.now);
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.version());
         if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {

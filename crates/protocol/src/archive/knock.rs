@@ -8,7 +8,7 @@
 //! the running head       └─▶ finds it ──▶ commits a record ──▶ writes a manifest as of that
 //! ```
 //!
-//! The wait is no longer than entries wait for an upload anyway. With a shorter `upload_after`, nobody knocks.
+//! None of these times depends on `upload_after`, since the copy's need not be the region's.
 
 use sennit_storage::{BucketOutcome, Ticket};
 use sennit_wire::{Lane, Time};
@@ -29,8 +29,9 @@ pub(super) struct Knocker {
 enum KnockState {
     #[default]
     Quiet,
-    /// This head has tried to knock, and waits from the time of that.
     Knocking,
+    /// The bucket refused the knock at this time.
+    Refused(Time),
     Knocked(Time),
     /// It has found another's knock, and answers once it has committed this record.
     Answering(Option<LoggedAt>),
@@ -49,7 +50,6 @@ impl Knocker {
     pub fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, builder: &mut RecordBuilder) -> Manifest {
         let is_claimed = ctx.ranges.own_verdicts.claimed.contains(&lane);
         match &mut self.state {
-            _ if ctx.tuning.upload_after < KNOCK_TIMEOUT => Manifest::AsUsual,
             KnockState::Quiet if self.running.is_none() && !is_claimed => {
                 (self.state, self.running) = (KnockState::Knocking, Some(ctx.store.knock(lane)));
                 Manifest::Wait
@@ -62,7 +62,11 @@ impl Knocker {
                 if is_claimed { Manifest::AsUsual } else { Manifest::Wait }
             }
             KnockState::Knocked(at) if ctx.now - *at >= KNOCK_TIMEOUT => Manifest::EndKnock,
-            KnockState::Knocking | KnockState::Knocked(_) => Manifest::Wait,
+            KnockState::Refused(at) if ctx.now - *at >= UPLOAD_RETRY_INTERVAL => {
+                self.state = KnockState::Quiet;
+                Manifest::Wait
+            }
+            KnockState::Knocking | KnockState::Refused(_) | KnockState::Knocked(_) => Manifest::Wait,
             KnockState::Answering(proof) => {
                 let proof = *proof.get_or_insert_with(|| builder.prove_leadership());
                 if builder.has_committed(ctx, proof) { Manifest::EndKnock } else { Manifest::AsUsual }
@@ -75,11 +79,11 @@ impl Knocker {
         (self.state, self.next_at) = (KnockState::Quiet, now + UPLOAD_RETRY_INTERVAL);
     }
 
-    /// A knock that failed counts too, since a full bucket must still get its manifests.
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         if self.running.take_if(|awaited| *awaited == ticket).is_some() {
             self.state = match (self.state, outcome) {
-                (KnockState::Knocking, _) => KnockState::Knocked(now),
+                (KnockState::Knocking, BucketOutcome::Succeeded) => KnockState::Knocked(now),
+                (KnockState::Knocking, _) => KnockState::Refused(now),
                 (KnockState::Quiet, BucketOutcome::Found(true)) => KnockState::Answering(None),
                 (state, _) => state,
             };

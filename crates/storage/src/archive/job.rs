@@ -9,6 +9,7 @@ use sennit_wire::{Index, Lane, Record, Stream};
 
 use super::marker::write_marker;
 use super::standing::exists;
+use super::writer::is_full;
 use super::{
     ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, Object, Publication, RegionFolder,
     Standing, Upload, Verified, upload,
@@ -132,7 +133,11 @@ impl Task {
             Self::Knock(lane) => {
                 marker.expect(bucket, folder)?;
                 let text = Bytes::from_static(b"A region that has just started is about to write here.\n");
-                bucket.put(&folder.of_knock(lane), text).map(|()| Product::Nothing)
+                match bucket.put(&folder.of_knock(lane), text) {
+                    // A full bucket must still get the manifests that free it.
+                    Err(error) if is_full(&error) => Ok(Product::Nothing),
+                    result => result.map(|()| Product::Nothing),
+                }
             }
             Self::FindKnock(lane) => exists(bucket, &folder.of_knock(lane)).map(Product::Found),
             Self::WriteMarker(id, replaced) => {
