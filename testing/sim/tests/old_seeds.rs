@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{AppendError, Start, Until};
+use sennit_protocol::messages::ReplicationMessage;
 use sennit_sim::{Fate, Limits, Party, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, Layout, NodeId, Origin, Refusal};
 
@@ -28,6 +29,10 @@ fn time_to_flow(moves_ms: &[u64]) -> Duration {
 }
 
 fn time_to_flow_after(east_moves: usize, moves_ms: &[u64]) -> Duration {
+    time_to_flow_with(east_moves, moves_ms, |_| {})
+}
+
+fn time_to_flow_with(east_moves: usize, moves_ms: &[u64], at_heal: impl FnOnce(&mut World)) -> Duration {
     let mut world = World::new(Shape::of(&[9, 6], 1, 1), 1);
     // The regions have yet to compare their histories when they first meet.
     world.isolate(EAST);
@@ -44,6 +49,7 @@ fn time_to_flow_after(east_moves: usize, moves_ms: &[u64]) -> Duration {
     }
     world.run_for(SECOND);
     world.mend_all();
+    at_heal(&mut world);
     let (healed, has_flowed) = (world.now(), |it: &World| !it.reading(reader).delivered.is_empty());
     for at in moves_ms.iter().map(|ms| healed + Duration::from_millis(*ms)) {
         if !world.run_at_most(at - world.now(), has_flowed) {
@@ -68,6 +74,21 @@ fn a_backlog_flows_within_a_second_of_a_heal_while_lanes_move() {
     for first_ms in [100, 200, 300] {
         let took = time_to_flow(&[0, 1, 2, 3].map(|count| first_ms + 160 * count));
         assert!(took <= SECOND, "{took:?}, with moves from {first_ms} ms after the heal");
+    }
+}
+
+/// BUG-253. The other members ask the new gateway before it can serve, and must not turn to each other.
+#[test]
+fn a_gateway_that_is_slow_to_join_delays_a_heal_by_under_two_round_trips() {
+    let join_slowly = |world: &mut World| {
+        world.filter(|it| match it.replication() {
+            Some((_, ReplicationMessage::CatchUp { .. })) => Fate::Delay(Duration::from_millis(30)),
+            _ => Fate::Deliver,
+        })
+    };
+    for last_ms in [260, 360] {
+        let took = time_to_flow_with(2, &[last_ms - 160, last_ms], join_slowly);
+        assert!(took <= Duration::from_millis(last_ms + 300), "{took:?}, with a move at {last_ms} ms");
     }
 }
 
