@@ -11,3 +11,6 @@
 **Test.** `a_transfer_between_topics_is_refused_if_it_read_only_another_regions_shard`, in `testing/sim/tests/shard_counts.rs`. Mutant 1209.
 
 **Cost.** None on a topic whose regions agree.
+
+**Review.** An independent review ran 300 seeds in which three clients raced guarded appends on one key, through a heal of rival counts, with late and reordered lookups. They read and wrote by topic or by shard, with either region's `Topic`, on one topic or two.
+No two appends rested on the same read. With mutants 1209 to 1211 planted together, that check failed.

@@ -11,3 +11,5 @@
 **Test.** `a_late_answer_to_an_old_lookup_lets_no_guard_through`, in `testing/sim/tests/shard_counts.rs`. Mutant 1210.
 
 **Cost.** None.
+
+**Review.** The seeds of [BUG-1002](bug-1002-a-guard-was-met-only-on-another-topic.md)'s review also delayed and reordered lookups, and the fix held. Mutant 1210 is caught.

@@ -14,3 +14,5 @@
 **The tests.** `no_trim_passes_a_group_whose_plan_is_lost` and `a_member_that_joins_from_the_oldest_entry_repeats_nothing_after_a_loss`, with mutant 1246.
 
 **The cost.** Such a group holds back the region's trims behind snapshots until it is deleted, and each snapshot warns of that.
+
+**Review.** An independent review lost a random range of a group's records in each of 40 seeds, saved a snapshot that trims, and put the objects back. The group always got exactly its unbilled orders. Mutant 1246 is caught.

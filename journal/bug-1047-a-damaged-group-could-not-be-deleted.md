@@ -14,3 +14,5 @@
 
 **What is left.** The deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. One that is made elsewhere reports success, and the group still fails as damaged
 (`open_bug_a_damaged_group_can_be_deleted_in_any_region`). `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
+
+**Review.** An independent review lost a random range of a group's records in each of 20 seeds, in one region. The group could always be deleted, and a snapshot then saved. Mutant 1247 is caught.

@@ -1,6 +1,6 @@
 # BUG-1084: any token's group stops trims behind snapshots by tokens that may not read it
 
-2027-01-02. Severity: medium. Status: **open**. No fix has been tried.
+2027-01-02. Severity: medium. Status: **open**. No fix has been built.
 
 **How it shows.** One team makes a group on its own topic. Another team's trim behind a snapshot then fails, and names `_group.NAME`, until its token may read that. Nothing is lost, but its topic grows.
 
@@ -8,4 +8,5 @@
 
 **Test.** `open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot`.
 
-**What to try.** Keep a group's topic in the catalogue, which any token may list.
+**What to try.** Keep a group's topic in the catalogue, which any token may list. A review found no smaller way that deletes nothing still needed. That one is not small either: a deleted group may begin again on another topic,
+regions can disagree in a split, and the groups of 0.3.0 would lack it. To let a token that may trim read every group's log would show it their results.

@@ -12,3 +12,5 @@ was behind the other's. A reader from `oldest` failed with `Trimmed`. No entry w
 **Test.** `a_read_from_the_oldest_hears_of_retention_before_it_shares_cursors` (mutant 1360).
 
 **Cost.** More readers from `oldest`, chiefly over HTTP, wait for a first page of each stream before they skip what is trimmed. That page may have to come from the bucket.
+
+**Review.** An independent review ran 300 seeds with random cutoffs, lanes, regions and sizes of reader, and one lane's retention behind. One read failed with `Trimmed`, and rightly: retention overtook it after several pages. With mutant 1360, five failed.

@@ -14,3 +14,5 @@ From reading, a new pack had the opposite fault: it won over a copy in a later s
 `holes_at_random_lose_nothing` mixes holes with read errors, lost indexes, releases, copies and power cuts.
 
 **The cost.** None. While such a pack cannot be read, the node claims its records, and finds that they are missing when it reads them.
+
+**Review.** An independent review restarted a real node that had holes 15 times, on ext4 and tmpfs, while reads of its packs failed. Reads failed meanwhile, and every entry was there afterwards.

@@ -11,3 +11,5 @@
 **The test.** `a_read_that_finds_a_hole_follows_its_records_to_their_pack`, which failed before the fix. Mutant 1384.
 
 **The cost.** None.
+
+**Review.** An independent review read a whole topic from a real node while it punched holes, in several runs, and got every entry. It did not establish that a read met a new hole.

@@ -33,3 +33,6 @@ and one token's keys must not affect another's. To refuse all such keys would le
 **Review.** An independent review ran keys between the command line of 0.3.0, the new one and HTTP, before and after an upgrade was finalized. A name and its `undated:` form gave one entry.
 One ordinary retry still duplicated: with a key from `/v1/keys` before the upgrade is finalized, and another token. That is now fixed.
 In a cluster without tokens, a client that has one anyway, as from `SENNIT_TOKEN`, refuses a key that was made without it, and says why. That stays, since the client cannot tell that tokens are not checked.
+
+**Review of the marked keys.** Another independent review upgraded three real nodes from 0.3.0, and sent 8,900 attempts under 2,358 keys from `/v1/keys`, by HTTP, Python and the command line, with either of two tokens.
+It killed one node or all ten times, and finalized in between. No key had two entries or two stamps, and no attempt with the other token succeeded. Mutant 1204 is caught.

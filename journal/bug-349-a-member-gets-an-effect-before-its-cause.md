@@ -48,3 +48,5 @@ Step 1 leaves two ways out: never to give `effect` first, or never to give `caus
 **Review.** An independent review read the proof, and every path by which an entry reaches Rust, Python, HTTP and the command line. It found no order that breaks without a mark, but for a new member's, which is now marked.
 The proof shows that a fix would cost a group its parallel work, and not that none exists. Step 2 also overstates a little:
 two regions' entries can be known to be concurrent. That frees no two entries of one region, so the conclusion stands.
+
+**Review of a new member's mark.** Another independent review made the group seeds treat each new member as a restart of the earlier ones. That found a join that had no mark, which is now fixed ([BUG-1460](bug-1460-a-new-member-skipped-the-end-of-its-load.md)).

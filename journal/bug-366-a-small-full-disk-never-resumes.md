@@ -32,3 +32,8 @@ Three real nodes of 0.3.0 filled disks of 1 GiB, and were upgraded. A trim of ha
 **Review of the holes.** An independent review broke this in three ways, now fixed: [BUG-1180](bug-1180-a-hole-took-the-place-of-a-good-copy.md), [1183](bug-1183-a-hole-took-the-proof-of-a-commit.md) and [1184](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
 It then ran 8,000 seeds of `holes_at_random_lose_nothing`, and 140 of the simulator with every file made to be compacted this way, which punched 14,000 holes. Nothing was lost.
 It also repeated the run on real nodes three times, and a trim freed the space each time. But it looked for holes as that happened, and saw none. So that run probably does not need them, and no test shortens a file on a real filesystem.
+
+**On real filesystems.** Another independent review, on 2027-01-03, had 0.3.0 fill disks of 200 MiB to 1 GiB, on tmpfs and on ext4. Eleven runs had one node, so that no peer could repair a loss, and one had three.
+It upgraded them, trimmed a third of the data, and in most runs kept them nearly full with another file. It then stopped the nodes 112 times, mostly just before or after a call to punch a hole, by `kill -9` or, 50 times, by also shutting ext4 down without a flush.
+In seven runs 0.3.0 was started after each stop, on files with holes, and in two of those the indexes were often removed first. Two other runs failed reads of packs.
+Every acknowledged entry that was not trimmed read back with its stamp, under both programs, and every disk took appends again. XFS and Btrfs were not tried. 0.3.0 was not given read errors, and has the fault of BUG-1180.

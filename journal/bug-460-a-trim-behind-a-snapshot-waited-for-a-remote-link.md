@@ -17,3 +17,6 @@ Date: 2027-01-02. Severity: low (late). Status: the wait is fixed, and the trim 
 **Review.** An independent review read the fix, and found no fault. Giving up early can only fail a trim: it succeeds only once every region is heard or retired, as before.
 
 A second review added `open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`.
+
+A third cut random links among three or four regions, one way or both, began a group in another region, and crashed a node or mended the links during the trim. In 500 seeds, 426 trims stopped at the group and 74 failed with `RegionUnheard`.
+None dropped an entry, and each succeeded after the heal. That is now `a_trim_behind_a_snapshot_passes_no_group_whichever_links_are_cut`. Mutant 1206 is caught.

@@ -101,8 +101,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its wait for topics in `retention_in_a_split` has had no review. A review found its new measure of HTTP reads (BUG-306) looser in one case, and justified.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
-- The fixes of BUG-348's second part, 349's new mark and 460's second part have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1002 to 1005, 1046 to 1048, 1083, 1160, 1180, 1181 and 1184.
-- Compacting by holes (BUG-366) has run only on simulated disks, and 0.3.0 has never been given a file with such a hole.
+- The fixes of BUG-1082 and 1460 have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
+- Compacting by holes (BUG-366) has run on tmpfs and ext4, with kills, power cuts and rollbacks to 0.3.0, but only by hand. No test does that, and XFS and Btrfs have not been tried.
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
