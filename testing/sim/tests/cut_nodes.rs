@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit::{Start, Until};
-use sennit_sim::{AppendId, Death, Party, ReaderId, Shape, World};
+use sennit_protocol::messages::ShippingMessage;
+use sennit_sim::{AppendId, Death, Party, ReaderId, Shape, Transcript, World};
 use sennit_wire::{Lane, NodeId, Origin, Time};
 
 const EAST: Origin = Origin(0);
@@ -225,4 +226,103 @@ fn an_ordinary_split_and_heal_moves_no_lane() {
         assert!(fewest == 3 && slowest < ms(1000), "{case}");
         world.await_health();
     }
+}
+
+/// East's spare node joins the lanes in a split, after a backlog was written. Then only its links come back, so central
+/// reaches a member of every lane, and no node that holds the backlog. Returns how long that takes to be read.
+fn time_through_a_new_member(shape: Shape, entries: usize) -> Duration {
+    let mut world = World::healthy(shape);
+    world.allow_unfired_faults();
+    let (session, reader) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]).reader);
+    let members = world.replicas(EAST, Lane(0));
+    let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
+    world.isolate(CENTRAL);
+    world.append_in_turn(session, 0, entries);
+    world.kill(members[1], Death::Crash);
+    world.run_until("the spare node to join", |it| it.replicas(EAST, Lane(0)).contains(&spare));
+    world.append(session, &[0]);
+    world.run_for(ms(2000));
+    world.mend_all();
+    for node in members {
+        cut_from_abroad(&mut world, node);
+        world.nodes_of(CENTRAL).into_iter().for_each(|it| world.cut(Party::Node(it), Party::Node(node)));
+    }
+    let healed = world.now();
+    world.run_at_most(ms(20_000), |it| it.reading(reader).delivered.len() > entries);
+    world.now() - healed
+}
+
+/// BUG-1440. The new member sent central to the holders again and again.
+#[test]
+fn a_backlog_flows_through_a_new_member_if_its_holders_are_out_of_reach() {
+    for (entries, is_unfinalized) in [(5, false), (100, false), (3000, false), (100, true)] {
+        let shape = Shape { is_unfinalized, ..Shape::of(&[4, 3], 1, 1) };
+        let took = time_through_a_new_member(shape, entries);
+        println!("{entries} entries took {took:?}");
+        assert!(took < ms(if entries > 100 { 5000 } else { 2000 }), "{entries} entries took {took:?}");
+    }
+}
+
+/// BUG-685. A read that began before the fetched records came still said that they were missing.
+#[test]
+fn a_new_member_sends_the_records_that_it_has_just_fetched() {
+    let mut sent_away = Vec::new();
+    for delay_ms in [0, 2, 5, 10, 20] {
+        let mut shape = Shape::of(&[4, 3], 1, 1);
+        (shape.storage.cache_bytes, shape.tuning.epoch) = (0, ms(200));
+        let mut world = World::healthy(shape);
+        world.allow_unfired_faults();
+        let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+        let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
+        let tail = Tail::new(&mut world, CENTRAL, &[0]);
+        // The regions go on hearing each other, and no record crosses.
+        let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+        world.drop_messages(move |it| {
+            matches!(it.shipping(), Some(ShippingMessage::Pull(_)) | Some(ShippingMessage::Records { .. }))
+                && east.contains(&it.from) != east.contains(&it.to)
+        });
+        world.append_in_turn(session, 0, 3);
+        world.kill(members[1], Death::Crash);
+        world.run_until("the spare node to join", |it| it.replicas(EAST, Lane(0)).contains(&spare));
+        world.append(session, &[0]);
+        world.run_for(ms(1500));
+        world.delay_syncs(spare, ms(delay_ms));
+        let count = || Transcript::times_reached("a pull was forwarded to a node that holds a backlog");
+        let fetches =
+            || Transcript::times_reached("a new member fetched the records that another region wanted next");
+        let before = (count(), fetches());
+        let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
+        let holders = Vec::from_iter(members.into_iter().map(Party::Node));
+        world.clear_filter();
+        world.drop_messages(move |it| {
+            matches!(it.shipping(), Some(ShippingMessage::Pull(_)))
+                && central.contains(&it.from)
+                && holders.contains(&it.to)
+        });
+        world.run_until("the entry to be read", |it| it.reading(tail.reader).delivered.len() == 4);
+        assert!(fetches() > before.1, "the new member fetched nothing");
+        sent_away.extend((count() > before.0).then_some(delay_ms));
+    }
+    assert_eq!(sent_away, [0; 0], "the delays of its disk at which it sent central to a holder");
+}
+
+/// It goes back to nodes that it cannot reach, and so hears late of lanes that have moved.
+#[test]
+#[ignore = "open bug: BUG-685"]
+fn open_bug_a_node_goes_on_pinging_the_one_node_of_a_region_that_answers() {
+    let counts = [0, 1, 2, 3, 4, 5, 6, 7].map(|place| {
+        let mut world = World::healthy(Shape::of(&[3, 8], 1, 1));
+        world.allow_unfired_faults();
+        let (node, mut central) = (Party::Node(world.nodes_of(EAST)[0]), world.nodes_of(CENTRAL));
+        let reached = Party::Node(central.remove(place));
+        central.into_iter().for_each(|other| world.cut(node, Party::Node(other)));
+        let pongs = world.count_messages(move |it| {
+            matches!(it.shipping(), Some(ShippingMessage::Pong { .. })) && (it.from, it.to) == (reached, node)
+        });
+        world.run_until("an answer", |_| pongs.count() > 0);
+        pongs.take();
+        world.run_for(ms(6000));
+        pongs.take()
+    });
+    assert!(counts.iter().all(|it| *it >= 29), "30 pings were due, and each node answered {counts:?}");
 }

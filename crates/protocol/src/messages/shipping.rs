@@ -110,6 +110,7 @@ pub struct Pull {
     /// With a pull of local history: what is committed, in case the source does not know.
     pub committed: Option<(GenerationHistory, Index)>,
     /// With a pull of history: admission waits for these records, so they must not queue behind repairs.
+    /// With any other: the receiver cannot reach their holders, so a member that lacks them should fetch them.
     pub is_requested: bool,
     /// With a pull of the growing end: how many of the stream's restore points the receiver's lane has.
     #[wire(since = 5)]

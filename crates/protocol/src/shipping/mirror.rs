@@ -44,6 +44,8 @@ pub(super) struct Mirror {
     diverged: Option<Time>,
     /// The nodes that a source has named for the next records. They come first until the copy has caught up.
     holders: VecDeque<Source>,
+    /// One of them was silent while another node answered. Until the copy has caught up, its sources fetch for it.
+    is_cut_from_holders: bool,
     /// The lane's trim at the last tick.
     trimmed: Index,
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
@@ -280,6 +282,9 @@ impl Mirror {
             } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
                 reached!("a source probe found another node that was ahead");
                 reason = "it is ahead of the last source";
+                self.is_cut_from_holders |= self.holders.front() == Some(&receiver.source)
+                    && receiver.source.0 != ctx.origin
+                    && !receiver.is_answered();
                 self.turn = turn;
             } else if Some(receiver.source) == best && awaits_gateway(ctx, stream, placement, receiver) {
                 reached!("a copy asked again a gateway that was not serving");
@@ -335,6 +340,9 @@ impl Mirror {
     fn follow_redirect(&mut self, ctx: &NodeContext, stream: Stream, placement: &Placement) {
         let Some(receiver) = self.receiver.as_ref().filter(|receiver| !receiver.is_ready()) else { return };
         let (region, is_holder) = (receiver.source.0, self.holders.front() == Some(&receiver.source));
+        if region != ctx.origin && receiver.offered.is_some() && !receiver.is_offered() {
+            self.is_cut_from_holders = false;
+        }
         match &receiver.fault {
             Some(SourceFault::HeldBy(nodes)) => {
                 let usual = sources(ctx, stream, placement).first().copied();
@@ -371,6 +379,7 @@ impl Mirror {
             let mut receiver =
                 MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
                     .succeeding(ctx, earlier.as_mut());
+            receiver.is_requested = self.is_cut_from_holders;
             receiver.extend_credit(ctx);
             if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
                 pull_nothing(ctx, stream, earlier.source);

@@ -67,6 +67,10 @@ struct MirrorSender {
     is_blocked: bool,
     /// Whether this node will get the stream's later records.
     is_member: bool,
+    /// The receiver has had no answer from a holder that it was sent to.
+    is_cut_from_holders: bool,
+    /// The first of the records that it has asked its peers for.
+    requested: Option<Index>,
     /// The last pull, if it came straight from another region. So a pull is forwarded at most once.
     remote_pull: Option<Pull>,
     /// The records from `next` up to `seek`, which are read and not yet sent.
@@ -354,6 +358,8 @@ impl MirrorSender {
             received: pull.from,
             is_blocked: false,
             is_member: false,
+            is_cut_from_holders: pull.is_requested && !pull.feed.is_backfill,
+            requested: None,
             remote_pull: None,
             until: pull.until,
             sent: pull.received,
@@ -497,6 +503,7 @@ impl MirrorSender {
             }
             return true;
         }
+        let has_come = self.requested.take().is_some_and(|it| ctx.store.holds(feed.stream, it..=it));
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)
@@ -524,6 +531,8 @@ impl MirrorSender {
                 self.gap = Some(Box::new(GapFiller::new(&ctx.store, loss)));
                 true
             }
+            // The read began before they came.
+            Answer::Missing if has_come => true,
             Answer::Missing if !feed.is_backfill && self.request_nearby(ctx, feed.stream) => true,
             Answer::Missing if !feed.is_backfill && self.request_from_cut_off(ctx, feed.stream) => true,
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
@@ -576,7 +585,7 @@ impl MirrorSender {
     }
 
     /// Asks for the few records that were written just before this node joined the lane. Returns whether to wait for them.
-    fn request_nearby(&self, ctx: &mut NodeContext, stream: Stream) -> bool {
+    fn request_nearby(&mut self, ctx: &mut NodeContext, stream: Stream) -> bool {
         // A backlog that a split has left is shipped from where it lies.
         let was_flowing = ctx.regions.is_stable(ctx.now, self.region);
         if !was_flowing || !self.is_member || ctx.now - self.began >= FETCH_NEARBY_TIMEOUT {
@@ -587,21 +596,25 @@ impl MirrorSender {
         let Some(gap) = gap.filter(|gap| gap.end() - first < FETCH_NEARBY_RECORDS) else { return false };
         reached!("a new member fetched the records that another region wanted next");
         ctx.ranges.request(ctx.now, stream, first..=*gap.end());
+        self.requested = Some(first);
         true
     }
 
     /// Asks for records whose only holders may be out of the receiver's reach. Returns whether to wait for them.
-    fn request_from_cut_off(&self, ctx: &mut NodeContext, stream: Stream) -> bool {
-        if ctx.map.cut_off.is_empty() || self.region == ctx.origin || !self.is_member {
+    fn request_from_cut_off(&mut self, ctx: &mut NodeContext, stream: Stream) -> bool {
+        let is_asked = self.is_cut_from_holders && !ctx.is_disk_full();
+        if (ctx.map.cut_off.is_empty() && !is_asked) || self.region == ctx.origin || !self.is_member {
             return false;
         }
         let first = RangeMap::first_lacking(ctx, stream, self.seek);
         let holders: Vec<_> = RangeMap::holders_within(ctx, stream, first..=first).into_iter().collect();
-        let is_cut_off = !holders.is_empty() && holders.iter().all(|node| ctx.map.cut_off.contains(node));
+        let is_cut_off =
+            !holders.is_empty() && (is_asked || holders.iter().all(|node| ctx.map.cut_off.contains(node)));
         let Some(gap) = ctx.store.gaps(stream).find(|gap| is_cut_off && gap.contains(&first)) else {
             return false;
         };
         ctx.ranges.request(ctx.now, stream, first..=*gap.end());
+        self.requested = Some(first);
         true
     }
 
