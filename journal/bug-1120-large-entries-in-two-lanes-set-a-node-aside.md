@@ -1,16 +1,33 @@
 # BUG-1120: large entries in two lanes at once cost a healthy node its lanes
 
-2027-01-02. Severity: medium. Status: open.
+2027-01-03. Severity: medium. Status: partly fixed.
 
 **How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` on four real nodes of 1 MB/s, with four lanes, one reader and no fault. Of 20 appends a second, one in 150 had 1 MB.
 In 45 s lanes changed heads 23 times, one delivery waited 32 s, and three appends ended as unknown. No node sent over 0.27 MB/s on average. Nothing was lost.
 On a quiet machine, and the final code, it was 19 times and 19 s. In 25 s there were 12 such changes at 1 MB/s, three at 2 MB/s, and one at 5 MB/s.
 
-**The cause.** The nodes' logs show two things. Both are beyond [BUG-370's fix](bug-370-large-entries-and-full-disks-move-lanes.md).
+**The cause.** A head complained of healthy followers in two ways, both beyond [BUG-370's fix](bug-370-large-entries-and-full-disks-move-lanes.md).
 
-- At 1 MB/s, healthy nodes were set aside because they "held up a lane". We suppose that a node which sends one large record while it receives another is late for longer than that fix allows.
-- The balancer takes one large entry for an uneven load, or its sender for a late node, and moves lanes. That is all that happened at 2 and 5 MB/s.
+- While clients' entries were still arriving at two nodes, each message between them queued for up to 0.3 s at each end. So a small record's ack took longer than `failure_timeout`, before any large record had been sent.
+- A follower that got two lanes' large records at once finished long after the other followers. That was taken to prove its link slow.
 
-**The test.** `open_bug_large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes`, in the simulator. In each of its eight seeds a healthy node is in no lane within 2 s. The needless moves have no test.
+Each new generation then had the same records to send again, over the same links.
 
-**What is left.** All of it. No fix has been tried. Use links of 5 MB/s or more for entries of that size.
+**The fix.** A follower gets two failure timeouts if its last ack said that its link was busy with a large message, or if the head's has been. And it may take twice as long as the first follower did over a large record, before its timeout begins.
+No message changed.
+
+**The tests.** `large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes` and `nor_do_they_if_both_go_to_one_follower`. Mutants 1320. The table has ten seeds of 30 s for each case, with a pair of entries of 1 MiB every 10 s.
+
+| Links | The pair's lanes | Seeds in which a node lost all its lanes, before and after | Longest append, before and after |
+|---|---|--:|--:|
+| 1 MB/s | Two apart | 10, 0 | 30 s, 4.6 s |
+| 1 MB/s | One apart | 10, 1 | 12 s, 10 s |
+| 1 MB/s | Three apart | 10, 6 | 20 s, 20 s |
+| 1 MB/s | The same | 10, 8 | 30 s, 30 s |
+| 2 MB/s | One apart | 10, 0 | 4.4 s, 2 s |
+
+**The cost.** While a large message is slow to cross either node's link, a follower whose disk hangs, or that only its head cannot hear, is complained of after 0.8 s, not 0.4.
+
+**What is left.** The rows above that are not zero (`open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`). We saw acks take over two timeouts, and complaints just after the balancer had moved lanes.
+Three timeouts mended most of the second and third rows, but a failed follower would then hold up its lane for over a second. More patience at the controller changed little.
+The balancer also still takes one large entry for an uneven load, and moves lanes. That has no test. Use links of 5 MB/s or more for entries of that size.

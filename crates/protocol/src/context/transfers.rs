@@ -6,7 +6,8 @@
 //!           `failure_timeout`, its receiver tells the sender of each part. So fast links send nothing more.
 //! Effect:   at both ends, the wait for the other counts from the last part.
 //! Also:     a large message, even a client's, makes its node late for everyone. So a small record's delay is no
-//!           sign of a slow node, if its head's link or its follower's was busy with one.
+//!           sign of a slow node, if its head's link or its follower's was busy with one. That follower also gets twice
+//!           the timeout.
 //! Sender:   its heartbeats and acks to all other nodes queue too, and no part shows that. So it tells the controller as
 //!           it sends a record larger than any that has been quick, and then gets twice the timeout.
 //! Limits:   a link that moves less than a part in `failure_timeout` is as good as silent, and no wait is extended by

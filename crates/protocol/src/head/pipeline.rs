@@ -450,9 +450,11 @@ impl Pipeline {
     }
 
     /// Whether a large record has had a failure timeout more than it needs to cross a link: another follower has had it
-    /// for so long, or one as large has lately been quick. To be still receiving it is then no excuse.
+    /// for so long, or one as large has lately been quick. To be still receiving it is then no excuse. But a follower
+    /// may need twice as long as the first did, since another lane's record may share its link.
     fn should_have_crossed(&self, ctx: &NodeContext, record: &InFlight) -> bool {
-        let is_long_acked = record.first_acked.is_some_and(|at| ctx.now - at >= ctx.tuning.failure_timeout);
+        let due = record.first_acked.map(|at| at + (at - record.began));
+        let is_long_acked = due.is_some_and(|at| ctx.now >= at + ctx.tuning.failure_timeout);
         Transfers::is_large(record.bytes) && (is_long_acked || record.bytes <= self.quick_bytes)
     }
 
@@ -485,10 +487,19 @@ impl Pipeline {
         laggards
     }
 
+    /// Whether a follower's records or acks may have waited behind anyone's large message, at either end of the link.
+    fn may_have_queued(&self, ctx: &NodeContext, node: NodeId, since: Time) -> bool {
+        let follower = self.followers.iter().find(|peer| peer.node == node);
+        follower.is_some_and(|it| it.ack.is_link_busy || ctx.transfers.was_link_busy(ctx.now, since))
+    }
+
     fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
         let max_silence = ctx.transfers.max_silence(ctx.now, timeout);
-        let is_silent = |node, since| ctx.now - ctx.transfers.silent_since(node, since) >= max_silence;
+        let is_silent = |node, since| {
+            let queued = Transfers::timeout(timeout, self.may_have_queued(ctx, node, since));
+            ctx.now - ctx.transfers.silent_since(node, since) >= max_silence.max(queued)
+        };
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)
