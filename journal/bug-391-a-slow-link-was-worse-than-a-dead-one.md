@@ -20,7 +20,7 @@ While it seeks a way, a source is logged only once it delivers, and only the gat
 `a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/slow_heals.rs`, and mutants 591.
 
 **Cost.** A region's entries depend on all that it has admitted, so a region that is slow by every path now gets its neighbours' entries no sooner than the backlog that they depend on.
-If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. `Copied` between epoch lanes is no longer sent, and is ignored.
+If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. In `open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link` it takes about 40 s, not 32. `Copied` between epoch lanes is no longer sent, and is ignored.
 
 **What is left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
 A link that carries no bulk delays entries by up to 4.2 s in the test, and a dead one by under 2. With two regions there is no way round a link that is slow and still carries over 32 KiB a second

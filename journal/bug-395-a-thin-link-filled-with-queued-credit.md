@@ -44,6 +44,7 @@ At first the pause and the small credit also held for a feed whose lane had only
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
-**What is left.** Local delivery is still ten times its usual 25 ms for about a second.
+**What is left.** Local delivery is still ten times its usual 25 ms for about a second. The test runs one seed, and three of the next seven took 0.36 to 0.48 s
+(`open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed`).
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).

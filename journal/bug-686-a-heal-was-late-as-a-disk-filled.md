@@ -1,9 +1,16 @@
-# BUG-686: a heal was late as a disk filled
+# BUG-686: a region with no spare node gets no remote entries while one disk is full
 
-2027-01-03. Severity: low. Status: **open**. No fix has been tried.
+2027-01-03. Severity: low. Status: **open**.
 
-**How it showed.** In seed 73006985 a node's disk filled at the moment of a heal. A second later its region had none of the other's entries.
+**How it showed.** In seed 73006985 of `42e112ec`, something else took the last byte of a disk in a region of three nodes, at the moment of a heal. A second later that region had none of the other's entries.
 
-**The cause.** It has not been traced.
+**The cause.** A node that has used half of its reserve stores no copies, and an epoch is admitted only once every member has it. A full member leaves a lane only when another node can take its seat.
+So the heal has no part in it: such a region admits nothing until that disk has room. Its appends are refused meanwhile, and `status` says `DISK FULL`.
 
-**The test.** `open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment`, which runs that seed.
+Most seeds miss this, because their reserve is smaller than the ballast. The first write that fails gives the ballast up, and the node has room again. Here the log had taken room ahead of its writes, so none failed before the disk was measured.
+The default reserve is far larger than the ballast.
+
+**The test.** `open_bug_a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node`, in which an entry waits 15 s. The seeds' check of heals is unchanged, so a new seed can still show it.
+
+**What is left.** All of it, and no fix was built. The controller could drop that member. But lanes would then take appends on two replicas where they now refuse them, which is too large a change of policy for the end of a release.
+Promise 9 is given only with the disks for a backlog. Leave room on the disks, or give each region a spare node.

@@ -863,7 +863,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1182, high** (outage). [Large entries on one lane let a cut link stall another](bug-1182-large-entries-excused-a-follower-for-ever.md).
 - **BUG-1183, medium** (loss). [A hole took the proof that a record was committed](bug-1183-a-hole-took-the-proof-of-a-commit.md).
 - **BUG-1184, low**. [A read took a new hole for a missing record](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
-- **BUG-1120, medium** (open). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
+- **BUG-1120, medium** (partly fixed). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
 - **BUG-1002, high.** [A transfer read another region's shard, and its guard was met only on another topic](bug-1002-a-guard-was-met-only-on-another-topic.md).
 - **BUG-1003, medium.** [A late answer to an old lookup let a guard through](bug-1003-a-late-lookup-let-a-guard-through.md).
 - **BUG-1004, high** (partly fixed). [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
@@ -886,3 +886,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1420, high.** [A knock was answered too late if `upload_after` was long](bug-1420-a-knock-was-answered-too-late.md).
 - **BUG-1421, high.** [A knock that the bucket had refused counted as one](bug-1421-a-refused-knock-counted.md).
 - **BUG-1422, low.** [A repair from two trimmed copies took 3 s for each bundle](bug-1422-a-repair-from-trimmed-copies-was-slow.md).
+- **BUG-684, high** (open). [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
+- **BUG-685, medium** (partly fixed). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
+- **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
+- **BUG-1440, medium**. [A backlog waited on holders that the other region could not reach](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).

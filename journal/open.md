@@ -25,19 +25,20 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
-- BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer.
+- BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer (`open_bug_trying_detours_does_not_lengthen_…`).
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
-- On links of 1 MB/s, large entries in two lanes at once cost healthy nodes their lanes ([BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)).
+- [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md), in part: on links of 1 MB/s, two large entries at once can still cost healthy nodes their lanes (`open_bug_pairs_of_large_entries_in_any_lanes_…`).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-683](bug-683-status-is-healthy-just-after-a-rollback.md): `status` is healthy for a moment after the bucket is rolled back (`open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back`).
-- [BUG-685](bug-685-entries-waited-in-a-partial-split.md): remote entries waited in a partial split (`open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other`).
-- [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a heal was late as a disk filled (`open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment`).
+- [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
+- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`).
+- [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a region with no spare node gets no remote entries while one disk is full (`open_bug_a_heal_is_on_time_though_a_disk_is_full_…`).
 - [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md): lost records are repaired from a region that has trimmed one of their shards only on an operator's word (`open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - BUG-460: a trim of a topic behind a snapshot fails in a split. [No fix](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) can both trim then and spare a group that the region has not heard of (`open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split`).

@@ -202,7 +202,10 @@ impl Load {
 
 /// The longest local delivery before a split of 4 s, and after its heal.
 fn local_delivery_around_a_split(limits: Limits) -> [Duration; 2] {
-    let mut world = world_with(&[3, 3], Load::SHARDS as u16, limits);
+    local_delivery_around_a_split_in(world_with(&[3, 3], Load::SHARDS as u16, limits))
+}
+
+fn local_delivery_around_a_split_in(mut world: World) -> [Duration; 2] {
     let mut load = Load::start(&mut world);
     load.run_for(&mut world, Duration::from_secs(1));
     let before = load.run_for(&mut world, Duration::from_secs(1));
@@ -230,6 +233,19 @@ fn a_catch_up_on_full_links_does_not_stall_local_delivery() {
     let [_, after] =
         local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
     assert!(after < Duration::from_millis(300), "{after:?}");
+}
+
+#[test]
+#[ignore = "open bug: BUG-395"]
+fn open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
+    let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
+    let shape = Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) };
+    for seed in 1..=32 {
+        let mut world = World::new(shape.clone(), seed);
+        world.await_health();
+        let [_, after] = local_delivery_around_a_split_in(world);
+        assert!(after < Duration::from_millis(300), "{after:?} in seed {seed}");
+    }
 }
 
 #[test]

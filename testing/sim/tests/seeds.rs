@@ -39,17 +39,3 @@ fn one_seed_gives_one_output() {
         assert_eq!(run_seed(seed, false).tally, here.tally, "tracing changed seed {seed}");
     }
 }
-
-// These have no script yet. A seed that a change moves off its bug needs one, or another seed.
-
-#[test]
-#[ignore = "open bug: BUG-685"]
-fn open_bug_entries_flow_while_only_some_nodes_of_two_regions_reach_each_other() {
-    assert_eq!(run_seed(73_000_648, false).failure, None);
-}
-
-#[test]
-#[ignore = "open bug: BUG-686"]
-fn open_bug_a_heal_is_on_time_though_a_disk_fills_at_that_moment() {
-    assert_eq!(run_seed(73_006_985, false).failure, None);
-}

@@ -558,3 +558,41 @@ fn open_bug_an_entry_behind_a_backlog_on_one_thin_link_comes_within_a_second_of_
     let took = world.now() - healed;
     assert!(took < Duration::from_secs(1), "the entry took {took:?}");
 }
+
+/// Central has no spare node, and an epoch is admitted only once every member has copied it.
+#[test]
+#[ignore = "open bug: BUG-686"]
+fn open_bug_a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+    world.isolate(CENTRAL);
+    tail.sent.insert(world.append(session, &[0]), world.now());
+    // The log has then taken room ahead of its writes, so that none fails, and the node keeps its ballast.
+    let local = world.new_session(CENTRAL);
+    world.append_in_turn(local, 0, 100);
+    world.fill_disk(world.nodes_of(CENTRAL)[1], Some(0));
+    world.run_until("the node to find its disk full", |it| it.is_exhausted(CENTRAL));
+    world.run_for(ms(500));
+    world.mend_all();
+    let healed = world.now();
+    while !tail.lag(&world).is_zero() && world.now() - healed < ms(30_000) {
+        world.run_for(ms(10));
+    }
+    let took = world.now() - healed;
+    assert!(took <= ms(1000), "central has waited {took:?} for the entry");
+}
+
+/// Far's own link is the limit, so no detour can help. With two regions none is tried.
+#[test]
+#[ignore = "open bug: BUG-391"]
+fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link() {
+    let [without_s, with_s] = [&[3, 3][..], &[3, 3, 3]].map(|sizes| {
+        let mut free_at = Time(0);
+        drain_s(Shape::of(sizes, 16, 16), move |bulk_bytes, now| {
+            let Some(bytes) = bulk_bytes else { return Fate::Deliver };
+            free_at = free_at.max(now) + Duration::from_secs_f64(bytes as f64 / 1e6);
+            Fate::Delay(free_at - now)
+        })
+    });
+    assert!(with_s < 1.1 * without_s, "it took {with_s:.1} s, and {without_s:.1} s with no detour to try");
+}
