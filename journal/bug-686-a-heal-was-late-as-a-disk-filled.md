@@ -3,6 +3,7 @@
 2027-01-03. Severity: low. Status: **open**.
 
 **How it showed.** In seed 73006985 of `42e112ec`, something else took the last byte of a disk in a region of three nodes, at the moment of a heal. A second later that region had none of the other's entries.
+Seeds 74002985, 74004601 and 74004649 failed in the same way, each with a full disk in a region of three.
 
 **The cause.** A node that has used half of its reserve stores no copies, and an epoch is admitted only once every member has it. A full member leaves a lane only when another node can take its seat.
 So the heal has no part in it: such a region admits nothing until that disk has room. Its appends are refused meanwhile, and `status` says `DISK FULL`.
