@@ -26,6 +26,9 @@ No message changed.
 | 1 MB/s | The same | 10, 8 | 30 s, 30 s |
 | 2 MB/s | One apart | 10, 0 | 4.4 s, 2 s |
 
+On real nodes of 1 MB/s, on a busy machine, the audit's load ran for 25 s with each of three seeds. Nodes were set aside eight times before the fix, and once after it.
+But lanes still changed heads 8 to 17 times a run (10 to 15 before), mostly for balance, and the longest stalls were 8, 8 and 35 s (13, 18 and 21 before).
+
 **The cost.** While a large message is slow to cross either node's link, a follower whose disk hangs, or that only its head cannot hear, is complained of after 0.8 s, not 0.4.
 
 **What is left.** The rows above that are not zero (`open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`). We saw acks take over two timeouts, and complaints just after the balancer had moved lanes.
