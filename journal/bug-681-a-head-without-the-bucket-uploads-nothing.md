@@ -9,4 +9,4 @@
 
 **The test.** `open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`.
 
-**What to try.** Move a lane whose head's requests fail while other nodes' succeed.
+**What to try.** Move a lane whose head's requests fail while other nodes' succeed. A bucket that fails only some requests must not then keep lanes moving, since each move delays appends, and no append may wait for the bucket.

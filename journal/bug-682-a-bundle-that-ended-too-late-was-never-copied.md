@@ -12,4 +12,5 @@
 
 **The cost.** None.
 
-**What is left.** From reading: a bundle whose admitted records have no plain entry is still refused.
+**What is left.** From reading: a bundle whose admitted records have no plain entry is still refused. No test shows it.
+Scripts destroyed a region after atomic appends, or appends to another lane, and then wiped or drained the holders one by one. Every range was repaired, so they did not reach that case.

@@ -2,7 +2,7 @@
 
 2027-01-03. Severity: low. Status: **open**.
 
-**How it showed.** In seed 73000753 the bucket went back to a copy in which one lane had no manifest. Half a second later `status` was healthy, with no lag, and a restore found no backup.
+**How it showed.** In seed 73000753 the bucket went back to a copy in which one lane had no manifest. Half a second later `status` was healthy, with no lag, and a restore found no backup. In seed 74002635 the restore lacked an entry.
 
 **The cause.** Nobody had looked. In the seed's trace the last request to the bucket ends at 9.17 s, the rollback is at 10.65 s, and `status` is judged at 11.15 s. Heads list their manifests every 5 s.
 

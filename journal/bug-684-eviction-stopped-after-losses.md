@@ -12,6 +12,6 @@ The scrub called it intact, which ended the repair, and a node evicts nothing th
 Any other listed object is followed by one of those, or by a loss. What a node may evict has not changed.
 
 **The tests.** `a_replacement_that_is_not_yet_committed_ends_no_loss_before_a_longer_one` is the seed's case. `repairs_in_any_order_leave_nothing_that_only_a_listing_finds` tries 400 mixes of losses, acceptances,
-and replacements that are committed or abandoned. Both failed without the fix. Mutant 884.
+and replacements that are committed or abandoned. Both failed without the fix. Mutant 884. That seed passes with this change alone, and so does 74003883, which failed in the same way.
 
 **The cost.** One more object may be uploaded again in a repair.
