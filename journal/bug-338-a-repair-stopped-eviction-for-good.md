@@ -13,7 +13,7 @@ A node evicts nothing that it finds by listing, and it evicts the oldest records
 
 **The fix.** A replacement names the object that ends just before it, and the way to that one. It does so even if the lost object's directory can still be read, since that may go next.
 
-**The test.** `eviction_goes_on_after_an_object_with_children_is_replaced`, and mutant 538.
+**The tests.** `eviction_goes_on_after_an_object_with_children_is_replaced` and `eviction_goes_on_after_a_replacement_though_the_object_before_it_has_a_twin`, which catches mutant 538.
 
 **The cost.** One more search for each replacement. No format changes.
 

@@ -202,6 +202,33 @@ fn a_clients_other_readers_wait_no_longer_when_more_of_its_readers_read_the_floo
     }
 }
 
+/// BUG-301. The page takes a second to cross, and one node sends both it and the small entry.
+#[test]
+fn a_small_entry_overtakes_a_large_page_that_has_begun_to_leave() {
+    let limits = Limits { node_bytes_per_s: Some(4 * MB), ..Limits::default() };
+    let mut shape = Shape { limits, ..Shape::of(&[1], 1, 2) };
+    shape.cluster.max_entry_bytes = 4 << 20;
+    let mut world = World::healthy(shape);
+    let [writer, session] = [(); 2].map(|()| world.new_session(EAST));
+    // A world's first entry would compress.
+    world.append_in_turn(writer, 1, 1);
+    let large = world.append_sized(writer, &[0], 4 << 20);
+    world.await_append(large).unwrap();
+    // The writer has sent it again meanwhile, and that must be out of the way.
+    world.run_for(5 * SECOND);
+    let tail = world.read(session, &[1], Start::Oldest, Until::Forever);
+    world.run_until("the first entry", |it| it.reading(tail).delivered.len() == 1);
+    let replay = world.read(session, &[0], Start::Oldest, Until::Forever);
+    world.run_for(SECOND / 5);
+    assert!(world.sent_bytes(NodeId(0)) > 100_000);
+    world.append(writer, &[1]);
+    world.run_until("the small entry", |it| it.reading(tail).delivered.len() == 2);
+    world.run_for(SECOND / 5);
+    assert!(world.reading(replay).delivered.is_empty(), "the small entry waited for the whole page");
+    world.run_until("the large entry", |it| it.reading(replay).delivered == [large]);
+    world.finish();
+}
+
 /// Seeds 71003965, 80601661 and 80604677. A region that has no retention yet keeps no room for the others. Central
 /// could never admit an entry as large as its disks, and so no retention could free them, or east's.
 #[test]

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use sennit::{Bookmark, ReadError, Session, Start, Until};
+use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Shape, World};
-use sennit_wire::{Origin, ReadAnswer, Response};
+use sennit_wire::{Lane, Origin, ReadAnswer, Response};
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -42,6 +43,24 @@ fn assert_no_read_is_overtaken(delay: Duration) {
         assert!(reading.delivered.len() > 200, "it got only {} entries", reading.delivered.len());
     }
     assert!(overtaken.count() > 0);
+    world.finish();
+}
+
+/// One lane is trimmed past an entry that another still has, but has dropped nothing as new of the shard that is read.
+#[test]
+fn a_read_from_the_oldest_entry_gets_what_one_lane_keeps_behind_another_lanes_trim() {
+    let mut shape = Shape::plain(1);
+    shape.storage.retain_age = Some(Duration::from_millis(500));
+    let mut world = World::healthy(shape);
+    world.drop_messages(|it| matches!(it.to_head(), Some((Lane(1), HeadMessage::Horizons(..)))));
+    let session = world.new_session(Origin(0));
+    // Shards 0 and 3 share a lane.
+    let [_, kept, _] = [0, 1, 3].map(|shard| world.append_in_turn(session, shard, 1));
+    world.run_for(Duration::from_secs(3));
+    let reader = world.read(session, &[0, 1], Start::Oldest, Until::End);
+    world.run_until("the read to end", |it| it.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, kept);
+    world.clear_filter();
     world.finish();
 }
 

@@ -333,3 +333,17 @@ fn a_new_head_anchors_an_inherited_append_at_or_after_its_decision() {
     let Some(Response::Receipt { position, .. }) = region.responses.last() else { panic!("no receipt") };
     assert!(*position >= decided, "{position:?} is before {decided:?}");
 }
+
+/// A member gets the lane's state at once, but the runs of its keys only in the background.
+#[test]
+fn a_retry_is_no_new_entry_to_a_head_that_has_yet_to_fetch_its_key() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let stamp = region.stamp(&keyed(1, &[0], "pay"));
+    region.wait(Duration::from_secs(30));
+    region.place(0, &[2, 0]);
+    region.run();
+    let replica = &region.nodes[2].server.parts().1[0];
+    assert!(replica.as_head().is_some() && replica.log().state.keys.missing_runs().next().is_some());
+    assert_eq!(region.stamp(&keyed(2, &[0], "pay")), stamp);
+    assert_eq!(region.truth.log(Lane(0)).last().unwrap().stream_state().entries, 1);
+}

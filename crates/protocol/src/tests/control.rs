@@ -6,7 +6,10 @@ use sennit_wire::{AdminCommand, Lane, NodeId, Request};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
-use crate::messages::{ControlMessage, Message, ReplicaMessage, ReplicationMessage};
+use super::requests::batch;
+use crate::messages::{
+    ConnectionId, ControlMessage, Input, Message, Now, ReplicaMessage, ReplicationMessage,
+};
 use crate::state::ClusterMap;
 use crate::timeouts::{DELAY_SAMPLE_PERIOD, TICK};
 
@@ -75,4 +78,26 @@ fn the_time_that_a_member_takes_to_join_is_not_reported_as_a_commit_delay() {
     let (ctx, replicas) = region.nodes[0].server.parts();
     assert!(replicas[0].as_head().is_some() && ctx.tip(Lane(0)).position.index >= 8);
     assert!(ctx.commit_delays.report(ctx.now).iter().all(|delay| delay.member == NodeId(0)));
+}
+
+/// BUG-300. The head cannot see what fills a follower's link, so the follower has to say.
+#[test]
+fn a_small_record_is_no_commit_delay_while_a_client_fills_the_followers_link() {
+    for is_link_busy in [false, true] {
+        let mut region = Region::new(&[&[0, 1]]);
+        for serial in 0..8 {
+            for _ in 0..3 {
+                if is_link_busy {
+                    let server = &mut region.nodes[1].server;
+                    let now = Now { time: server.parts().0.now, wall_ms: 0 };
+                    server.handle(now, Input::RequestPart(ConnectionId(2)));
+                }
+                region.wait(TICK);
+            }
+            region.stamp(&batch(0, serial));
+        }
+        let (ctx, _) = region.nodes[0].server.parts();
+        let is_judged = ctx.commit_delays.report(ctx.now).iter().any(|delay| delay.member == NodeId(1));
+        assert_eq!(is_judged, !is_link_busy);
+    }
 }
