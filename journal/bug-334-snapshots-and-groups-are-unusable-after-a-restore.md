@@ -32,7 +32,7 @@ With a bucket that is down, a trim frees no disk. Retention still does. An opera
 Both are refusals, and lose nothing in the log.
 
 - The SDK of 0.3.0 is refused as before (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`). Its `Verify` has an anchor and no local place, and one anchor serves places on both sides of the cut. So a server that took the one would take the other.
-  The places that a restore *by* 0.3.0 has voided are refused too, since it kept no restore point.
+  The places that a restore *by* 0.3.0 has voided are refused too, since it kept no restore point (`open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3`).
 - A place is still refused if its anchor is of a controller epoch that no stream of the backup ends in, and that began after the cut. That takes a power cut in the moments around the restored point (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
   A region that was started from old disks can issue the same stamp and anchor for another entry, and leave the same backup. So no restore can take that bookmark safely.
   A reader could avoid it, by anchoring each entry in that entry's own record. Pages do not say which that is, and it was not built.

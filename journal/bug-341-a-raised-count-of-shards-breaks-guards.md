@@ -44,7 +44,7 @@ Refusing keys until a topic is settled was rejected: it would stop every new top
   No shard can have them all. Each region places a key in the split, knowing only its own count (promises 8 and 12), and an entry's shards never change. Nor can only that read be refused:
   it is the very request of a reader of one shard, or of a split bookmark, to whom promises 10 and 13 owe those entries.
 - Where only code of 0.3.0 decides, nothing has changed. An epoch lane whose replicas run it still moves keys, and until the upgrade is finalized a key can move when such a replica becomes the head. Guards meet all the same, at the key's first shard.
-- So it is with an SDK of 0.3.0 that looked the topic up before the counts met. Its members share the shards among themselves, which no node interprets, so they can split a key's. Its guards are refused only from when their lane has heard of the counts
+- So it is with an SDK of 0.3.0 that looked the topic up before the counts met. Its members share the shards among themselves, which no node interprets, so they can split a key's, or leave the added ones unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). Its guards are refused only from when their lane has heard of the counts
   at version 5. That is one message after the epoch lane, or a second if that is lost. Until then, nothing that the lane has tells them from guards on an ordinary topic.
 
 The real 0.3.0 was run against this by hand. Its keys stayed where it had moved them, a count raised before finalizing moved none, its command line was refused as described, and it could still open the data folders.

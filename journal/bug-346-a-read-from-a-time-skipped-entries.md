@@ -24,7 +24,7 @@ After a head with a slightly fast clock, the lane's entries all have one time un
 After a very fast one that most nodes shared, a read from a time before the peak searches from that head's records, and fails as trimmed once they are gone. For a clock that was a year fast, that lasts a year: use another kind of start.
 That is [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md). Times end in the year 2109.
 
-**What is left.** An SDK of 0.3.0 still bisects the old records. If old records are trimmed or lost, only the time of the last, or of the next, is known. A read from a later time than that is not told of a fast clock's entries among them, since nothing records those.
+**What is left.** An SDK of 0.3.0 still bisects the old records (`open_bug_an_sdk_of_0_3_skips_nothing_among_records_that_0_3_wrote`). If old records are trimmed or lost, only the time of the last, or of the next, is known. A read from a later time than that is not told of a fast clock's entries among them, since nothing records those.
 
 **Review.** Of the first half only: an independent review saw the test fail with mutant 546, and found the seeds' new excuse narrower than the old. It found no other case by reading.
 

@@ -27,7 +27,7 @@ For the old form, `before_an_upgrade_is_finalized_a_retry_with_another_token_app
 **Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a new key damaged, so `POST /v1/keys` gives the old kind until an upgrade is finalized.
 They also take `undated:` for part of the name, so use keys from there while the nodes differ.
 
-**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. So can a retry with another token, if a program of 0.3 made the key or sends the retry. In the second case only its code sees the key's text. In the first, nothing in the key says which token it is for,
+**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. So can a retry with another token, if a program of 0.3 made the key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends the retry. In the second case only its code sees the key's text. In the first, nothing in the key says which token it is for,
 and one token's keys must not affect another's. To refuse all such keys would leave every append that was under way at an upgrade unknown. An append with no key is a new append each time that the caller makes it.
 
 **Review.** An independent review ran keys between the command line of 0.3.0, the new one and HTTP, before and after an upgrade was finalized. A name and its `undated:` form gave one entry.

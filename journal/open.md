@@ -7,11 +7,11 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. A fix is proved to let only one member work at a time. That was tried and dropped, as was ending the member, which breaks promise 14. The entry at which the order starts anew is marked (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
 - [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md), in part: disk snapshots that are under a second apart give a torn region that calls itself healthy, if an effect reached its lane before the news of its cause did (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
-- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
-- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and on a topic that its SDK looked up before the counts met, that SDK's groups go unchecked, as do its guards until their lane hears of the counts at version 5 (`open_bug_an_epoch_lane_of_0_3_moves_no_key`, `open_bug_the_guards_of_an_sdk_of_0_3_are_refused_…`). Its groups have no test.
+- [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), after a restore by 0.3.0 (`open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
+- [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and on a topic that its SDK looked up before the counts met, that SDK's groups go unchecked, as do its guards until their lane hears of the counts at version 5 (`open_bug_an_epoch_lane_of_0_3_moves_no_key`, `open_bug_the_guards_of_an_sdk_of_0_3_are_refused_…`). Its groups can leave the added shards unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). No test shows them splitting a key's shards.
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
-- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
+- [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
 
 ## Stalls and other bugs
 

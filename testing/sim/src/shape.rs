@@ -40,6 +40,8 @@ pub struct Shape {
     pub is_unfinalized: bool,
     /// Whether a raised count of shards moves keys until then, as in version 0.3.
     pub moves_keys: bool,
+    /// Whether a restore keeps no restore points, as in version 0.3.
+    pub forgets_restore_points: bool,
 }
 
 impl Shape {
@@ -95,6 +97,7 @@ impl Shape {
             trims_shards: false,
             is_unfinalized: false,
             moves_keys: false,
+            forgets_restore_points: false,
         }
     }
 
@@ -190,6 +193,7 @@ impl fmt::Display for Shape {
             trims_shards,
             is_unfinalized: _,
             moves_keys: _,
+            forgets_restore_points: _,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;

@@ -104,6 +104,10 @@ fn a_read_from_a_time_skips_nothing_before_an_upgrade_is_finalized() {
 
 /// The reader gets no peaks: each answer is changed on its way, and then loses any that it still has.
 fn assert_nothing_is_skipped_without_peaks(change: impl Fn(&mut Response)) {
+    assert_nothing_is_skipped_with_peak(change, TimePeak::default());
+}
+
+fn assert_nothing_is_skipped_with_peak(change: impl Fn(&mut Response), peak: TimePeak) {
     let (mut world, process) = after_a_failover(Shape::of(&[3], 1, 1), 3_600_000);
     world.filter(|it| if it.response().is_some() { Fate::Hold } else { Fate::Deliver });
     let checked = world.spawn(&process, check_every_time(process.client()));
@@ -113,7 +117,7 @@ fn assert_nothing_is_skipped_without_peaks(change: impl Fn(&mut Response)) {
             let Message::Response(_, response) = &mut held.message else { unreachable!() };
             change(response);
             if let Response::Read { answer: ReadAnswer::Page(page), .. } = response {
-                page.through.peak = TimePeak::default();
+                page.through.peak = peak;
             }
             world.deliver(held);
         }
@@ -130,6 +134,13 @@ fn a_client_of_version_4_skips_nothing_though_it_is_told_no_peak() {
 #[test]
 fn a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
     assert_nothing_is_skipped_without_peaks(|_| {});
+}
+
+/// That SDK bisects any records by their times. So does this one, if each claims a peak in 1970.
+#[test]
+#[ignore = "open bug: BUG-346"]
+fn open_bug_an_sdk_of_0_3_skips_nothing_among_records_that_0_3_wrote() {
+    assert_nothing_is_skipped_with_peak(|_| {}, TimePeak::default().marked(true));
 }
 
 /// The older records are all read, and the newer bisected.

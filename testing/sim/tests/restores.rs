@@ -17,7 +17,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// It has `regions`, and room for one more.
 fn start(regions: usize) -> Restores {
-    let mut shape = Shape::of(&vec![3; regions + 1], 2, 2);
+    start_as(Shape::of(&vec![3; regions + 1], 2, 2), regions)
+}
+
+fn start_as(mut shape: Shape, regions: usize) -> Restores {
     (shape.tuning.upload_after, shape.storage.cache_bytes) = (SECOND / 2, 0);
     (shape.storage.compact_after, shape.storage.segment_bytes) = (Some(SECOND / 5), 64 << 10);
     Restores::new(shape, regions, 1)
@@ -129,6 +132,15 @@ fn open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut
     it.restore(EAST);
     let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(place)).await.map(|it| it.0));
     assert_eq!(left, Ok(0));
+}
+
+#[test]
+#[ignore = "open bug: BUG-334"]
+fn open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3() {
+    let mut it = start_as(Shape { forgets_restore_points: true, ..Shape::of(&[3, 3], 2, 2) }, 1);
+    let [inside, ..] = restore_under_places(&mut it);
+    let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(inside)).await.map(|it| it.0));
+    assert_eq!(left, Ok(1));
 }
 
 /// Its `Verify` names no place.

@@ -920,3 +920,36 @@ fn open_bug_the_guards_of_an_sdk_of_0_3_are_refused_before_an_upgrade_is_finaliz
     heal(&mut world);
     assert!(!is_guard_of_0_3_accepted(&mut world, &processes[1], topic), "its guard was accepted");
 }
+
+/// Such an SDK is refused the topic once the counts have met, and goes on with its last lookup. So does this member, whose answers are changed.
+#[test]
+#[ignore = "open bug: BUG-341"]
+fn open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards() {
+    let (mut world, [east, west], [_, wide]) = split(Shape::plain(2), [4, 6]);
+    let member = sennit_sim::Party::Client(hire(&mut world, EAST).id);
+    world.run_for(ms(1000));
+    world.filter(move |it| match it.response() {
+        Some(Response::Topics { .. }) if it.to == member => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    run(&mut world, &west, async move |session| {
+        for number in [0, 5] {
+            session.append(wide.id().shard(number), number.to_string()).await.unwrap();
+        }
+    });
+    world.mend_all();
+    for _ in 0..2000 {
+        world.run_for(ms(10));
+        for mut envelope in world.take_held() {
+            let Message::Response(_, Response::Topics { topics, .. }) = &mut envelope.message else {
+                unreachable!()
+            };
+            for it in topics.iter_mut().filter(|it| it.definition.name == "bank") {
+                (it.definition.shards, it.definition.key_stride, it.key_modulus) = (4, 0, 0);
+            }
+            world.deliver(envelope);
+        }
+    }
+    let results = run(&mut world, &east, async |it| read_all(&it, RESULTS.into()).await);
+    assert_eq!(Vec::from_iter(results.iter().map(number)), [0, 5]);
+}

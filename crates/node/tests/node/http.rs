@@ -376,6 +376,22 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
 }
 
 #[tokio::test]
+#[ignore = "open bug: BUG-348"]
+async fn open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens = ["old", "new"].map(|name| fixture.add_token(name, "all", "none"));
+    let fixture = fixture.started();
+    let admin = Port::ready(&fixture, "east-1").await;
+    let [old, new] = tokens.map(|token| Port::of(&fixture, "east-1", &token));
+    let minted = success(old.request(Method::POST, "/v1/keys")).await;
+    let key = text(&minted["key"]).parse::<sennit::AppendKey>().unwrap().without_token().to_string();
+    success(old.append("shards=1", "paid").header("idempotency-key", &key)).await;
+    new.append("shards=1", "paid").header("idempotency-key", &key).send().await.unwrap();
+    let page = success(admin.get("/v1/read?shards=1")).await;
+    assert_eq!(page["entries"].as_array().unwrap().len(), 1, "the retry was appended");
+}
+
+#[tokio::test]
 async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let worker = fixture.add_token("worker", "3,_group.billing", "orders,_group.billing");

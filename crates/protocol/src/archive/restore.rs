@@ -77,6 +77,14 @@ pub struct RestoredStream {
     pub overtaken: BTreeMap<Shard, Stamp>,
 }
 
+impl RestoredStream {
+    /// For a simulator, which cannot run version 0.3: a restore by that keeps no restore point.
+    #[doc(hidden)]
+    pub fn forget_points(&mut self) {
+        self.points.clear();
+    }
+}
+
 impl Backup {
     /// Those in the bucket. A region has none unless each of its lanes has a manifest.
     pub fn find_all(bucket: &dyn Bucket) -> io::Result<Vec<Self>> {
