@@ -33,7 +33,12 @@ Version 5 has a new message and two new changes, and new fields in the hard stat
 - *News that is overtaken.* The news has one hop to go, and an effect has two, by way of a client. If the link between the two heads is slower than that, or cut, the effect's record does not name its cause.
   Snapshots that also fall between the two, and within a second of each other, are then called healthy (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
   Only the client could then carry the news. Its bare word will not do, since a forged position would make a whole lane wait after any power cut. Nor can the head wait for the news, or one cut link would stop healthy lanes.
-  Positions that nodes sign would work within one client of version 5, which is told of the tear already. A context has one anchor and no room for a signature, so the race would stay between clients. That was not built.
+  Two fixes were built on 2027-01-03, and neither is in the release:
+  - *Signed positions.* Nodes signed the position in each receipt, end and page, with a key in the map, and a client's appends and trims passed those on. The open test then passed, as did new ones for a reader, a trim and a forged position. Nothing waited.
+    But the added bytes changed the timing on full links, and three other tests failed. One showed [BUG-1400](bug-1400-a-read-that-was-turned-away-waited.md). `a_catch_up_on_full_links_does_not_stall_local_delivery` reached its limit (BUG-395), and passed with a smaller first credit.
+    `large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes` failed in one of its eight seeds, probably by what is left of BUG-1120. That was not traced or mended in time. The design itself did not fail, and should be taken up again.
+    It does not cover an SDK of 0.3.0, or a cause that the client knows of only from a context, which names one record.
+  - *On top of that, a `follow` that asks every lane for its signed end.* A test of such a context then passed. But one paused head of an unrelated lane made a `follow` take 385 ms instead of under 1, and with that lane's replicas down it failed after 30 s. So it would stop healthy shards in every fault.
 
 **Review.** An independent review could not make a whole lane wait: not in 240 power cuts under load, in regions of one to seven nodes, nor with power cuts around an overrule. The lab's `restore_region` passed six runs of six.
 It found three gaps, which are fixed: [BUG-650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md), [BUG-651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) and [BUG-652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).

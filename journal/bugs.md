@@ -890,3 +890,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-685, medium** (partly fixed). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1440, medium**. [A backlog waited on holders that the other region could not reach](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).
+- **BUG-1400, low** (open). [A read that a node had turned away waited for up to a second](bug-1400-a-read-that-was-turned-away-waited.md).

@@ -59,6 +59,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 - `dev` is healthy a moment before its regions have the settings that its flags ask for.
 - [BUG-369](bug-369-queued-readers-starve.md), in part: many reads with an end can time out on disks of 0.5 MB/s (`open_bug_reads_end_well_from_very_slow_disks`).
+- [BUG-1400](bug-1400-a-read-that-was-turned-away-waited.md): a read that a node turns away can wait for up to a second (`open_bug_a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages`).
 
 ## Missed targets
 

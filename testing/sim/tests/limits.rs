@@ -307,3 +307,32 @@ fn a_page_that_is_slow_to_cross_is_not_asked_for_again() {
     world.run_for(Duration::from_secs(5));
     assert!(pages.count() <= appends.len(), "{} pages", pages.count());
 }
+
+#[test]
+#[ignore = "open bug: BUG-1400"]
+fn open_bug_a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages() {
+    let mut world = World::healthy(Shape::of(&[3], 1, 2));
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 1, 1);
+    world.read(session, &[0], Start::Oldest, Until::Forever);
+    let large = world.append_sized(session, &[0], 100_000);
+    world.await_append(large).unwrap();
+    world.run_for(Duration::from_millis(20));
+
+    let is_for_entries = |it: &ReadAnswer| matches!(it, ReadAnswer::Page(page) if page.bytes() > 0);
+    world.filter(move |it| match it.response() {
+        Some(Response::Read { answer, .. }) if is_for_entries(answer) => sennit_sim::Fate::Hold,
+        _ => sennit_sim::Fate::Deliver,
+    });
+    let reader = world.read(session, &[1], Start::Beginning, Until::Forever);
+    world.run_until("a page", |world| !world.held().is_empty());
+    world.clear_filter();
+    for mut envelope in world.take_held() {
+        if let sennit_sim::Message::Response(_, Response::Read { answer, .. }) = &mut envelope.message {
+            *answer = ReadAnswer::Elsewhere;
+        }
+        world.deliver(envelope);
+    }
+    world.run_for(Duration::from_millis(100));
+    assert_eq!(world.reading(reader).delivered.len(), 1);
+}
