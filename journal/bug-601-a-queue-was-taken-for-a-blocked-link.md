@@ -8,7 +8,7 @@ Date: 2027-01-02. Severity: medium (late). Status: fixed. It came with the secon
 
 **The fix.** The wait grows with the backlog that the source offers: 200 ms for each record, from 2 s up to 10.
 
-**The tests.** That test, and `a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`, both unchanged. Of 48 seeds, the worst now takes 23.2 s. Mutant 802.
+**The tests.** That test, and `a_thin_link_has_few_repeats_whichever_lanes_the_restarts_move`, both unchanged. Of 48 seeds, the worst now takes 23.2 s. `a_backlog_that_is_queued_for_a_few_seconds_is_not_pulled_again` catches mutant 802.
 
 **The cost.** With a backlog of 50 records or more, as on any busy stream, entries go round a link that carries no bulk after about 12 s, and not 4. That is worked out. The tests of BUG-391 have a light load, and still take 4.2 s at most.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit_protocol::Channel;
 use sennit_protocol::messages::ShippingMessage;
-use sennit_sim::{Fate, Message, Party, Shape, World};
+use sennit_sim::{Envelope, Fate, Message, Party, Shape, World};
 use sennit_wire::{Lane, Layout, Origin, Record, Stream, Wire};
 
 const EAST: Origin = Origin(0);
@@ -160,5 +160,30 @@ fn a_relay_is_left_as_soon_as_the_origin_answers() {
     world.mend_all();
     relayed_in_two_seconds(&mut world);
     assert_eq!(relayed_in_two_seconds(&mut world), 0);
+    world.finish();
+}
+
+/// BUG-601. The link would be called blocked after 2 s if only a few records were waiting.
+#[test]
+fn a_backlog_that_is_queued_for_a_few_seconds_is_not_pulled_again() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let session = world.new_session(EAST);
+    world.isolate(CENTRAL);
+    let appends = world.append_in_turn(session, 0, 100);
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    let crosses = move |it: &Envelope| east.contains(&it.from) && !east.contains(&it.to);
+    let is_crossing = crosses.clone();
+    let shipments = world.count_messages(move |it| is_crossing(it) && it.shipment().is_some());
+    world.delay_messages(Duration::from_secs(5), move |it| {
+        crosses(it) && matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk)
+    });
+    world.mend_all();
+    world.run_for(Duration::from_secs(1));
+    assert!(shipments.take() > 0);
+    world.run_for(Duration::from_secs(4));
+    assert_eq!(shipments.count(), 0, "it was pulled again");
+    world.clear_filter();
+    world.await_health();
+    assert_eq!(world.replay(CENTRAL, &[0]), appends);
     world.finish();
 }
