@@ -12,7 +12,8 @@
 
 **The cost.** If the search for a later entry times out, a deletion may miss a live member, which then ends with `Deleted`.
 
-**What is left.** The deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. One that is made elsewhere reports success, and the group still fails as damaged
-(`open_bug_a_damaged_group_can_be_deleted_in_any_region`). `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
+**What is left.** The deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. One that was made elsewhere reported success, though the group still failed as damaged.
+So such a deletion now loads the group again, and fails with `DamagedIn`, which names the region (`a_deletion_that_leaves_a_group_damaged_fails_and_says_where_to_make_it`, mutant 1742).
+Its record stays in the log, and counts if the lost records come back. It still does not work there (`open_bug_a_damaged_group_can_be_deleted_in_any_region`), so a retired region's lost records leave no way. `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
 
 **Review.** An independent review lost a random range of a group's records in each of 20 seeds, in one region. The group could always be deleted, and a snapshot then saved. Mutant 1247 is caught.

@@ -503,6 +503,11 @@ pub enum GroupError {
     TimedOut,
     #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
     Active,
+    /// The deletion is in the group's log, but nothing that reads the log can find it.
+    #[error(
+        "the group still fails, since records that {region} wrote to its log are lost; delete it in {region}"
+    )]
+    DamagedIn { region: String },
     #[error("the group has been deleted")]
     Deleted,
     #[error(

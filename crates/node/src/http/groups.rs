@@ -293,6 +293,7 @@ impl From<GroupError> for Problem {
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),
+            GroupError::DamagedIn { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             GroupError::Deleted => (StatusCode::GONE, "deleted"),
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
