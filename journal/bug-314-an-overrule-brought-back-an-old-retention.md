@@ -16,7 +16,7 @@ also commits a *suspension* of all retention (T9): when it is overruled, when a 
 
 **The cost.** After such a loss disks fill until an operator acts. Version 5 adds the suspension to the lane's state and to reports.
 
-**What is left.** A topic whose creation was lost is unknown, and the operator must create it again before ending the suspension. Any `admin set` ends it. Version 4 cannot record one, so there the
-region's retention is removed instead, unless a node has a newer one, and topics' ages go on. If every disk of a region goes back together, nothing shows that a change was lost.
+**What is left.** A topic whose creation was lost is unknown, and the operator must create it again before ending the suspension. Any `admin set` ends it. Version 4 has recorded one
+since [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md). If every disk of a region goes back together, nothing shows that a change was lost.
 
 **Review.** An independent review read the fix, and saw its test fail under mutant 514. It found no fault, and wrote no new script.

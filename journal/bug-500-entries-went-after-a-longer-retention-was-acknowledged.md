@@ -13,5 +13,5 @@
 
 **The cost.** Those commands take 2.1 s. For a few seconds after the epoch lane moves, any change of retention or settings may wait. No format changes.
 
-**What is left.** Another region keeps to the old retention until it hears of the change, for entries that had reached every region before it. At version 4 a lease counts from the arrival of
-the horizons, so ones that are delayed can outlast the wait. A member that lengthens its group's log does not wait.
+**What is left.** Another region keeps to the old retention until it hears of the change, for entries that had reached every region before it. Late horizons at version 4 were
+[BUG-1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md). A member that lengthens its group's log does not wait.

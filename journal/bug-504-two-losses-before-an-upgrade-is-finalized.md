@@ -21,7 +21,7 @@ Four more show that entries still expire, in idle regions and in busy ones, and 
 - The result of a check is not stored. So if the epoch lane moves in a split, retention pauses until the heal.
 - Topics that already have the age keep their entries for up to one age more.
 
-**What is left.** An epoch lane whose head still runs 0.3.0 has both bugs. Horizons that are delayed inside a region for over 2 s can still take entries that had expired before a change ([BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md)).
+**What is left.** An epoch lane whose head still runs 0.3.0 has both bugs. Late horizons were [BUG-1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).
 
 **Review.** An independent review rolled two regions of real 0.3.0 nodes forward, back and forward again, and then finalized. Entries expired on time at each stage, and a `forever` topic lost none.
 An upgraded region also kept the expired entries of a topic that a region of 0.3.0 had made `forever` while they were apart.

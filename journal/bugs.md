@@ -891,3 +891,5 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1440, medium**. [A backlog waited on holders that the other region could not reach](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).
 - **BUG-1400, low** (open). [A read that a node had turned away waited for up to a second](bug-1400-a-read-that-was-turned-away-waited.md).
+- **BUG-1540, medium**. [Before an upgrade was finalized, retention went on after an overrule](bug-1540-topics-ages-went-on-after-an-overrule.md).
+- **BUG-1541, medium**. [Before an upgrade was finalized, late horizons took entries that were to be kept](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).

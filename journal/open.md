@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
+- [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md) and [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md), in part: an epoch lane's head that runs 0.3.0 neither records nor keeps a suspension of retention, and any head of 0.3.0 acts on late horizons. Only that release's code decides this, so it has no fix and no test.
 
 ## Stalls and other bugs
 
@@ -27,6 +28,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer (`open_bug_trying_detours_does_not_lengthen_…`).
 - Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
+- While a node of 0.3.0 heads the epoch lane, nothing expires in the lanes that upgraded nodes head. That is the cost of [BUG-1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md)'s fix.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
@@ -73,7 +75,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Doubts
 
-- These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361). Before an upgrade is finalized, horizons that are over 2 s late can still take expired entries of a topic that was just given longer (BUG-504).
+- These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
 - A lane that missed the news of a topic asks the epoch lane when it first needs it. If it then coordinates an append to another lane's shard of that topic, the append waits for the epoch lane, though the shard may have entries.

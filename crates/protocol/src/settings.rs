@@ -18,7 +18,7 @@ use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsR
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, OnCommit, RecordBuilder};
 use crate::messages::{Message, SettingsMessage};
-use crate::state::{Change, RetentionChange};
+use crate::state::{Change, RetentionChange, SUSPENSION_AGE_MS};
 use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
 
 /// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
@@ -86,29 +86,39 @@ pub(crate) fn recover_settings(ctx: &NodeContext, builder: &mut RecordBuilder) {
     if settings.revision > builder.state.settings.revision {
         tracing::warn!(?settings, "the epoch lane had lost a change of the region's settings");
         builder.change(ctx, Change::Settings(Box::new(settings.clone())));
-        if ctx.version() >= 5 {
-            suspend_retention(ctx, builder);
-        }
+        record_suspension(ctx, builder);
     }
 }
 
 /// For an epoch lane that may have lost a change of policy.
 pub(crate) fn suspend_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let settings = builder.state.settings.clone();
-    if ctx.version() >= 5 {
-        tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
-        builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));
-    } else if settings.has_retention() {
-        // That version cannot record a suspension. The revision stays, so that any newer copy still wins.
+    record_suspension(ctx, builder);
+    if ctx.version() < 5 && settings.has_retention() {
+        // A later head of 0.3.0 would forget the suspension. The revision stays, so that any newer copy still wins.
         tracing::warn!(?settings, "the region's retention is removed; set it again with `sennit admin set`");
         let settings = RegionSettings { retain_age_ms: None, retain_bytes: None, ..settings };
         builder.change(ctx, Change::Settings(Box::new(settings)));
     }
 }
 
+fn record_suspension(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
+    let change = match ctx.version() >= 5 {
+        true => RetentionChange::Suspend(true),
+        false => RetentionChange::suspend_at_version_4(true),
+    };
+    builder.change(ctx, Change::Retention(Box::new(change)));
+}
+
 fn resume_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    if builder.state.retention.is_suspended {
+    if builder.state.retention.is_suspended() {
         tracing::info!("an operator has confirmed the region's retention");
+    }
+    if builder.state.retention.topic_ages.contains_key(&SUSPENSION_AGE_MS) {
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::suspend_at_version_4(false))));
+    }
+    if builder.state.retention.is_suspended {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(false))));
     }
 }

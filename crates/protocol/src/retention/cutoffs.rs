@@ -21,7 +21,7 @@ use super::size::place_at;
 use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
+use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, SUSPENSION_AGE_MS, age_ms};
 
 impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.
@@ -90,7 +90,7 @@ pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
 
 /// Stops counting the ages that no topic has any more.
 pub(super) fn drop_unused_ages(ctx: &NodeContext, builder: &mut RecordBuilder, used: &BTreeSet<Duration>) {
-    let counted = builder.state.retention.topic_ages.keys().copied();
+    let counted = builder.state.retention.topic_ages.keys().copied().filter(|ms| *ms != SUSPENSION_AGE_MS);
     for age_ms in counted.filter(|ms| !used.contains(&Duration::from_millis(*ms))).collect::<Vec<_>>() {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(age_ms, Ages::default()))));
     }

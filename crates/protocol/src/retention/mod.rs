@@ -341,7 +341,10 @@ impl Trimmer {
         let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
         let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
-            let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
+            let mut dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
+            if ctx.version() < 5 {
+                dated.date_for_version_4();
+            }
             ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
             self.reported = usage;
         }
@@ -349,6 +352,7 @@ impl Trimmer {
 
     pub fn handle_usage(&mut self, layout: Layout, lane: Lane, mut usage: Usage) {
         if self.lane == layout.epoch_lane() && lane <= self.lane {
+            usage.take_date_of_version_4();
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
@@ -401,6 +405,7 @@ impl Trimmer {
                     Horizon { stamp: age.stamp.min(limit[origin]), deps: age.deps.lowest(&shipped) };
                 horizons.size = size.lowest(&limit);
                 horizons.topics.iter_mut().for_each(|it| it.limit_to(&limit));
+                horizons.date_for_version_4(origin);
             }
             horizons
         };

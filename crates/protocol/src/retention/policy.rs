@@ -19,7 +19,7 @@ use crate::timeouts::HORIZONS_LEASE;
 
 /// Whether the epoch lane, whose committed state this is, may lack a part of the policy.
 pub(super) fn is_in_doubt(ctx: &NodeContext, state: &LaneState) -> bool {
-    state.retention.is_suspended
+    state.retention.is_suspended()
         || state.settings.revision != ctx.store.settings().revision
         // This node has an old cluster file. It would trim the topics that were logged again for a new region.
         || usize::from(state.catalogue.logged_for) > ctx.cluster.regions.len()
@@ -52,15 +52,16 @@ impl Policy {
     /// Returns whether the region's horizons have moved. `generation` is this head's.
     pub fn hear(&mut self, ctx: &NodeContext, generation: Generation, mut horizons: Horizons) -> bool {
         let before = self.heard.as_ref().map(|(before, _)| before);
+        horizons.take_date_of_version_4(ctx.origin, generation);
         if ctx.version() < 5 {
-            // That version says none of these, so the horizons count as made when they arrive.
+            // That version says neither of these. The horizons themselves stop at what was shipped.
             horizons.as_of.generation = epoch_lanes_generation(ctx);
-            (horizons.asked, horizons.shipped) = (ctx.head_time(generation), RemoteRegions::shipped(ctx));
+            horizons.shipped = RemoteRegions::shipped(ctx);
         } else if before.is_some_and(|before| horizons.as_of < before.as_of) {
             return false;
         }
         let has_moved = before.is_none_or(|it| (it.age, it.size) != (horizons.age, horizons.size));
-        let is_ours = horizons.asked.generation == generation;
+        let is_ours = horizons.asked.generation == generation && Time(horizons.asked.nanos) <= ctx.now;
         let until = if is_ours { Time(horizons.asked.nanos) + HORIZONS_LEASE } else { Time(0) };
         self.heard = Some((horizons, until));
         has_moved

@@ -112,7 +112,7 @@ impl Server {
             is_retention_suspended: self
                 .replicas
                 .last()
-                .is_some_and(|it| it.log().state.retention.is_suspended),
+                .is_some_and(|it| it.log().state.retention.is_suspended()),
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {

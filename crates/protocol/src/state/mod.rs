@@ -46,7 +46,8 @@ pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
-    AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint, age_ms,
+    AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState,
+    SUSPENSION_AGE_MS, TrimPoint, age_ms,
 };
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};

@@ -22,7 +22,7 @@ pub(crate) struct RetentionState {
     pub explicit_epoch: Epoch,
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     pub topic_ages: BTreeMap<u64, Ages>,
-    /// In the epoch lane: it may have lost a change of policy, so nothing expires until an operator confirms that (T9).
+    /// How version 5 records [a suspension](Self::is_suspended).
     #[wire(since = 5)]
     pub is_suspended: bool,
     /// In the epoch lane: the catalogue has every topic that any region had logged by the time that these epochs were shipped.
@@ -30,7 +30,15 @@ pub(crate) struct RetentionState {
     pub checked: EpochVector,
 }
 
+/// Version 4 records a suspension as samples under this key of [`RetentionState::topic_ages`]. No topic can have that age.
+pub(crate) const SUSPENSION_AGE_MS: u64 = 0;
+
 impl RetentionState {
+    /// In the epoch lane: it may have lost a change of policy, so nothing expires until an operator confirms that (T9).
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended || self.topic_ages.contains_key(&SUSPENSION_AGE_MS)
+    }
+
     pub fn apply(&mut self, change: RetentionChange) {
         match change {
             RetentionChange::Trim(origin, point) => drop(self.trims.insert(origin, point)),
@@ -54,7 +62,11 @@ impl RetentionState {
     pub fn for_manifest(&self) -> Self {
         Self {
             ages: Ages::default(),
-            topic_ages: BTreeMap::new(),
+            topic_ages: self
+                .topic_ages
+                .range(..=SUSPENSION_AGE_MS)
+                .map(|(ms, it)| (*ms, it.clone()))
+                .collect(),
             checked: EpochVector::default(),
             ..self.clone()
         }
@@ -108,6 +120,13 @@ pub(crate) enum RetentionChange {
 }
 
 impl RetentionChange {
+    /// [`Self::Suspend`], in a form that version 4 can store.
+    pub fn suspend_at_version_4(is_suspended: bool) -> Self {
+        let samples =
+            Vec::from_iter(is_suspended.then_some(AgeSample { horizon: Horizon::default(), age_ms: 0 }));
+        Self::TopicAge(SUSPENSION_AGE_MS, Ages { samples, ..Ages::default() })
+    }
+
     pub fn is_explicit_trim(&self) -> bool {
         matches!(self, Self::Cutoffs(_, change) if !change.shards.is_empty())
     }

@@ -1,0 +1,18 @@
+# BUG-1540: before an upgrade was finalized, retention went on after an overrule
+
+2027-01-03. Severity: medium (lost data). Status: fixed. It was what [BUG-314](bug-314-an-overrule-brought-back-an-old-retention.md) had left.
+
+**How it showed.** In a script at protocol version 4, a topic with an age was made `forever`. The epoch lane lost that change and was overruled, and the old age deleted the entries.
+In another, a node gave the lane its lost settings back, and their age deleted a topic whose `forever` was lost with them.
+
+**The cause.** Version 4 has no field for a suspension. So only the region's retention was removed, and a node's newer settings brought even that back.
+
+**The fix.** Version 4 records the suspension as samples of the age 0, which no topic can have, and which 0.3.0 stores like any other. It lasts through failovers and finalizing, and `sennit admin set` ends it.
+The region's retention is still removed too, for the sake of a head of 0.3.0.
+
+**The tests.** `before_an_upgrade_is_finalized_an_overrule_suspends_topics_ages_too` and `before_an_upgrade_is_finalized_recovered_settings_take_nothing_from_a_topic`, in `retention_changes.rs`. Both lose entries under mutant 1740.
+
+**The cost.** As at version 5: after such a loss, disks fill until an operator acts.
+
+**What is left.** While a node of 0.3.0 heads the epoch lane, it records no suspension, and drops one that it finds as an unused age. A later head cannot know of either.
+Only that release's code decides this, so it has no fix and no test. Upgrade every node of the region before an overrule, and roll none back until the settings are confirmed.
