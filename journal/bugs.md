@@ -876,7 +876,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-682, medium.** [A range stayed short of a copy, since its bundle ended too late](bug-682-a-bundle-that-ended-too-late-was-never-copied.md).
 - **BUG-1121, medium** (open). [A backlog of 30 million took 13 s to read](bug-1121-thirty-million-entries-took-13-s.md).
 - **BUG-1122, low** (open). [On a link of 4 Mbit/s, entries flowed 2 s after a heal](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md).
-- **BUG-683, low** (open). [`status` is healthy for a moment after the bucket is rolled back](bug-683-status-is-healthy-just-after-a-rollback.md).
+- **BUG-683, low**. [`status` was healthy for a moment after the bucket was rolled back](bug-683-status-is-healthy-just-after-a-rollback.md).
 - **BUG-684, high.** [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
 - **BUG-685, medium** (open). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).

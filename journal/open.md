@@ -37,7 +37,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
-- [BUG-683](bug-683-status-is-healthy-just-after-a-rollback.md): `status` is healthy for a moment after the bucket is rolled back (`open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back`).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
 - [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`).
 - [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a region with no spare node gets no remote entries while one disk is full (`open_bug_a_heal_is_on_time_though_a_disk_is_full_…`).

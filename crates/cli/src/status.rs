@@ -67,17 +67,19 @@ pub async fn wait_for_health(
         sleep(POLL_EVERY).await;
     }
     target.origin(&target.cluster()?)?;
-    let clients = target.start_all()?;
+    let (clients, mut first_answered) = (target.start_all()?, None);
     loop {
-        let mut status = sennit::Status::gather(&clients).await;
+        let mut status = sennit::Status::gather_checked(&clients).await;
+        // A slow bucket must not use up the time that a lane has to move.
+        let looked = first_answered.get_or_insert_with(Instant::now).elapsed();
         if excuses.excuse_differing_files {
             status.excuse_differing_files();
         }
         if excuses.excuse_full_disks {
             status.excuse_full_disks();
         }
-        let timeout = if status.may_be_moving_lanes() { wait.max(MOVE_TIMEOUT) } else { wait };
-        if status.healthy || start.elapsed() >= timeout {
+        let is_moving = status.may_be_moving_lanes() && looked < MOVE_TIMEOUT;
+        if status.healthy || (start.elapsed() >= wait && !is_moving) {
             status.gather_topics(&clients).await;
             status.gather_groups(&clients).await;
             return Ok(status);

@@ -144,6 +144,9 @@ pub struct BucketReport {
     /// Of those lanes: the untrimmed records whose loss an operator has accepted.
     #[wire(since = 5)]
     pub accepted: Vec<Damage>,
+    /// The request asked for a later check of the bucket than one of those lanes has had.
+    #[wire(since = 5)]
+    pub is_unchecked: bool,
 }
 
 /// How a bucket differs from what a lane's log accounts for.

@@ -42,6 +42,10 @@ pub enum Request {
     },
     Report {
         id: u64,
+        /// Each head is to compare its lane with the bucket, unless it has done so within this time. The answer does not
+        /// wait for that, but [says so](crate::BucketReport::is_unchecked).
+        #[wire(since = 5)]
+        checked_within_ms: Option<u64>,
     },
     /// To every node of a region, until reports show that it has taken effect.
     Admin {

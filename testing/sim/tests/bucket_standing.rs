@@ -39,7 +39,10 @@ fn append(world: &mut World, shard: u32, count: usize) -> Vec<AppendId> {
 }
 
 fn is_backed_up(world: &World) -> bool {
-    let status = world.status();
+    says_backed_up(&world.status())
+}
+
+fn says_backed_up(status: &sennit::Status) -> bool {
     status.healthy && status.regions[0].bucket.as_ref().is_some_and(|it| it.lag_ms == 0)
 }
 
@@ -273,7 +276,7 @@ fn just_rolled_back(is_rolled_back: bool) -> World {
     world
 }
 
-/// BUG-683, and its bound. Until a node next reads the manifests, `status` is word for word that of a sound bucket.
+/// BUG-683. Until a node next reads the manifests, reports that ask for no check are those of a sound bucket.
 #[test]
 fn a_rollback_of_the_bucket_is_mended_as_soon_as_a_head_looks() {
     let [mut harmed, mut sound] = [true, false].map(just_rolled_back);
@@ -289,15 +292,84 @@ fn a_rollback_of_the_bucket_is_mended_as_soon_as_a_head_looks() {
     assert_eq!(restored(&mut harmed, &backup).len(), 10);
 }
 
+/// BUG-683. Whenever in the heads' own round `status` is run, and whether or not it has just been.
 #[test]
-#[ignore = "open bug: BUG-683"]
-fn open_bug_status_is_not_healthy_just_after_a_bucket_is_rolled_back() {
+fn status_is_not_healthy_just_after_a_bucket_is_rolled_back() {
     let mut world = just_rolled_back(true);
-    for _ in 0..60 {
-        world.run_for(SECOND / 10);
+    let earlier = world.bucket().clone();
+    for round in 0..60 {
+        let status = world.checked_status();
         let has_manifest = world.paths_of(EAST).iter().any(|it| it.contains("/0/manifests/"));
-        assert!(has_manifest || !is_backed_up(&world), "a restore would fail:\n{}", world.status());
+        assert!(has_manifest || !says_backed_up(&status), "a restore would fail:\n{status}");
+        world.outwait(|world| (!says_backed_up(&world.checked_status())).then(|| world.status().to_string()));
+        world.run_for(round * SECOND / 10);
+        world.roll_back_bucket(EAST, &earlier);
     }
+}
+
+/// BUG-683. The rollback comes at each moment of an upload, and of the manifest's write that follows.
+#[test]
+fn status_sees_a_rollback_that_overtakes_a_manifest() {
+    for delay_ms in (0..800).step_by(20) {
+        let mut world = just_rolled_back(false);
+        world.set_bucket_fault(EAST, BucketFault { delay: SECOND / 25, ..BucketFault::default() });
+        append(&mut world, 0, 1);
+        world.run_for(Duration::from_millis(delay_ms));
+        world.bucket().objects().retain(|path, _| !path.contains("/0/manifests/"));
+        let status = world.checked_status();
+        let has_manifest = world.paths_of(EAST).iter().any(|it| it.contains("/0/manifests/"));
+        assert!(has_manifest || !says_backed_up(&status), "after {delay_ms} ms:\n{status}");
+    }
+}
+
+/// BUG-683.
+#[test]
+fn status_names_an_old_copy_at_once() {
+    let mut world = just_rolled_back(false);
+    let earlier = world.bucket().clone();
+    append(&mut world, 0, 10);
+    await_uploads(&mut world);
+    world.roll_back_bucket(EAST, &earlier);
+    let status = world.checked_status();
+    assert!(status.problems.iter().any(|it| it.contains(OLD_COPY)), "{status}");
+}
+
+#[test]
+fn status_waits_two_seconds_at_most_for_a_bucket() {
+    let slow = BucketFault { delay: 30 * SECOND, ..BucketFault::default() };
+    for (fault, is_sound) in [(BucketFault::default(), true), (slow, false), (BucketFault::DOWN, false)] {
+        let mut world = just_rolled_back(false);
+        world.set_bucket_fault(EAST, fault);
+        let (began, status) = (world.now(), world.checked_status());
+        assert!(world.now() - began <= if is_sound { SECOND / 2 } else { 2 * SECOND });
+        assert!(status.healthy && says_backed_up(&status) == is_sound, "{status}");
+        assert_eq!(status.warnings.iter().any(|it| it.ends_with("is unverified")), !is_sound, "{status}");
+    }
+}
+
+#[test]
+fn status_does_not_wait_without_a_bucket_or_before_version_5() {
+    for shape in [Shape::plain(1), with_bucket(Shape { is_unfinalized: true, ..Shape::plain(1) }, None)] {
+        let mut world = World::healthy(shape);
+        let (began, status) = (world.now(), world.checked_status());
+        assert_eq!((world.now(), status.to_string()), (began, world.status().to_string()));
+    }
+}
+
+/// A bucket that is down counts the requests, as errors.
+#[test]
+fn status_cannot_flood_a_bucket() {
+    let [asked, unasked] = [true, false].map(|is_asked| {
+        let mut world = just_rolled_back(false);
+        world.set_bucket_fault(EAST, BucketFault::DOWN);
+        match is_asked {
+            true => (0..5).for_each(|_| drop(world.checked_status())),
+            false => world.run_for(10 * SECOND),
+        }
+        let status = world.status();
+        (status.regions[0].bucket.as_ref().unwrap().errors, status.lanes.len() as u64 + 1)
+    });
+    assert!(asked.0 > unasked.0 && asked.0 <= unasked.0 + 10 * 4 * asked.1, "{asked:?}, {unasked:?}");
 }
 
 /// BUG-337. No listing shows damage.

@@ -127,7 +127,7 @@ fn requests(samples: &mut Samples) {
         Request::Cancel { cursor: 1, lane: LANE },
         Request::AdvanceClock { lane: LANE, stamp: stamp(1) },
         Request::End { id: 1, lane: LANE, selection: Selection::All },
-        Request::Report { id: 1 },
+        Request::Report { id: 1, checked_within_ms: None },
     ];
     samples.frames("request", others);
 

@@ -17,8 +17,16 @@ const REPEAT_COMMAND_EVERY: Duration = Duration::from_millis(200);
 /// Gives each node of the region with its report, or with none if it did not answer.
 #[derive(Default)]
 pub struct GatherReports {
+    checked_within_ms: Option<u64>,
     asked: BTreeMap<NodeId, CallId>,
     answers: BTreeMap<NodeId, Option<Report>>,
+}
+
+impl GatherReports {
+    /// Also has each head check the bucket, unless it has done so within this time.
+    pub fn checked_within(within: Duration) -> Self {
+        Self { checked_within_ms: Some(within.as_millis() as u64), ..Self::default() }
+    }
 }
 
 impl Operation for GatherReports {
@@ -27,7 +35,8 @@ impl Operation for GatherReports {
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         let nodes: Vec<NodeId> = ctx.view.nodes.keys().copied().collect();
         for &node in &nodes {
-            let ask = || ctx.ask(Target::Node(node), |id| Request::Report { id });
+            let checked_within_ms = self.checked_within_ms;
+            let ask = || ctx.ask(Target::Node(node), |id| Request::Report { id, checked_within_ms });
             let call = *self.asked.entry(node).or_insert_with(ask);
             match ctx.calls.take(call) {
                 Some(Response::Report { report, .. }) => self.answers.insert(node, Some(*report)),
@@ -117,7 +126,10 @@ impl RunAdminCommand {
                 Some(Response::Refused { refusal, .. }) => return Err(refusal),
                 Some(Response::Report { report, .. }) if self.is_shown_by(&report) => return Ok(true),
                 Some(Response::Report { .. }) => self.asked.remove(&node),
-                Some(_) => self.asked.insert(node, ctx.ask(Target::Node(node), |id| Request::Report { id })),
+                Some(_) => self.asked.insert(
+                    node,
+                    ctx.ask(Target::Node(node), |id| Request::Report { id, checked_within_ms: None }),
+                ),
                 None => None,
             };
         }

@@ -6,7 +6,7 @@ mod region;
 mod settings;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use sennit_wire::{Cluster, NodeInfo, Origin, Rejection, Report};
@@ -16,6 +16,7 @@ pub use self::lag::Lag;
 use self::region::RegionReports;
 pub use self::settings::SettingsStatus;
 use crate::json::TopicJson;
+use crate::machine::GatherReports;
 use crate::{Client, GroupError, GroupStatus};
 
 /// Status must not wait long for a catalogue whose lane is not serving.
@@ -23,6 +24,10 @@ const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// For all of a region's consumer groups, whose lag is found by reading it.
 const GROUPS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long status waits for the heads to check a bucket, and how often it asks them meanwhile.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
@@ -180,8 +185,36 @@ impl Status {
     pub async fn gather(clients: &[Client]) -> Self {
         let reports =
             join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
+        Self::from_clients(clients, &reports)
+    }
+
+    /// The same, once each head has compared its lane with the bucket, so that it shows any rollback from before the
+    /// call. A bucket that takes over two seconds gets a warning, and is not said to have everything.
+    pub async fn gather_checked(clients: &[Client]) -> Self {
+        let began = Instant::now();
+        loop {
+            let waited = began.elapsed();
+            let ask = async |it: &Client| {
+                (it.origin(), it.shared().run(GatherReports::checked_within(waited)).await)
+            };
+            let reports = join_all(clients.iter().map(ask)).await;
+            match Self::pause_for_check(&reports, waited) {
+                Some(pause) => tokio::time::sleep(pause).await,
+                None => return Self::from_clients(clients, &reports),
+            }
+        }
+    }
+
+    /// How long [`Self::gather_checked`] pauses before it asks again, or none if these reports are its last.
+    #[doc(hidden)]
+    pub fn pause_for_check(reports: &[(Origin, Reports)], waited: Duration) -> Option<Duration> {
+        let mut reports = reports.iter().flat_map(|(_, nodes)| nodes).flat_map(|(_, report)| report);
+        (waited < CHECK_TIMEOUT && reports.any(|it| it.bucket.is_unchecked)).then_some(CHECK_POLL_INTERVAL)
+    }
+
+    fn from_clients(clients: &[Client], reports: &[(Origin, Reports)]) -> Self {
         let Some(first) = clients.first() else { return Self::default() };
-        let mut status = Self::from_reports(first.cluster(), &reports);
+        let mut status = Self::from_reports(first.cluster(), reports);
         clients
             .iter()
             .flat_map(Client::rejections)

@@ -325,9 +325,17 @@ impl<'a> RegionReports<'a> {
                 ));
             }
         }
+        let is_unchecked = buckets().any(|it| it.is_unchecked);
+        if is_unchecked {
+            warnings.push(format!(
+                "{}'s bucket could not be checked in time, so its backup is unverified",
+                self.name
+            ));
+        }
         // Only a lane's head knows what it has yet to upload, and only once it has heard of the bucket.
         // Nor does a bucket that has lost something have everything.
-        let is_known = buckets().all(|it| it.is_set && it.lost_records == 0 && !it.lacks_identity)
+        let is_known = !is_unchecked
+            && buckets().all(|it| it.is_set && it.lost_records == 0 && !it.lacks_identity)
             && self.cluster.layout().all_lanes().all(|lane| self.waiting(lane).is_none());
         let lag_ms = if is_known { lag_ms } else { lag_ms.max(1) };
         let ages = buckets().map(|it| it.scrub_age_ms.filter(|_| is_known)).collect::<Option<Vec<_>>>();

@@ -78,7 +78,7 @@ async fn a_bad_frame_closes_only_its_own_connection() {
     peer.send(&Bytes::from_static(b"not a message")).await;
     peer.until_closed().await;
 
-    bystander.send(&Request::Report { id: 1 }).await;
+    bystander.send(&Request::Report { id: 1, checked_within_ms: None }).await;
     let Some(Response::Report { report, .. }) = bystander.answer().await else { panic!("no report") };
     assert_eq!(report.pid, std::process::id());
     assert_serving(&fixture).await;
@@ -176,7 +176,7 @@ async fn pages_ahead_of(request: Request) -> u64 {
 
 #[tokio::test]
 async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
-    let pages_ahead = pages_ahead_of(Request::Report { id: 1 }).await;
+    let pages_ahead = pages_ahead_of(Request::Report { id: 1, checked_within_ms: None }).await;
     assert!(pages_ahead < PAGES / 2, "{pages_ahead} pages came first");
 }
 

@@ -197,7 +197,11 @@ async fn a_flood_of_report_requests_takes_turns_with_other_tokens() {
     let session = fixture.client("east", &fixture.admin).await.session();
     session.append(0, "before").await.unwrap();
     let (mut client, mut requests) = (Raw::client(&fixture, Some(&hog)).await.unwrap(), Framer::default());
-    (0..FLOOD).for_each(|id| _ = requests.push(&Request::Report { id }));
+    for id in 0..FLOOD {
+        requests
+            .push_at(sennit_wire::PROTOCOL_VERSION, &Request::Report { id, checked_within_ms: None })
+            .unwrap();
+    }
     client.write(&requests.drain().collect::<Vec<_>>().concat()).await;
 
     // The reports themselves say whether the append had been made when they were.

@@ -122,7 +122,7 @@ async fn the_node_refuses_what_a_token_does_not_grant() {
     }
     let mut client = Raw::client(&fixture, Some(&monitor)).await.unwrap();
     assert!(is_forbidden(&mut client, &fence).await && is_forbidden(&mut client, &batch(&[0])).await);
-    assert!(!is_forbidden(&mut client, &Request::Report { id: 1 }).await);
+    assert!(!is_forbidden(&mut client, &Request::Report { id: 1, checked_within_ms: None }).await);
     assert!(!is_forbidden(&mut Raw::client(&fixture, Some(&fixture.admin)).await.unwrap(), &order).await);
 }
 
@@ -168,7 +168,7 @@ async fn tokens_can_be_added_and_revoked_while_the_node_runs() {
     fixture.revoke("visitor");
     visitor.until_closed().await;
     assert!(Raw::client(&fixture, Some(&token)).await.is_none());
-    assert!(!is_forbidden(&mut admin, &Request::Report { id: 1 }).await);
+    assert!(!is_forbidden(&mut admin, &Request::Report { id: 1, checked_within_ms: None }).await);
 }
 
 #[tokio::test]

@@ -42,6 +42,8 @@ pub(super) struct Archivist {
     knocker: Knocker,
     /// The losses that an operator has accepted since the last tick.
     pub orders: Vec<Damage>,
+    /// A report shows any rollback of the bucket from before this time.
+    pub checked_at: Option<Time>,
 }
 
 struct StreamUploads {
@@ -103,6 +105,7 @@ struct Published {
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
     ends_knock: bool,
+    began: Time,
 }
 
 impl Archivist {
@@ -130,6 +133,7 @@ impl Archivist {
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
             knocker: Knocker::default(),
             orders: Vec::new(),
+            checked_at: None,
         }
     }
 
@@ -172,6 +176,11 @@ impl Archivist {
         let revisions = |state: &LaneState| Vec::from_iter(state.archives.values().map(Archive::revision));
         let is_lost =
             self.publisher.written.is_some_and(|(as_of, at)| surveyor.misses_manifest(log.lane, as_of, at));
+        // A survey says nothing of a manifest whose write ended after it began.
+        self.checked_at = surveyor.accounted_at(log.lane).map(|began| match self.publisher.written {
+            Some((_, at)) if began <= at => began.min(self.publisher.published.began),
+            _ => began,
+        });
         if is_lost || !may_write(ctx, log.lane) {
             self.publisher.forget(ctx.now);
             return;
@@ -488,7 +497,7 @@ impl Publisher {
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
         assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
         let ticket = ctx.store.publish(publication);
-        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, ends_knock }));
+        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, ends_knock, began: ctx.now }));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 

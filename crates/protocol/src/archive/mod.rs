@@ -23,6 +23,7 @@ mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
@@ -132,6 +133,20 @@ impl Archiver {
     pub fn accept_loss(&mut self, loss: Damage) {
         let archivist = self.archivists.get_mut(&loss.stream.lane);
         archivist.into_iter().for_each(|archivist| archivist.orders.push(loss));
+    }
+
+    /// The lanes that this node leads, and has not compared with the bucket within this time.
+    pub fn unchecked(&self, ctx: &NodeContext, within_ms: Option<u64>) -> Vec<Lane> {
+        let Some(within) = within_ms.filter(|_| ctx.version() >= 5).map(Duration::from_millis) else {
+            return Vec::new();
+        };
+        let is_stale = |it: &Archivist| it.checked_at.is_none_or(|at| ctx.now - at >= within);
+        self.archivists.iter().filter(|(_, it)| is_stale(it)).map(|(lane, _)| *lane).collect()
+    }
+
+    /// A bucket tells nobody that it was rolled back, so `status` has the heads look.
+    pub fn check_bucket(&mut self, ctx: &NodeContext, within_ms: Option<u64>) {
+        self.unchecked(ctx, within_ms).into_iter().for_each(|lane| self.surveyor.hasten(lane));
     }
 
     pub fn handle_records(&mut self, ctx: &mut NodeContext, stream: Stream, ticket: Ticket, answer: Answer) {

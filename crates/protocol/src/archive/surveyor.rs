@@ -28,7 +28,9 @@ use crate::context::{NodeContext, RangeMap};
 use crate::log::Log;
 use crate::replica::Replica;
 use crate::state::{Comparison, Holding, LoggedAt, Verdicts};
-use crate::timeouts::{FOLLOWER_SURVEY_INTERVAL, SURVEY_INTERVAL, SURVEY_RETRY_INTERVAL};
+use crate::timeouts::{
+    FOLLOWER_SURVEY_INTERVAL, SURVEY_INTERVAL, SURVEY_RETRY_INTERVAL, WANTED_SURVEY_INTERVAL,
+};
 
 #[derive(Default)]
 pub(super) struct Surveyor {
@@ -51,6 +53,8 @@ struct LaneSurvey {
     objects: u64,
     finding: Finding,
     is_claimed: bool,
+    /// Whether `status` has asked for one since the last began.
+    is_wanted: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -151,6 +155,15 @@ impl Surveyor {
         }
     }
 
+    pub fn hasten(&mut self, lane: Lane) {
+        self.lanes.entry(lane).and_modify(|survey| survey.is_wanted = true);
+    }
+
+    /// When the last survey that had an answer began, if the log accounted for what it found.
+    pub fn accounted_at(&self, lane: Lane) -> Option<Time> {
+        if let Finding::Accounted(began, _) = self.lanes.get(&lane)?.finding { Some(began) } else { None }
+    }
+
     /// Whether a survey that began after `written_at` found no manifest as new as this.
     pub fn misses_manifest(&self, lane: Lane, as_of: Position, written_at: Time) -> bool {
         matches!(self.lanes.get(&lane).map(|it| it.finding), Some(Finding::Accounted(began, newest))
@@ -191,6 +204,7 @@ impl LaneSurvey {
         let is_accounted = matches!(self.finding, Finding::Accounted(..));
         let is_calm = is_accounted && ctx.ranges.verdicts.mismatch().is_none();
         let interval = match is_head {
+            true if self.is_wanted => WANTED_SURVEY_INTERVAL,
             true if is_calm => SURVEY_INTERVAL,
             false if is_calm && objects == self.objects => FOLLOWER_SURVEY_INTERVAL,
             _ => SURVEY_RETRY_INTERVAL,
@@ -203,6 +217,7 @@ impl LaneSurvey {
                 ..expectation(ctx, replica.log())
             };
             (self.running, self.objects) = (Some((ctx.store.survey(expected), ctx.now)), objects);
+            self.is_wanted = false;
         }
     }
 }

@@ -207,8 +207,9 @@ impl Server {
         }
         match request {
             Request::Ping => self.send_pong(from),
-            Request::Report { id } => {
-                let report = Box::new(self.report());
+            Request::Report { id, checked_within_ms } => {
+                self.archiver.check_bucket(ctx, checked_within_ms);
+                let report = Box::new(self.checked_report(checked_within_ms));
                 self.ctx.respond(from, Response::Report { id, report });
             }
             // Its routes say why, and the client asks another node.

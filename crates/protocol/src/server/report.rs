@@ -84,6 +84,15 @@ impl Server {
         queues
     }
 
+    /// The answer to a [request](sennit_wire::Request::Report) for a report.
+    pub fn checked_report(&self, checked_within_ms: Option<u64>) -> Report {
+        let mut report = self.report();
+        // A bucket that is known to be the wrong one needs no check.
+        report.bucket.is_unchecked = !report.bucket.lacks_identity
+            && !self.archiver.unchecked(&self.ctx, checked_within_ms).is_empty();
+        report
+    }
+
     pub fn report(&self) -> Report {
         let ctx = &self.ctx;
         let is_placed = |replica: &&Replica| {

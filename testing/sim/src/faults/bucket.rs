@@ -227,8 +227,11 @@ impl Losses {
                 is_ordered = true;
                 world.mark_bucket(region);
             }
-            let problem = || world.status().problems.first().map(|it| format!("status is not healthy: {it}"));
-            archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or_else(problem)
+            // Nobody knows of a rollback without looking, so the verdict is that of `sennit status`, which looks.
+            let status = world.checked_status();
+            let problem = status.problems.first().map(|it| format!("status is not healthy: {it}"));
+            let warning = status.warnings.iter().find(|it| it.ends_with("is unverified")).cloned();
+            archives::unrepaired(world, region).or_else(|| archives::obstacle(world)).or(problem).or(warning)
         });
     }
 

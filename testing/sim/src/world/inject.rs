@@ -269,7 +269,10 @@ impl World {
     }
 
     pub(super) fn give_order(&mut self, node: NodeId, command: AdminCommand) {
-        let request = Request::Admin { id: 0, command };
+        self.give_request(node, Request::Admin { id: 0, command });
+    }
+
+    pub(super) fn give_request(&mut self, node: NodeId, request: Request) {
         self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
     }
 
