@@ -8,7 +8,7 @@ use sennit::{Addressed, AppendError, Conditions, NewEntry, Pending, Refusal, Sta
 use sennit_checker as history;
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Fate, Party, Shape, World};
-use sennit_wire::{Lane, Origin, ReadAnswer, Request, Response};
+use sennit_wire::{Lane, Origin, ReadAnswer, Request, Response, Shard};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -169,6 +169,29 @@ fn a_head_refuses_a_topic_that_no_region_has_and_waits_for_one_that_is_on_its_wa
         world.mend_all();
         outcome_of(&mut world, &pending).expect(name);
     }
+}
+
+/// BUG-1550. Only one of the trim's lanes has the absent topic's shard.
+#[test]
+fn a_trim_that_names_an_absent_topic_is_not_refused_after_other_lanes_have_trimmed() {
+    let mut world = World::healthy(Shape::of(&[3], 4, 4));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let mut shards = Vec::from_iter((0..4).map(Shard));
+        for shard in &shards {
+            session.append(*shard, "entry").await.unwrap();
+        }
+        shards.push(TopicId::of("absent").unwrap().shard(0));
+        let mut reader = session.read(&shards, Start::Beginning, Until::End).await.unwrap();
+        while reader.next().await.transpose().unwrap().is_some() {}
+        let error = session.trim(&shards, &reader.bookmark()).await.unwrap_err();
+        for shard in &shards[..4] {
+            let mut reader = session.read([*shard], Start::Beginning, Until::End).await.unwrap();
+            let is_kept = reader.next().await.unwrap().is_ok();
+            assert!(is_kept || error.is_retryable(), "{shard:?} was trimmed, and the answer was: {error}");
+        }
+    });
 }
 
 #[test]

@@ -163,7 +163,7 @@ impl Head {
         match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
             (Err(refusal), _) => pending.refuse(ctx, &mut self.builder, refusal),
             (Ok(Validated { unknown_shard: Some(shard), .. }), _) => {
-                self.query_topic(ctx, shard, None);
+                self.query_shard(ctx, shard);
                 return Err((BlockedOn::Lane, pending));
             }
             (Ok(Validated { count, .. }), Body::Batch(batch)) => {

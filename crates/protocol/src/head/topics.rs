@@ -3,35 +3,34 @@
 //! ```text
 //! the epoch lane commits a topic ──ShardCounts──▶ every lane logs its count
 //! a request names a shard that the lane lacks ──TopicQuery──▶ the epoch lane
-//! the lane still lacks it ──ShardQuery──▶ every region's epoch lane ──ShardUnknown──▶ the lane
+//! an append still waits for it ──ShardQuery──▶ every region's epoch lane ──ShardUnknown──▶ the lane
 //! ```
 //!
 //! Only committed counts are sent, and counts only rise, so a late or repeated message does no harm. The lane's copy
-//! survives a failover, and serves while the epoch lane is down. It may be behind, and so may the region's catalogue. So a
-//! request that names an unknown shard is refused only if every region that is not retired has denied the shard since
-//! the request came. Otherwise it is told to retry. See journal/192 and journal/bug-1082.
+//! survives a failover, and serves while the epoch lane is down. It may be behind, and so may the region's catalogue. So an
+//! append that names an unknown shard is refused only if every region that is not retired has denied the shard since
+//! the append came. Otherwise it is told to retry. A trim always is, since its other lanes may have carried it out.
+//! See journal/192 and journal/bug-1082.
 
 use std::ops::RangeBounds;
 
-use sennit_wire::{Lane, Origin, Refusal, Shard, Tagging, Time, TopicId};
+use sennit_wire::{Lane, Origin, Shard, Tagging, Time, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
 use crate::log::{Log, OnCommit};
-use crate::messages::{ConnectionId, HeadMessage, HeadTime};
+use crate::messages::{HeadMessage, HeadTime};
 use crate::state::{Change, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
 
-/// Each costs every region a record. A request that finds no room for its own is only told to retry.
+/// Each costs every region a record. An append that finds no room for its own is only told to retry.
 const MAX_SHARD_QUERIES: usize = 16;
 
-/// The question whether any region has a shard that a request has named.
+/// The question whether any region has a shard that an append has named.
 #[derive(Debug)]
 pub(super) struct ShardQuery {
     shard: Shard,
-    /// The request, if it is a trim. An append waits in its queue.
-    trim: Option<(ConnectionId, u64)>,
     began_at: Time,
     asked_at: Option<Time>,
     /// A [`bit`] for each region that has denied the shard.
@@ -45,26 +44,19 @@ impl ShardQuery {
 }
 
 impl Head {
-    pub(super) fn query_topic(
-        &mut self,
-        ctx: &mut NodeContext,
-        shard: Shard,
-        trim: Option<(ConnectionId, u64)>,
-    ) {
-        let Some(topic) = shard.topic() else { return };
+    pub(super) fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
         ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
-        let serves = |it: &ShardQuery| (it.shard, it.trim) == (shard, trim) && it.asked_at.is_none();
+    }
+
+    pub(super) fn query_shard(&mut self, ctx: &mut NodeContext, shard: Shard) {
+        let Some(topic) = shard.topic() else { return };
+        self.query_topic(ctx, topic);
+        let serves = |it: &ShardQuery| it.shard == shard && it.asked_at.is_none();
         if ctx.version() >= 5
             && self.shard_queries.len() < MAX_SHARD_QUERIES
             && !self.shard_queries.iter().any(serves)
         {
-            self.shard_queries.push(ShardQuery {
-                shard,
-                trim,
-                began_at: ctx.now,
-                asked_at: None,
-                denials: 0,
-            });
+            self.shard_queries.push(ShardQuery { shard, began_at: ctx.now, asked_at: None, denials: 0 });
         }
     }
 
@@ -101,26 +93,14 @@ impl Head {
         }
     }
 
-    pub(super) fn handle_shard_unknown(
-        &mut self,
-        ctx: &NodeContext,
-        region: Origin,
-        shard: Shard,
-        asked: HeadTime,
-    ) {
+    pub(super) fn handle_shard_unknown(&mut self, region: Origin, shard: Shard, asked: HeadTime) {
         if asked.generation != self.builder.generation || !self.builder.state.shard_counts.lacks(shard) {
             return;
         }
-        let mut refused = Vec::new();
         for query in &mut self.shard_queries {
             if query.shard == shard && query.asked_at == Some(Time(asked.nanos)) {
                 query.denials |= bit(region);
-                refused.extend(query.trim.filter(|_| query.is_denied(ctx)));
             }
-        }
-        self.shard_queries.retain(|it| it.trim.is_none_or(|trim| !refused.contains(&trim)));
-        for (to, id) in refused {
-            self.answer_on_commit(to, id, Err(Refusal::UnknownShard(shard)));
         }
     }
 
