@@ -15,3 +15,6 @@ The pull already had that flag, for history, so no format changed. A source of 0
 **The cost.** If a holder dies or freezes in a heal, its backlog may be copied once more inside its own region, though another holder could have sent it.
 
 **What is left.** A member whose disk is full does not fetch. That has no test.
+
+**Review.** An independent review ran 120 throwaway seeds, with and without the fix, in which the holders came back late. It held when the member was full, nearly full, frozen, or cut from its peers.
+A frozen holder made it slower than before: [BUG-1552](bug-1552-a-backlog-waited-on-a-frozen-holder.md), now fixed.

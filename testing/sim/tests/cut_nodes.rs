@@ -263,6 +263,41 @@ fn a_backlog_flows_through_a_new_member_if_its_holders_are_out_of_reach() {
     }
 }
 
+/// BUG-1552. The member went on asking the frozen holder, and kept central from the one that would have answered.
+#[test]
+fn a_backlog_does_not_wait_long_for_a_new_member_whose_own_source_is_frozen() {
+    let times = (0..40).map(|seed| {
+        let mut world = World::new(Shape::of(&[4, 3], 1, 1), seed);
+        world.await_health();
+        world.allow_unfired_faults();
+        let (session, reader) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]).reader);
+        let members = world.replicas(EAST, Lane(0));
+        let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
+        world.isolate(CENTRAL);
+        world.append_in_turn(session, 0, 100);
+        world.kill(members[1], Death::Crash);
+        world.run_until("the spare node to join", |it| it.replicas(EAST, Lane(0)).contains(&spare));
+        world.append(session, &[0]);
+        world.run_for(ms(2000));
+        world.mend_all();
+        for node in &members {
+            cut_from_abroad(&mut world, *node);
+            for other in world.nodes_of(CENTRAL) {
+                world.cut(Party::Node(other), Party::Node(*node));
+            }
+        }
+        world.run_for(ms(600 + seed * 20));
+        world.mend_all();
+        world.pause(members[seed as usize % 2 * 2], ms(30_000));
+        let healed = world.now();
+        world.run_at_most(ms(20_000), |it| it.reading(reader).delivered.len() > 100);
+        world.now() - healed
+    });
+    let longest = times.max().unwrap();
+    println!("it took up to {longest:?}");
+    assert!(longest < ms(3000), "it took up to {longest:?}");
+}
+
 /// BUG-685. A read that began before the fetched records came still said that they were missing.
 #[test]
 fn a_new_member_sends_the_records_that_it_has_just_fetched() {

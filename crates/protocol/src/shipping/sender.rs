@@ -20,8 +20,8 @@ use crate::replica::Replica;
 use crate::scheduler::{Background, TokenBucket};
 use crate::state::TrimPoint;
 use crate::timeouts::{
-    BUNDLE_INTERVAL, FETCH_NEARBY_TIMEOUT, HEAD_START, MAX_LIVE_COPY_AGE, OPEN_EPOCH_SEND_DELAY,
-    SENDER_IDLE_TIMEOUT,
+    BUNDLE_INTERVAL, FETCH_FOR_RECEIVER_TIMEOUT, FETCH_NEARBY_TIMEOUT, HEAD_START, MAX_LIVE_COPY_AGE,
+    OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT,
 };
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
@@ -71,6 +71,8 @@ struct MirrorSender {
     is_cut_from_holders: bool,
     /// The first of the records that it has asked its peers for.
     requested: Option<Index>,
+    /// The record that it last lacked for a receiver that is cut from its holders, and since when.
+    stalled_at: Option<(Index, Time)>,
     /// The last pull, if it came straight from another region. So a pull is forwarded at most once.
     remote_pull: Option<Pull>,
     /// The records from `next` up to `seek`, which are read and not yet sent.
@@ -360,6 +362,7 @@ impl MirrorSender {
             is_member: false,
             is_cut_from_holders: pull.is_requested && !pull.feed.is_backfill,
             requested: None,
+            stalled_at: None,
             remote_pull: None,
             until: pull.until,
             sent: pull.received,
@@ -615,7 +618,11 @@ impl MirrorSender {
         };
         ctx.ranges.request(ctx.now, stream, first..=*gap.end());
         self.requested = Some(first);
-        true
+        // The holder that was silent to the receiver may be so to this node too, while another would answer.
+        self.stalled_at.take_if(|(lacked, _)| *lacked != first);
+        let (_, since) = *self.stalled_at.get_or_insert((first, ctx.now));
+        ctx.now - since < FETCH_FOR_RECEIVER_TIMEOUT
+            || holders.iter().all(|node| ctx.map.cut_off.contains(node))
     }
 
     fn would_leap_to(&self, store: &Store, (_, feed): SenderKey, record: &Record) -> bool {
