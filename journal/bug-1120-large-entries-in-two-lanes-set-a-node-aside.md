@@ -34,3 +34,6 @@ But lanes still changed heads 8 to 17 times a run (10 to 15 before), mostly for 
 **What is left.** The rows above that are not zero (`open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`). We saw acks take over two timeouts, and complaints just after the balancer had moved lanes.
 Three timeouts mended most of the second and third rows, but a failed follower would then hold up its lane for over a second. More patience at the controller changed little.
 The balancer also still takes one large entry for an uneven load, and moves lanes. That has no test. Use links of 5 MB/s or more for entries of that size.
+
+**Review.** An independent review failed a follower under a stream of large entries. A frozen or dead one is replaced as soon as before. One whose disk hangs takes 0.4 s more, which is now over a second on links of 10 MB/s too.
+A test bounds that, and the rest is [BUG-1551](bug-1551-large-entries-hide-a-failed-follower.md). The fix stays, since the old bug was worse.

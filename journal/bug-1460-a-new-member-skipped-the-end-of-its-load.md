@@ -14,3 +14,5 @@ uncommitted work was repeated. That part is in 0.3.0 too.
 **Tests.** `a_new_member_is_told_that_its_order_starts_anew_however_long_the_groups_log_is` failed before the fix, after 62 commits. Mutant 1660. The group seeds keep their new check.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix and both of its callers, and the five other loops in the SDK and storage that take a constant number of steps. None skips anything when it ends on its last step. It wrote no new test.

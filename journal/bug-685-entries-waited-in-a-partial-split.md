@@ -18,3 +18,5 @@ Far's lanes had just moved. East admitted nothing of far's for over the 2 s that
 
 **What is left.** The pings (`open_bug_a_node_goes_on_pinging_the_one_node_of_a_region_that_answers`). So waits can still add up to a little over 2 s.
 We made a node keep to the one that ended a silence, which mended that. But it changed the timing of every heal, and the test of [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md) then failed, so we undid it.
+
+**Review.** An independent review read the fix. A member reads again at most once for each request, so it cannot spin. It ran only the fix's own test and the seeds of BUG-1440's review against it.

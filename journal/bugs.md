@@ -848,7 +848,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-395, medium**. [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
 - **BUG-461, medium**. [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-592, medium**. [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
-- **BUG-1082, low.** [An append or a trim for a topic that does not exist was told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
+- **BUG-1082, low** (partly fixed). [An append or a trim for a topic that does not exist was told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
 - **BUG-1083, low** (partly fixed). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
 - **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
 - **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).
@@ -893,3 +893,6 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1400, low** (open). [A read that a node had turned away waited for up to a second](bug-1400-a-read-that-was-turned-away-waited.md).
 - **BUG-1540, medium**. [Before an upgrade was finalized, retention went on after an overrule](bug-1540-topics-ages-went-on-after-an-overrule.md).
 - **BUG-1541, medium**. [Before an upgrade was finalized, late horizons took entries that were to be kept](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).
+- **BUG-1550, high.** [A refused trim had trimmed its other lanes](bug-1550-a-refused-trim-had-trimmed-other-lanes.md).
+- **BUG-1551, medium** (open). [A stream of large entries hides a failed follower for over a second](bug-1551-large-entries-hide-a-failed-follower.md).
+- **BUG-1552, low.** [A backlog waited for a member that was fetching it from a frozen node](bug-1552-a-backlog-waited-on-a-frozen-holder.md).

@@ -33,6 +33,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
 - [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md), in part: on links of 1 MB/s, two large entries at once can still cost healthy nodes their lanes (`open_bug_pairs_of_large_entries_in_any_lanes_…`).
+- [BUG-1551](bug-1551-large-entries-hide-a-failed-follower.md): under a stream of entries of 1 MiB, a follower whose disk hangs or whose link slows keeps its lanes for over a second (`open_bug_a_hung_disk_is_replaced_…`, `open_bug_a_link_that_slows_is_replaced_…`).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
@@ -49,6 +50,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-384](bug-384-small-requests-take-unbounded-time.md), in part: where cores are short, any token's flood of small reads cuts others' appends to a quarter, and changes some replica sets (`testing/open_bugs/bug_384.py`).
 - [BUG-1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md), in part: a forged record can stop trims behind its own snapshot name for good, and some stop its saves or loads (`open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor`).
 - [BUG-1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md): any token's group keeps a token that may not read it from trimming behind snapshots (`open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot`).
+- [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md), in part: a trim that names a topic which does not exist is told to retry, and not why (`open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused`).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
 - Trimming a shard, or a topic's own retention, frees nothing in a bucket, since objects are never rewritten.
 - BUG-331, in part: an overrule can destroy the backup while some head still runs 0.3.0. Only that release's code is involved, so it has no fix and no test.
@@ -104,7 +106,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 - The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its wait for topics in `retention_in_a_split` has had no review. A review found its new measure of HTTP reads (BUG-306) looser in one case, and justified.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
-- The fixes of BUG-1082 and 1460 have had no review, nor has any run of an attack reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
+- The fixes of BUG-1550 and 1552 have had no review, and that of 1460 only a reading. No run of an attack has reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
 - Compacting by holes (BUG-366) has run on tmpfs and ext4, with kills, power cuts and rollbacks to 0.3.0, but only by hand. No test does that, and XFS and Btrfs have not been tried.
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
 - Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.

@@ -370,3 +370,55 @@ fn open_bug_a_head_whose_clients_fill_its_link_keeps_its_lanes() {
         world.finish();
     }
 }
+
+/// The longest that a failed follower keeps its place, in a lane that is sent one entry of 1 MiB after another.
+fn longest_to_replace_among_large_entries(mb: u64, fault: fn(&mut World, NodeId)) -> Duration {
+    let times = (1..=6).map(|seed| {
+        let mut world = World::new(shape(5, 5, mb * MB), seed);
+        world.await_health();
+        let (session, mut large) = (world.new_session(EAST), Vec::new());
+        let mut run = |world: &mut World| {
+            large.retain(|it| world.result(*it).is_none());
+            large.resize_with(1, || world.append_sized(session, &[1], MIB));
+            world.run_for(SECOND / 100);
+        };
+        (0..60 + seed * 7).for_each(|_| run(&mut world));
+        let (follower, began) = (world.replicas(EAST, Lane(1))[1 + seed as usize % 2], world.now());
+        fault(&mut world, follower);
+        while world.replicas(EAST, Lane(1)).contains(&follower) && world.now() - began < 20 * SECOND {
+            run(&mut world);
+        }
+        world.now() - began
+    });
+    times.max().unwrap()
+}
+
+fn hang_disk(world: &mut World, node: NodeId) {
+    world.delay_syncs(node, 20 * SECOND)
+}
+
+/// BUG-1120's fix may cost a hung disk one more failure timeout, and a frozen node nothing.
+#[test]
+fn large_entries_excuse_a_hung_follower_for_one_transfer_and_two_timeouts() {
+    for (mb, limit_ms) in [(2, 2200), (5, 1600), (10, 1300), (50, 1000)] {
+        let took = longest_to_replace_among_large_entries(mb, hang_disk);
+        assert!(took.as_millis() <= limit_ms, "a hung disk took {took:?} at {mb} MB/s");
+        let took = longest_to_replace_among_large_entries(mb, |world, node| world.pause(node, 20 * SECOND));
+        assert!(took <= SECOND, "a frozen node took {took:?} at {mb} MB/s");
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-1551"]
+fn open_bug_a_hung_disk_is_replaced_within_a_second_among_large_entries() {
+    let took = [2, 5, 10].map(|mb| longest_to_replace_among_large_entries(mb, hang_disk));
+    assert!(took.iter().all(|it| *it <= SECOND), "{took:?}");
+}
+
+#[test]
+#[ignore = "open bug: BUG-1551"]
+fn open_bug_a_link_that_slows_is_replaced_within_a_second_among_large_entries() {
+    let slow_link = |world: &mut World, node| world.limit_card(node, MB / 5);
+    let took = [2, 5, 10, 20, 50].map(|mb| longest_to_replace_among_large_entries(mb, slow_link));
+    assert!(took.iter().all(|it| *it <= SECOND), "{took:?}");
+}
