@@ -596,3 +596,40 @@ fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_li
     });
     assert!(with_s < 1.1 * without_s, "it took {with_s:.1} s, and {without_s:.1} s with no detour to try");
 }
+
+/// Nothing fails. Every link between regions has 2 Mbit/s, so the entry needs 4 s.
+#[test]
+#[ignore = "open bug: BUG-1501"]
+fn open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again() {
+    let mut world = World::healthy(Shape::of(&[4, 4, 4], 4, 4));
+    let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
+    let mut tail = Tail::new(&mut world, FAR, &[0]);
+    let regions = BTreeMap::from_iter(world.all_nodes().map(|node| (node, world.region_of(node))));
+    let now = Rc::new(Cell::new(world.now()));
+    let (clock, mut free_at) = (now.clone(), BTreeMap::new());
+    world.filter(move |envelope| match (&envelope.message, envelope.from, envelope.to) {
+        (Message::Peer(it), Party::Node(from), Party::Node(to))
+            if it.channel() == Channel::Bulk && regions[&from] != regions[&to] =>
+        {
+            let free_at = free_at.entry((regions[&from], regions[&to])).or_insert(clock.get());
+            *free_at =
+                clock.get().max(*free_at) + Duration::from_secs_f64(it.to_bytes().len() as f64 / 250e3);
+            Fate::Delay(*free_at - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    let mut longest = Duration::ZERO;
+    for turn in 0..300 {
+        if turn == 20 {
+            world.append_sized(sessions[0], &[1], 1_000_000);
+        }
+        tail.sent.insert(world.append(sessions[0], &[0]), world.now());
+        sessions.iter().for_each(|session| _ = world.append(*session, &[turn % 4]));
+        let end = world.now() + ms(100);
+        while world.step(end) {
+            now.set(world.now());
+        }
+        longest = longest.max(tail.lag(&world));
+    }
+    assert!(longest < Duration::from_secs(12), "far fell {longest:?} behind east");
+}
