@@ -16,7 +16,7 @@ Each new generation then had the same records to send again, over the same links
 **The fix.** A follower gets two failure timeouts if its last ack said that its link was busy with a large message, or if the head's has been. And it may take twice as long as the first follower did over a large record, before its timeout begins.
 No message changed.
 
-**The tests.** `large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes` and `nor_do_they_if_both_go_to_one_follower`. Mutants 1320. The table has ten seeds of 30 s for each case, with a pair of entries of 1 MiB every 10 s.
+**The tests.** `the_first_two_large_entries_at_once_cost_no_node_all_its_lanes` and `nor_do_they_if_both_go_to_one_follower`. Mutants 1320. The table has ten seeds of 30 s for each case, with a pair of entries of 1 MiB every 10 s.
 
 | Links | The pair's lanes | Seeds in which a node lost all its lanes, before and after | Longest append, before and after |
 |---|---|--:|--:|
@@ -32,6 +32,9 @@ But lanes still changed heads 8 to 17 times a run (10 to 15 before), mostly for 
 **The cost.** While a large message is slow to cross either node's link, a follower whose disk hangs, or that only its head cannot hear, is complained of after 0.8 s, not 0.4.
 
 **What is left.** The rows above that are not zero (`open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`). We saw acks take over two timeouts, and complaints just after the balancer had moved lanes.
+The first row is not zero either, in longer runs. Its test, of eight seeds and four pairs, was made an ordinary one too early. The signed positions of [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md) changed the timing, and its seed 7 failed.
+They are not the cause: of 80 seeds, 17 failed without them and 15 with them. Seed 13 without them fails in the same turn, for the same node, after the balancer has moved lanes. None failed in the first pair.
+So that test is an open bug's again, as it was written (`open_bug_large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes`). The test of the first pair guards what was fixed: 30 of its 32 seeds fail with one timeout.
 Three timeouts mended most of the second and third rows, but a failed follower would then hold up its lane for over a second. More patience at the controller changed little.
 The balancer also still takes one large entry for an uneven load, and moves lanes. That has no test. Use links of 5 MB/s or more for entries of that size.
 

@@ -40,11 +40,22 @@ its own length. A lane that is taking local entries begins with an eighth of the
 
 At first the pause and the small credit also held for a feed whose lane had only moved, which delayed remote entries by 0.9 s under load (`moving_lanes_delays_remote_entries_by_one_round_trip`). That was in no release.
 
-**Test.** `a_catch_up_on_full_links_does_not_stall_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. It allows 0.3 s, and takes about 0.25.
+**Test.** `a_catch_up_on_full_links_pauses_for_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. Of four seeds, one must take under 0.3 s, and all under 0.6 s.
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
-**What is left.** Local delivery is still ten times its usual 25 ms for about a second. The test runs one seed, and three of the next seven took 0.36 to 0.48 s
+**What is left.** Local delivery is still ten times its usual 25 ms for about a second. About one seed in three takes 0.3 to 0.48 s
 (`open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed`).
+
+The first test allowed 0.3 s in one seed, and passed by that seed's luck, with 0.29 s. The signed positions of [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md) changed the timing, and it took 0.3 s.
+Halving the first credit made it pass again, but only by changing the timing once more, so that was undone:
+
+| | Seeds of 32 that take 0.3 s or more | Longest |
+|---|--:|--:|
+| Without signed positions | 12 | 0.48 s |
+| **With them** | 10 | 0.45 s |
+| With them, and half the first credit | 13 | 0.46 s |
+
+The catch-up took about 3.1 s in all three. So that test is an open bug's again, as it was written (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`). The test above is weaker, and guards only what was fixed.
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).

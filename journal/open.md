@@ -6,7 +6,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Losses and wrong answers
 
 - [BUG-349](bug-349-a-member-gets-an-effect-before-its-cause.md): a member that gains a shard, or a reader of a joined bookmark, gets an effect before its cause. A fix is proved to let only one member work at a time. That was tried and dropped, as was ending the member, which breaks promise 14. The entry at which the order starts anew is marked (`open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause`).
-- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md), in part: disk snapshots that are under a second apart give a torn region that calls itself healthy, if an effect reached its lane before the news of its cause did (`open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost`).
+- [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md), in part: disk snapshots that are under a second apart give a torn region that calls itself healthy, if an effect reached its lane before the news of its cause did, and its client had not seen the cause itself (`open_bug_a_tear_is_noticed_though_only_a_context_has_passed_its_cause_on`) or is of 0.3.0 (`open_bug_a_tear_is_noticed_though_an_sdk_of_0_3_has_overtaken_the_news`).
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), after a restore by 0.3.0 (`open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and on a topic that its SDK looked up before the counts met, that SDK's groups go unchecked, as do its guards until their lane hears of the counts at version 5 (`open_bug_an_epoch_lane_of_0_3_moves_no_key`, `open_bug_the_guards_of_an_sdk_of_0_3_are_refused_…`). Its groups can leave the added shards unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). No test shows them splitting a key's shards.
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
@@ -33,14 +33,14 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
 - A busy node whose link was late before its load came keeps its lanes while it is far busier than the others. Until an upgrade from 0.3.0 is finalized, an entry of 1 MiB can cost a head its lanes on links of 1 MB/s ([BUG-370](bug-370-large-entries-and-full-disks-move-lanes.md#what-is-left)). So can clients that keep its link full. `large_entries.rs` has an `open_bug_` test of each.
-- [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md), in part: on links of 1 MB/s, two large entries at once can still cost healthy nodes their lanes (`open_bug_pairs_of_large_entries_in_any_lanes_…`).
+- [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md), in part: on links of 1 MB/s, two large entries at once can still cost healthy nodes their lanes (`open_bug_pairs_of_large_entries_in_any_lanes_…`, `open_bug_large_entries_in_two_lanes_at_once_…`).
 - [BUG-1551](bug-1551-large-entries-hide-a-failed-follower.md): under a stream of entries of 1 MiB, a follower whose disk hangs or whose link slows keeps its lanes for over a second (`open_bug_a_hung_disk_is_replaced_…`, `open_bug_a_link_that_slows_is_replaced_…`).
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
-- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`).
+- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`, `open_bug_a_catch_up_on_full_links_does_not_stall_…`).
 - [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a region with no spare node gets no remote entries while one disk is full (`open_bug_a_heal_is_on_time_though_a_disk_is_full_…`).
 - [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md): lost records are repaired from a region that has trimmed one of their shards only on an operator's word (`open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
@@ -63,7 +63,6 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - While an object's directory is lost, each read of its stand-in, or of the older objects that only it named, lists the stream's folder, and downloads a whole object.
 - `dev` is healthy a moment before its regions have the settings that its flags ask for.
 - [BUG-369](bug-369-queued-readers-starve.md), in part: many reads with an end can time out on disks of 0.5 MB/s (`open_bug_reads_end_well_from_very_slow_disks`).
-- [BUG-1400](bug-1400-a-read-that-was-turned-away-waited.md): a read that a node turns away can wait for up to a second (`open_bug_a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages`).
 
 ## Missed targets
 

@@ -80,6 +80,7 @@ fn answer(history: &History, request: Request) -> Option<Response> {
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             timing: None,
             parts: Vec::new(),
+            signature: None,
             lane,
             id,
             receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))),

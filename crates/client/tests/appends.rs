@@ -66,6 +66,7 @@ impl Script {
         self.hear(Response::Receipt {
             timing: None,
             parts: Vec::new(),
+            signature: None,
             lane: append.lane,
             id: append.id,
             receipt,

@@ -56,6 +56,7 @@ impl Peer {
         self.say(Response::Receipt {
             timing: None,
             parts: Vec::new(),
+            signature: None,
             lane: append.lane,
             id: append.id,
             receipt: Receipt::Stamped(stamp),

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use sennit_protocol::{Config, Input, Server};
+use sennit_protocol::{Config, Input, Server, SigningKey};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
 use sennit_wire::BootId;
 use socket2::{Domain, Socket, Type};
@@ -73,7 +73,9 @@ impl Node {
         let (disk, store, recovered) = open_store(&path, wrap_disk, identity, &config.storage.options())?;
         let rounds = Rounds::new(config.tuning.round);
         let file_settings = file_settings(&cluster, &config.tuning);
-        let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
+        let spare_signing_key = Some(SigningKey::new(u128::from_le_bytes(random())));
+        let protocol =
+            Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning, spare_signing_key };
         let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
         let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);

@@ -7,6 +7,8 @@ use std::time::Duration;
 use sennit_wire::{Cluster, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::signing_key::SigningKey;
+
 const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug)]
@@ -15,6 +17,8 @@ pub struct Config {
     /// This node, which must be in `cluster`.
     pub node: NodeId,
     pub tuning: Tuning,
+    /// It becomes the region's, if this node leads the controller while the region has none.
+    pub spare_signing_key: Option<SigningKey>,
 }
 
 /// Settings with good defaults. All nodes of a region must have the same, but for `round`, `relay_above_bytes_per_s` and

@@ -10,6 +10,7 @@
 //!
 //! | Module | Its question |
 //! |---|---|
+//! | `signing_key` | How can a client pass on a node's word, and not forge it? |
 //! | `config`, `timeouts` | What can be set, and how long does anything wait? |
 //! | `diagnostics` | What is an operator told of changes, stalls and queues? |
 //! | `shares` | How is a bounded resource divided among tokens? |
@@ -64,6 +65,7 @@ mod server;
 mod settings;
 mod shares;
 mod shipping;
+mod signing_key;
 mod state;
 #[doc(hidden)]
 pub mod stored;
@@ -81,3 +83,4 @@ pub use messages::{Channel, ConnectionId, Input, Now, Output, PART_BYTES, PeerMe
 pub use server::Server;
 pub use shares::Shares;
 pub use shipping::NODE_CREDIT_BYTES;
+pub use signing_key::SigningKey;

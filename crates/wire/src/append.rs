@@ -2,7 +2,9 @@
 
 use bytes::{BufMut, Bytes};
 
-use crate::{Lane, Malformed, Shard, Shards, Stamp, Tagging, Wire, put_varint, take_number, take_slice};
+use crate::{
+    Lane, Malformed, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint, take_number, take_slice,
+};
 
 /// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
 /// receipts for it.
@@ -60,6 +62,9 @@ pub struct Append {
     /// Whether the client knows that a key can have several shards (K2). One of version 4 does not.
     #[wire(since = 5)]
     pub checks_counts: bool,
+    /// The furthest record that the client has seen in each lane, unless it has sent that on this connection already.
+    #[wire(since = 5)]
+    pub seen: Vec<SignedCommit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

@@ -24,6 +24,13 @@ pub struct Anchor {
     pub position: Position,
 }
 
+/// A node's word that a local record is committed, which a client can pass on to another node and cannot forge (C10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct SignedCommit {
+    pub record: Anchor,
+    pub signature: u64,
+}
+
 /// What a session has seen: the newest stamp from each origin. Whoever takes it on, in any region,
 /// writes after all of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]

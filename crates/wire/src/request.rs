@@ -5,8 +5,8 @@ use bytes::Bytes;
 use crate::{
     Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
     ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
-    SettingsRefusal, SharedCutoff, Stamp, Stream, StreamState, TimePeak, TopicId, TopicListing, Wire,
-    WriterId, WriterState,
+    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TimePeak, TopicId, TopicListing,
+    Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -87,6 +87,9 @@ pub enum Request {
         id: u64,
         lane: Lane,
         cutoffs: Vec<SharedCutoff>,
+        /// The furthest record that the client has seen in each lane.
+        #[wire(since = 5)]
+        seen: Vec<SignedCommit>,
     },
     /// To any replica of the lane: asks how far the stream's selected shards are trimmed. One that cannot tell answers
     /// [`ReadAnswer::Elsewhere`].
@@ -141,6 +144,9 @@ pub enum Response {
         /// For an atomic append: a record with which each other lane had its part. An answer to a retry may lack them.
         #[wire(since = 5)]
         parts: Vec<Anchor>,
+        /// With the lane and the position, it makes a [`SignedCommit`].
+        #[wire(since = 5)]
+        signature: Option<u64>,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
     /// Send again what is outstanding on the lane, after new routes or a short wait.
@@ -160,6 +166,9 @@ pub enum Response {
         stream_state: Box<StreamState>,
         /// Where the head's copies of the lane end, which [anchors](Anchor) all that it has admitted.
         copies: Vec<(Origin, Position)>,
+        /// With the lane and the state's position, it makes a [`SignedCommit`].
+        #[wire(since = 5)]
+        signature: Option<u64>,
     },
     Report {
         id: u64,

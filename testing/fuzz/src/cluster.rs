@@ -9,7 +9,7 @@ use sennit::machine::{
     ClientCore, FindDeps, Follow, GatherReports, OpenReader, OpenWriter, Pending, PendingOp, ReaderCore,
     SessionState, Start, Until,
 };
-use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
+use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, SigningKey, Tuning};
 use sennit_storage::{Identity, MemoryDisk, Options, Scratch, Store};
 use sennit_wire::{
     AdminCommand, BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Principal, Region,
@@ -82,7 +82,8 @@ impl Rig {
             let (disk, tuning) =
                 (MemoryDisk::new(), Tuning { replicas: 2, remembered: 64, ..Tuning::default() });
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
-            let config = Config { cluster: file(), node: NodeId(node), tuning };
+            let spare_signing_key = Some(SigningKey::new(node.into()));
+            let config = Config { cluster: file(), node: NodeId(node), tuning, spare_signing_key };
             let server = Server::new(config, BootId(u64::from(node) + 1), store, recovered, now);
             let mut server = server.expect("an empty disk has no state");
             for command in [AdminCommand::Finalize(PROTOCOL_VERSION), AdminCommand::Found] {

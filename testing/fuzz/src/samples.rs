@@ -78,7 +78,7 @@ impl Samples {
         self.value("request", &Request::SetRetention { id: 1, topic, revision: 2, retain: Retain::Forever });
         let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
         let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
-        self.value("request", &Request::Trim { id: 1, lane, cutoffs });
+        self.value("request", &Request::Trim { id: 1, lane, cutoffs, seen: Vec::new() });
         self.value(
             "request",
             &Request::Cutoffs {

@@ -1,12 +1,13 @@
 //! A region whose disks are restored from snapshots that were taken a moment apart, as real ones are (C10).
 
+use std::cell::RefCell;
 use std::time::Duration;
 
-use sennit::ContextError;
+use sennit::{ContextError, Session, Start, Until};
 use sennit_protocol::messages::{ControlMessage, Message, ReplicationMessage};
-use sennit_sim::{AppendId, Death, Envelope, Fate, SessionId, Shape, World};
+use sennit_sim::{AppendId, Death, Envelope, Fate, Process, SessionId, Shape, World};
 use sennit_storage::MemoryDisk;
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Response};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, Request, Response, SignedCommit};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -303,8 +304,10 @@ fn a_lane_waits_if_it_lacks_an_entry_that_was_acknowledged_just_before_one_that_
 fn a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited() {
     let mut world = World::healthy(Shape::of(&[9], 3, 3));
     world.run_for(30 * SECOND);
-    let session = world.new_session(EAST);
+    // The deposit's own client would bring the news with its spend.
+    let [session, spender] = [(); 2].map(|()| world.new_session(EAST));
     world.append_in_turn(session, 2, 1);
+    world.append_in_turn(spender, 2, 1);
     let (earlier, mut members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
     world.drop_messages(|it| matches!(it.replication(), Some((Lane(0), ReplicationMessage::Ack { .. }))));
     let deposit = world.append(session, &[0]);
@@ -314,7 +317,7 @@ fn a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited() {
     world.clear_filter();
     world.await_append(deposit).unwrap();
     // A moment later, the map would show that the lane has a newer generation than its snapshots.
-    let spend = world.append(session, &[1]);
+    let spend = world.append(spender, &[1]);
     world.await_append(spend).unwrap();
     members.extend(world.replicas(EAST, Lane(0)));
     let snapshots = torn(&world, earlier, &members);
@@ -426,12 +429,182 @@ fn a_client_and_a_context_tell_apart_two_histories_whose_controllers_share_a_num
     assert!(world.await_append(next).is_err(), "the client went on, though its entry is gone");
 }
 
+/// BUG-350.
 #[test]
-#[ignore = "open bug: BUG-350"]
-fn open_bug_a_tear_is_noticed_though_the_news_of_its_cause_was_lost() {
+fn a_tear_is_noticed_though_the_news_of_its_cause_was_lost() {
     assert_waits(tear_around(Lane(0), |world| {
         world.drop_messages(is_news);
         let session = world.new_session(EAST);
         (0..2).for_each(|shard| drop(world.append_in_turn(session, shard, 1)));
     }));
+}
+
+/// With no news between nodes, two clients append to shards 0 and 2. Returns a third, and its session that has read both.
+fn read_two_deposits(world: &mut World) -> (Process, Session) {
+    world.drop_messages(is_news);
+    for shard in [0, 2] {
+        let writer = world.new_process(EAST);
+        let session = writer.client().session();
+        world.block_on(&writer, async move { session.append(shard, "deposit").await.unwrap() });
+    }
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let session = world.block_on(&process, async move {
+        let mut reader = session.read([0, 2], Start::Beginning, Until::End).await.unwrap();
+        for _ in 0..2 {
+            reader.next().await.unwrap().unwrap();
+        }
+        session
+    });
+    (process, session)
+}
+
+/// BUG-350. The lost entry is neither the reader's own, nor the newest that it has seen.
+#[test]
+fn a_tear_is_noticed_though_only_a_reader_has_heard_of_the_cause() {
+    assert_waits(tear_around(Lane(0), |world| {
+        let (process, session) = read_two_deposits(world);
+        world.block_on(&process, async move { session.append(1, "spend").await.unwrap() });
+    }));
+}
+
+/// A new client follows a context that has the two deposits, and appends. Returns the status after the tear.
+fn tear_around_a_context(lost: Lane) -> String {
+    tear_around(lost, |world| {
+        let spender = world.new_process(EAST);
+        let session = spender.client().session();
+        let context = read_two_deposits(world).1.context();
+        world.block_on(&spender, async move {
+            session.follow(&context).await.unwrap();
+            session.append(1, "spend").await.unwrap()
+        });
+    })
+}
+
+/// BUG-350. The client has yet to see a later stamp, so it asks that entry's lane.
+#[test]
+fn a_tear_is_noticed_if_it_takes_the_newest_entry_of_a_context() {
+    assert_waits(tear_around_a_context(Lane(2)));
+}
+
+/// BUG-350.
+#[test]
+fn a_retry_brings_the_news_that_was_lost_with_its_first_attempt() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    let session = world.new_session(EAST);
+    world.append_in_turn(session, 0, 1);
+    world.filter(
+        |it| if matches!(it.request(), Some(Request::Append(_))) { Fate::Hold } else { Fate::Deliver },
+    );
+    world.append(session, &[1]);
+    for _ in 0..2 {
+        world.run_until("an attempt", |world| !world.held().is_empty());
+        let held = world.take_held();
+        let Some(Request::Append(append)) = held[0].request() else { unreachable!() };
+        assert_eq!(Vec::from_iter(append.seen.iter().map(|it| it.record.lane)), [Lane(0)]);
+    }
+}
+
+/// BUG-350.
+#[test]
+fn a_trim_brings_the_news_of_what_it_follows() {
+    assert_waits(tear_around(Lane(0), |world| {
+        world.drop_messages(is_news);
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            session.append(1, "entry").await.unwrap();
+            let end = session.read([1], Start::End, Until::End).await.unwrap().bookmark();
+            session.append(0, "its summary").await.unwrap();
+            session.trim([1], &end).await.unwrap();
+        });
+    }));
+}
+
+/// Appends to shards 0 and 1, with no news between nodes. `change` alters what each append says that it has seen.
+fn append_with_altered_news(world: &mut World, change: impl Fn(&mut Vec<SignedCommit>)) {
+    world.filter(|it| match it.request() {
+        Some(Request::Append(_)) => Fate::Hold,
+        _ if is_news(it) => Fate::Lose,
+        _ => Fate::Deliver,
+    });
+    let session = world.new_session(EAST);
+    for shard in 0..2 {
+        let append = world.append(session, &[shard]);
+        world.run_until("an append", |world| !world.held().is_empty());
+        for mut envelope in world.take_held() {
+            if let sennit_sim::Message::Request(_, Request::Append(append)) = &mut envelope.message {
+                assert_eq!(append.seen.len(), shard as usize);
+                change(&mut append.seen);
+            }
+            world.deliver(envelope);
+        }
+        world.await_append(append).unwrap();
+    }
+    world.clear_filter();
+}
+
+/// BUG-350.
+#[test]
+fn a_forged_commit_makes_no_lane_wait_after_a_power_cut() {
+    let forgeries: [fn(&mut SignedCommit); 2] =
+        [|it| it.record.position.index += 1 << 20, |it| it.record.lane = Lane(2)];
+    for forge in forgeries {
+        let mut world = World::healthy(Shape::of(&[9], 3, 3));
+        append_with_altered_news(&mut world, |seen| seen.iter_mut().for_each(forge));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+        world.await_health();
+    }
+}
+
+/// BUG-350. The signature is true, but its record is lost, and an operator has accepted that.
+#[test]
+fn a_commit_that_is_replayed_after_an_overrule_makes_no_lane_wait() {
+    for is_cold_start in [false, true] {
+        let mut world = World::healthy(Shape::of(&[9], 3, 3));
+        world.run_for(30 * SECOND);
+        let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
+        let (session, lost) = (world.new_session(EAST), RefCell::new(Vec::new()));
+        world.append_in_turn(session, 0, 200);
+        append_with_altered_news(&mut world, |seen| lost.borrow_mut().clone_from(seen));
+        let mut snapshots = torn(&world, earlier, &members);
+        snapshots.retain(|(node, _)| is_cold_start || members.contains(node));
+        world.roll_back(&snapshots);
+        world.run_for(10 * SECOND);
+        assert_waits(world.status().to_string());
+        overrule(&mut world);
+        for _ in 0..2 {
+            append_with_altered_news(&mut world, |seen| seen.clone_from(&lost.borrow()));
+            world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+            world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+            world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+        }
+    }
+}
+
+/// BUG-350. No controller has been formed at version 5.
+#[test]
+fn commits_are_signed_once_an_upgrade_is_finalized() {
+    let mut world = World::healthy(Shape { is_unfinalized: true, ..Shape::of(&[9], 3, 3) });
+    world.order(EAST, AdminCommand::Finalize(PROTOCOL_VERSION));
+    world.run_for(30 * SECOND);
+    let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
+    append_with_altered_news(&mut world, |_| {});
+    let snapshots = torn(&world, earlier, &members);
+    world.roll_back(&snapshots);
+    world.run_for(10 * SECOND);
+    assert_waits(world.status().to_string());
+}
+
+#[test]
+#[ignore = "open bug: BUG-350"]
+fn open_bug_a_tear_is_noticed_though_only_a_context_has_passed_its_cause_on() {
+    assert_waits(tear_around_a_context(Lane(0)));
+}
+
+#[test]
+#[ignore = "open bug: BUG-350"]
+fn open_bug_a_tear_is_noticed_though_an_sdk_of_0_3_has_overtaken_the_news() {
+    assert_waits(tear_around(Lane(0), |world| append_with_altered_news(world, Vec::clear)));
 }

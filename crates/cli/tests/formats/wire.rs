@@ -103,6 +103,7 @@ fn requests(samples: &mut Samples) {
         number: 13,
         controller_epoch: 14,
         checks_counts: false,
+        seen: Vec::new(),
         body,
     };
     samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));
@@ -146,6 +147,7 @@ fn responses(samples: &mut Samples) {
         timing: matches!(receipt, Receipt::Stamped(_))
             .then_some(sennit_wire::BatchTiming { waited_us: 1200, length_us: 4000 }),
         parts: Vec::new(),
+        signature: None,
     };
     samples.frames("receipt", [Receipt::Stamped(stamp(1)), Receipt::TooOld].map(receipt));
     use Refusal::*;
@@ -166,6 +168,7 @@ fn responses(samples: &mut Samples) {
         at_end: true,
         is_crowded: false,
         lingered_us: 4000,
+        signature: None,
     };
     let trimmed = ReadAnswer::Trimmed(summary().into());
     let answers = [
@@ -215,6 +218,7 @@ fn responses(samples: &mut Samples) {
             id: 1,
             stream_state: summary().into(),
             copies: vec![(STREAM.origin, summary().position)],
+            signature: None,
         },
         Response::Report { id: 1, report: report.into() },
         Response::AdminAck { id: 1 },
@@ -238,7 +242,7 @@ fn responses(samples: &mut Samples) {
     cutoffs[0].place[STREAM.origin] = stamp(1);
     let requests = [
         Request::SetRetention { id: 1, topic: TopicId(5), revision: 2, retain: Retain::Forever },
-        Request::Trim { id: 1, lane: LANE, cutoffs: cutoffs.clone() },
+        Request::Trim { id: 1, lane: LANE, cutoffs: cutoffs.clone(), seen: Vec::new() },
         Request::Cutoffs { id: 1, stream: STREAM, selection: Selection::All },
     ];
     samples.frames("trim-request", requests);

@@ -62,6 +62,8 @@ struct Call {
     due: Time,
     /// For a read whose next page is [delayed](ReadAnswer::Delayed): it is not repeated before this, however often it is renewed.
     patient_until: Time,
+    /// The node that it was last sent to has turned it away, so no page for it is on its way.
+    is_turned_away: bool,
     /// For a read: which replica to try, counted from the one that it prefers.
     turn: usize,
     /// It prefers the gateway, which is the first to have what is new, until a replica says that it is crowded.
@@ -118,7 +120,7 @@ impl Call {
             return;
         };
         self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
-        (self.sent_at, self.sends) = (now, self.sends + 1);
+        (self.sent_at, self.sends, self.is_turned_away) = (now, self.sends + 1, false);
         if let Request::Read(read) = request {
             self.read_stream.serial += u64::from(holder != Some(node));
             read.id.serial = self.read_stream.serial;
@@ -189,6 +191,7 @@ impl Calls {
             sends: 0,
             due,
             patient_until: Time::default(),
+            is_turned_away: false,
             turn: 0,
             is_spread: false,
             holders: Vec::new(),
@@ -251,7 +254,8 @@ impl Calls {
     pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id)) else { return };
         match (&call.request, &response) {
-            (Some(Request::End { lane, .. }), Response::End { stream_state, copies, .. }) => {
+            (Some(Request::End { lane, .. }), Response::End { stream_state, copies, signature, .. }) => {
+                view.signed_commits.see(Anchor { lane: *lane, position: stream_state.position }, *signature);
                 view.see_stream_state(*lane, stream_state);
                 for &(origin, position) in copies {
                     view.history.see_remote(
@@ -304,6 +308,7 @@ impl Calls {
         if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.read_stream.answers.back() {
             match (call.target, call.read_stream.origin, &page.through) {
                 (Target::Replica(lane), origin, through) if origin == view.origin => {
+                    view.signed_commits.see(Anchor { lane, position: through.position }, page.signature);
                     view.see_stream_state(lane, through)
                 }
                 (Target::Replica(lane), origin, through) => view.history.see_remote(
@@ -388,6 +393,7 @@ impl Calls {
             let mailbox = call.mailbox;
             return self.wake(mailbox, view);
         }
+        call.is_turned_away = true;
         let rounds = call.sends / view.replicas(lane).len().max(1) as u32;
         call.due = if rounds == 0 { now } else { now + view.backoff(SHORT_WAIT, rounds.min(5)) };
         self.next_due = self.next_due.min(call.due);
@@ -435,6 +441,7 @@ impl Calls {
                 // As TCP restarts its timer: this read's page is queued behind those of earlier ones, which are still coming.
                 let delivery = call.sent_to.and_then(|node| self.deliveries.get(&node));
                 if let (Some(Request::Read(_)), Some(last)) = (&call.request, delivery)
+                    && !call.is_turned_away
                     && last.asked <= call.sent_at
                     && now < last.arrived + view.tuning.resend_after
                 {

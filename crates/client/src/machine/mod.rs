@@ -22,6 +22,7 @@ mod read;
 mod read_stream;
 mod regions;
 mod session;
+mod signed_commits;
 mod topics;
 mod trim;
 mod tuning;
@@ -32,8 +33,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Receipt, RegionUuid, Request, Response, Routes,
-    ShardRanges, Stamp, Time,
+    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Receipt, Refusal, RegionUuid, Request, Response,
+    Routes, ShardRanges, Stamp, Time,
 };
 
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
@@ -112,7 +113,12 @@ impl ClientCore {
             Response::Pong { clock, region_uuid } => self.handle_pong(now, from, clock, region_uuid),
             _ if view.reach(from) == Reach::Recreated => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
-            Response::Receipt { lane, id, receipt, position, timing, parts } => {
+            Response::Receipt { lane, id, receipt, position, timing, parts, signature } => {
+                view.signed_commits.see(Anchor { lane, position }, signature);
+                // Such an append got no further than the node's door.
+                if receipt == Receipt::Refused(Refusal::Forbidden) {
+                    view.signed_commits.resend(from);
+                }
                 if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero())
                     && let Some(sent) = self.appends.sent_at(lane, id)
                 {
@@ -128,6 +134,7 @@ impl ClientCore {
                 self.handle_verified(now);
             }
             Response::Retry { lane } if view.head(lane) == Some(from) => {
+                view.signed_commits.resend(from);
                 self.appends.back_off(now, lane, view);
                 self.calls.back_off(now, lane, view);
             }
@@ -231,6 +238,11 @@ impl ClientCore {
 
     pub fn poll_request(&mut self) -> Option<(NodeId, Request)> {
         self.view.outbox.pop_front()
+    }
+
+    /// The last request to `node` was dropped, though its connection lasts.
+    pub(crate) fn handle_dropped(&mut self, node: NodeId) {
+        self.view.signed_commits.resend(node);
     }
 
     pub fn has_requests(&self) -> bool {

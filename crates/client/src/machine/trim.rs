@@ -119,7 +119,8 @@ impl TrimShards {
                 // Even a trim of nothing is sent, so that the token's grant is checked.
                 let nothing = cutoffs.is_empty().then_some(&[][..]);
                 for some in cutoffs.chunks(SharedCutoff::MAX_IN_REQUEST).chain(nothing) {
-                    let request = |id| Request::Trim { id, lane, cutoffs: some.to_vec() };
+                    let seen = ctx.view.signed_commits.all();
+                    let request = |id| Request::Trim { id, lane, cutoffs: some.to_vec(), seen };
                     calls.push((lane, ctx.ask(Target::Head(lane), request)));
                 }
             }

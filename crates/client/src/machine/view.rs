@@ -12,6 +12,7 @@ use sennit_wire::{
 
 use super::append::Cadence;
 use super::history::HistoryCheck;
+use super::signed_commits::SignedCommits;
 use super::{Topic, Tuning};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
@@ -65,6 +66,7 @@ pub struct View {
     /// The region UUID of the region whose history the client has seen, or zero until it has seen some.
     region_uuid: RegionUuid,
     pub history: HistoryCheck,
+    pub signed_commits: SignedCommits,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
     pub has_panicked: bool,
@@ -105,6 +107,7 @@ impl View {
             deps: EpochVector::default(),
             region_uuid: RegionUuid(0),
             history: HistoryCheck::default(),
+            signed_commits: SignedCommits::default(),
             outage: None,
             has_panicked: false,
             passing_failures: 0,
@@ -132,6 +135,7 @@ impl View {
 
     pub fn connect(&mut self, now: Time, node: NodeId) {
         self.nodes.entry(node).and_modify(|(_, reach)| *reach = Reach::Connected);
+        self.signed_commits.resend(node);
         self.ping_at = self.ping_at.min(now + PING_EVERY);
     }
 

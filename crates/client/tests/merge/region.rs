@@ -166,6 +166,7 @@ impl Region {
                     id,
                     stream_state: Box::new(world.stream_state(local(lane))),
                     copies: Vec::new(),
+                    signature: None,
                 };
                 self.post(world, || Message::Response(node, response.clone()));
             }
@@ -193,8 +194,12 @@ impl Region {
             {
                 self.ends.push((id, stream, selection, clock));
             } else {
-                let response =
-                    Response::End { id, stream_state: Box::new(log.stream_state), copies: Vec::new() };
+                let response = Response::End {
+                    id,
+                    stream_state: Box::new(log.stream_state),
+                    copies: Vec::new(),
+                    signature: None,
+                };
                 self.post(world, || Message::Response(NODES[0], response.clone()));
             }
         }

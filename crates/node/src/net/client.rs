@@ -19,8 +19,8 @@ use sennit::transport::StripedStream;
 use sennit_protocol::{ConnectionId, Input, PART_BYTES, Shares};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
-    MAX_BATCH_BYTES, Malformed, Principal, Refusal, Request, Response, TOPICS_PER_PAGE, WRITER_WINDOW, Wire,
-    page_parts,
+    Layout, MAX_BATCH_BYTES, Malformed, Principal, Refusal, Request, Response, TOPICS_PER_PAGE,
+    WRITER_WINDOW, Wire, page_parts,
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::task::{spawn_local, yield_now};
@@ -41,6 +41,9 @@ use crate::transport::receiver::FrameReceiver;
 
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;
+
+/// Room for a [`sennit_wire::SignedCommit`]. A request can bring one for each lane.
+const SIGNED_COMMIT_BYTES: usize = 33;
 
 /// The most that one client may have waiting for the engine.
 const WAITING_BYTES: u32 = 1 << 20;
@@ -285,8 +288,7 @@ impl Clients {
 
     async fn receive(&self, client: &ClientConnection) -> Result<Infallible, ConnectionError> {
         let shared = &self.worker.shared;
-        let largest = MAX_BATCH_BYTES.max(shared.cluster.max_entry_bytes as usize);
-        let mut receiver = FrameReceiver::new(largest + FRAME_SLACK_BYTES);
+        let mut receiver = FrameReceiver::new(max_request_bytes(shared.cluster.layout()));
         let mut partial: Option<Permit> = None;
         let mut reported_parts = 0;
         loop {
@@ -399,14 +401,29 @@ impl ClientConnection {
     }
 }
 
+fn max_request_bytes(layout: Layout) -> usize {
+    let largest = MAX_BATCH_BYTES.max(layout.max_entry_bytes as usize);
+    largest + FRAME_SLACK_BYTES + layout.all_lanes().count() * SIGNED_COMMIT_BYTES
+}
+
 #[cfg(test)]
 mod tests {
     use sennit_wire::{
-        Lane, MAX_TOPIC_NAME_BYTES, Origin, Retain, Stamp, TopicDefinition, TopicId, TopicListing, WriterId,
-        WriterState,
+        Anchor, Generation, Lane, MAX_TOPIC_NAME_BYTES, Origin, Position, Retain, SignedCommit, Stamp,
+        TopicDefinition, TopicId, TopicListing, WriterId, WriterState,
     };
 
     use super::*;
+
+    /// BUG-350.
+    #[test]
+    fn a_request_has_room_for_a_full_batch_and_a_signed_commit_of_every_lane() {
+        let layout = Layout::new(4094, 4094, 1 << 20);
+        let position = Position { generation: Generation(u64::MAX), index: u64::MAX };
+        let signed = |lane| SignedCommit { record: Anchor { lane, position }, signature: u64::MAX };
+        let seen = Vec::from_iter(layout.all_lanes().map(signed));
+        assert!(MAX_BATCH_BYTES + FRAME_SLACK_BYTES + seen.to_bytes().len() <= max_request_bytes(layout));
+    }
 
     #[test]
     fn a_short_request_is_charged_for_its_longest_answer() {

@@ -46,6 +46,7 @@ impl Authorization {
                     position: Default::default(),
                     timing: None,
                     parts: Vec::new(),
+                    signature: None,
                 }),
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))

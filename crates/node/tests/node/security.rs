@@ -29,6 +29,7 @@ fn append(sequence: Sequence, body: Body) -> Request {
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body,
     })
 }
@@ -329,7 +330,12 @@ async fn a_request_that_would_decode_to_many_megabytes_is_not_decoded() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let monitor = fixture.add_token("monitor", "none", "none");
     let fixture = fixture.started();
-    let trim = |count| Request::Trim { id: 1, lane: Lane(0), cutoffs: vec![Default::default(); count] };
+    let trim = |count| Request::Trim {
+        id: 1,
+        lane: Lane(0),
+        cutoffs: vec![Default::default(); count],
+        seen: Vec::new(),
+    };
     let mut client = Raw::client(&fixture, Some(&monitor)).await.unwrap();
     assert!(is_forbidden(&mut client, &trim(1024)).await);
     for request in [trim(20_000), read(Selection::Only(vec![Shard(0); 1_000_000]))] {

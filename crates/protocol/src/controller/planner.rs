@@ -97,6 +97,7 @@ impl Planner {
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
         if ctx.version() >= 5 {
             map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
+            map.signing_key = map.signing_key.or(ctx.spare_signing_key);
         }
         map.set_retired_by_someone(
             ctx.origin,

@@ -4,7 +4,7 @@
 //! First a *barrier*, which is a round trip to every follower, shows that this head still leads. Then the request
 //! waits for the reservations that are open, because their entries may already have been delivered on other shards.
 
-use sennit_wire::{Principal, Response, Selection, Stamp, Time};
+use sennit_wire::{Anchor, Principal, Response, Selection, Stamp, Time};
 
 use crate::context::NodeContext;
 use crate::log::Log;
@@ -76,7 +76,9 @@ impl ReadIndex {
                 assert!(end.barrier <= passed_barrier, "Q1: lane {} gave its end before a barrier", log.lane);
                 self.shares.remove(end.principal, 1);
                 let copies = ctx.whole_copy_ends(log.lane).collect();
-                ctx.respond(end.from, Response::End { id: end.id, stream_state: Box::new(tip), copies });
+                let signature = ctx.sign_commit(Anchor { lane: log.lane, position: tip.position });
+                let stream_state = Box::new(tip);
+                ctx.respond(end.from, Response::End { id: end.id, stream_state, copies, signature });
             }
             held
         });

@@ -116,11 +116,11 @@ impl ReplyTo {
     }
 
     fn on_commit_with(self, receipt: Receipt, timing: Option<BatchTiming>, parts: Vec<Anchor>) -> OnCommit {
-        // The position is filled in when the record commits.
-        let position = Position::default();
+        // These are filled in when the record commits.
+        let (position, signature) = (Position::default(), None);
         OnCommit::Respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts },
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing, parts, signature },
         )
     }
 
@@ -130,9 +130,18 @@ impl ReplyTo {
 
     pub fn respond_with_parts(self, ctx: &mut NodeContext, receipt: Receipt, parts: Vec<Anchor>) {
         let position = ctx.tip(self.lane).position;
+        let signature = ctx.sign_commit(Anchor { lane: self.lane, position });
         ctx.respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing: None, parts },
+            Response::Receipt {
+                lane: self.lane,
+                id: self.id,
+                receipt,
+                position,
+                timing: None,
+                parts,
+                signature,
+            },
         );
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{
-    Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, StreamState,
-    Time, chunks, chunks_with_tombstones,
+    Anchor, Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream,
+    StreamState, Time, chunks, chunks_with_tombstones,
 };
 
 use super::answer;
@@ -472,6 +472,9 @@ impl Subscription {
         }
         (self.is_answered, page.is_crowded) = (true, self.is_crowded);
         page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
+        if stream.origin == ctx.origin && page.bytes() > 0 {
+            page.signature = ctx.sign_commit(Anchor { lane: stream.lane, position: page.through.position });
+        }
         ctx.read_slots.charge(self.principal, page.bytes() / BYTES_PER_COST);
         ctx.totals.read_bytes += page.bytes() as u64;
         ctx.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });

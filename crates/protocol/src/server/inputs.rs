@@ -200,8 +200,12 @@ impl Server {
         }
     }
 
-    fn handle_request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
+    fn handle_request(&mut self, from: ConnectionId, principal: Principal, mut request: Request) {
         let ctx = &mut self.ctx;
+        // It counts even if the request is turned away, since those that are right behind it do not repeat it.
+        if let Request::Append(Append { seen, .. }) | Request::Trim { seen, .. } = &mut request {
+            ctx.hear_from_client(std::mem::take(seen));
+        }
         if let Request::Append(append) = &request {
             ctx.batching.record_request(matches!(append.body, Body::Atomic { .. }));
         }

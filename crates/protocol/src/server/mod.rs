@@ -88,7 +88,7 @@ impl Server {
         mut recovered: Recovered,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let Config { cluster, node, tuning } = config;
+        let Config { cluster, node, tuning, spare_signing_key } = config;
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
@@ -115,6 +115,7 @@ impl Server {
             cluster,
             batching: Batching::new(now, tuning.round),
             tuning,
+            spare_signing_key,
             plays_old_catalogue: false,
             map: Arc::new(map),
             regions: RemoteRegions::default(),

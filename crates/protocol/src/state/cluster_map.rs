@@ -8,6 +8,7 @@ use sennit_wire::{
 };
 
 use super::ancestry::{Ancestry, Timeline};
+use crate::signing_key::SigningKey;
 
 /// One life of a region's controller. It is the high bits of every generation that it issues: a
 /// count, and then some random bits so that two lives seldom share a number. The higher need not
@@ -232,6 +233,9 @@ pub(crate) struct ClusterMap {
     /// The regions that have been heard to have retired this one, and are believed.
     #[wire(since = 5)]
     pub retired_by: BTreeSet<Origin>,
+    /// That of the first leader to plan at version 5.
+    #[wire(since = 5)]
+    pub signing_key: Option<SigningKey>,
 }
 
 /// Who decided to go on without a node.

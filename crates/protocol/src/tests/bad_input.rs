@@ -257,7 +257,7 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
     let (orders, other) = (create_orders(&mut region), TopicId::of("other").unwrap());
     let mut trim = |shard| {
         let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
-        region.ask(0, Request::Trim { id: 0, lane: Lane(0), cutoffs })
+        region.ask(0, Request::Trim { id: 0, lane: Lane(0), cutoffs, seen: Vec::new() })
     };
     assert_eq!(trim(other.shard(0)), Some(Response::Retry { lane: Lane(0) }));
     assert_eq!(trim(orders.shard(7)), Some(Response::Trimmed { id: 0 }));
@@ -270,7 +270,7 @@ fn open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused() {
     create_orders(&mut region);
     let shard = TopicId::of("other").unwrap().shard(0);
     let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
-    region.ask(0, Request::Trim { id: 7, lane: Lane(0), cutoffs });
+    region.ask(0, Request::Trim { id: 7, lane: Lane(0), cutoffs, seen: Vec::new() });
     region.wait(Duration::from_secs(1));
     assert_eq!(region.responses, [Response::Refused { id: 7, refusal: Refusal::UnknownShard(shard) }]);
 }

@@ -130,7 +130,12 @@ impl FullRegion {
         node.restarts += 1;
         let me = member(number as u16, node.restarts);
         let (store, recovered) = open(&self.cluster, me.node, &node.disk);
-        let config = Config { cluster: self.cluster.clone(), node: me.node, tuning: Tuning::default() };
+        let config = Config {
+            cluster: self.cluster.clone(),
+            node: me.node,
+            tuning: Tuning::default(),
+            spare_signing_key: None,
+        };
         node.server = Some(Server::new(config, me.boot_id, store, recovered, now).unwrap());
         (node.link_free_at, node.received_bytes) = (BTreeMap::new(), 0);
     }

@@ -110,8 +110,10 @@ impl Process {
         let (store, recovered) = open(cluster, me.node, &disk);
         // A third tag evicts the first.
         let tuning = Tuning { round: Duration::ZERO, remembered_tags: 2, ..tuning };
-        let (config, now) =
-            (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
+        let (config, now) = (
+            Config { cluster: cluster.clone(), node: me.node, tuning, spare_signing_key: None },
+            Now { time: Time(0), wall_ms: 0 },
+        );
         let server = Server::new(config, me.boot_id, store, recovered, now).expect("the state decodes");
         let mut process = Self { server, disk, now, jobs: Vec::new(), tips: vec![0; cluster.lanes.into()] };
         let effects = process.step(Event::Sync);
@@ -208,7 +210,7 @@ fn a_state_that_passes_its_checksum_and_does_not_decode_is_a_start_up_error() {
         store.handle_done(job.run(&disk, &mut Scratch::default())).unwrap();
     }
     let (store, recovered) = open(&cluster, me.node, &disk);
-    let config = Config { cluster, node: me.node, tuning: Tuning::default() };
+    let config = Config { cluster, node: me.node, tuning: Tuning::default(), spare_signing_key: None };
     let started = Server::new(config, me.boot_id, store, recovered, Now { time: Time(0), wall_ms: 0 });
     assert!(matches!(started, Err(sennit_storage::OpenError::State(Lane(0)))));
 }

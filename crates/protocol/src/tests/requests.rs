@@ -26,6 +26,7 @@ pub fn batch(lane: u16, serial: u64) -> Append {
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body: Body::Batch(batch.into()),
     }
 }
@@ -48,6 +49,7 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body,
     }
 }
@@ -70,6 +72,7 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body,
     }
 }
@@ -99,6 +102,7 @@ pub fn conditional(
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
+use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server, SigningKey};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{
     AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Response, Time,
@@ -142,7 +142,8 @@ impl World {
             store.raise_version(PROTOCOL_VERSION);
         }
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
-        let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
+        let spare_signing_key = Some(SigningKey::new(id.0.into()));
+        let config = Config { cluster, node: id, tuning: self.shape.tuning.clone(), spare_signing_key };
         node.process = Some(Process {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
                 .expect("whatever passes its checksum decodes")

@@ -131,6 +131,7 @@ impl InFlight {
             return;
         };
         if now >= self.resend_at {
+            view.signed_commits.resend(head);
             (0..self.sent.len()).for_each(|place| self.send(place, head, view));
             self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
             self.resends += 1;
@@ -178,6 +179,7 @@ impl InFlight {
             controller_epoch: view.routes.version.0,
             body: batch.body.clone(),
             checks_counts: true,
+            seen: view.signed_commits.take_unsent(head),
         };
         view.outbox.push_back((head, Request::Append(append)));
     }

@@ -27,6 +27,7 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         number: 0,
         controller_epoch: 0,
         checks_counts: true,
+        seen: Vec::new(),
         body,
     };
     KeyClaim::of(principal, &append).unwrap()
