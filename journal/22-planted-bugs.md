@@ -52,3 +52,19 @@ Two scripts, marked †, passed with the very bug that they were written for. In
 barrier did. The first was mended, and the second has been given a companion.
 
 The tests on real processes can be chosen too (`CHECKS=processes`), but have not been run against these bugs.
+
+## What survived before 0.4.0
+
+Most of the bugs were planted again on 2027-01-03. These got past what should have caught them. None had become harmless, so none was deleted.
+
+| Bugs | Why | What was done |
+|---|---|---|
+| 6, 15 | The seeds were stopped early, with no catch. | Each names a test that was there already. |
+| 33, 39 | The same. | New scripts. |
+| 421, 424, 802 | Each test judged a time or a placement, which the bug no longer spoils with those seeds. | New scripts that judge the rule itself. |
+| 538 | Later repairs make up for it, at the cost of an upload. | A new script counts the uploads. |
+| 82 | Its constant had gained a second use, which undid it. | The patch changes only the first. |
+| 830 | It named the wrong one of its two tests. | It names the other. |
+
+The `storage` check also ran the tests of open bugs, which always fail, so it would have caught any patch. It now skips them.
+Each of the twelve bugs that it had judged by then also failed an ordinary test.
