@@ -1,6 +1,6 @@
 # BUG-1501: on a thin link, detours send one large entry again and again
 
-2027-01-03. Severity: medium (outage). Status: open.
+2027-01-03. Severity: medium (outage). Status: partly fixed. It was in no release.
 
 **How it showed.** An audit gave three regions links of 2 Mbit/s and about 30 small appends a second. Nothing failed. One region then appended an entry of 1 MB, which needs 4 s.
 It reached another region after 40 to 50 s in three runs. In a fourth it had not after six minutes, and nor had any later entry of its region. That run added another such entry after 150 s.
@@ -11,8 +11,13 @@ and asks another replica, or has a peer stand in. Each sends the record again ov
 With detours turned off it fell 4.5 s behind.
 
 **An attempt that failed.** The gateway put off a detour while its source said that a few records of many bytes were on their way. That changed nothing, since the message that says so (`Sent`) queues behind the record.
-A fix needs the size on the control channel, or word from the connection that bytes are arriving.
 
-**The test.** `open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again` in `testing/sim/tests/slow_heals.rs`.
+**The fix.** A node already tells its server of each 32 KiB of an unfinished message on the data channel. It now does so on the bulk channel too. Such a part shows that the source is not silent, and that the link is not blocked.
+The audit's case then took 8.2, 9.2 and 9.3 s on real nodes, as it did in 0.3.0.
 
-**What is left.** All of it. By the cause, it needs an entry that takes a link a second or two. We measured only 2 Mbit/s. BUG-391's fix stays, since without it a link that loses large messages stops remote entries for good.
+**The tests.** `a_large_entry_that_is_still_arriving_is_not_pulled_again` in `testing/sim/tests/slow_heals.rs`, where the entry crossed four times without the fix, and planted bug 1701.
+
+**The cost.** One more input to the server for each read of a socket that ends inside a large record. A source that no longer hears a gateway's pulls is left only once its large messages have stopped arriving. No format changed.
+
+**What is left.** A gateway sees only what arrives at its own node. If a link serves all of two regions' connections from one queue, in order, the other lanes' gateways hear nothing behind the entry, and still try detours.
+`open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again` has such a link. It also shows no part of a message, so the fix does not help there.

@@ -56,6 +56,7 @@ Halving the first credit made it pass again, but only by changing the timing onc
 | **With them** | 10 | 0.45 s |
 | With them, and half the first credit | 13 | 0.46 s |
 
-The catch-up took about 3.1 s in all three. So that test is an open bug's again, as it was written (`open_bug_a_catch_up_on_full_links_does_not_stall_local_delivery`). The test above is weaker, and guards only what was fixed.
+The catch-up took about 3.1 s in all three. The fix of BUG-1501 then changed the timing again, and that seed takes 0.28 s. So `a_catch_up_on_full_links_does_not_stall_local_delivery` is still an ordinary test, as it was written,
+but its passing shows little. The test above is weaker, and guards only what was fixed.
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).

@@ -19,7 +19,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`). `status` does not show a region's gap records.
-- [BUG-1501](bug-1501-detours-resend-a-large-entry.md): on links of 2 Mbit/s, one entry of 1 MB holds up its region's entries for 40 s or for minutes, where 0.3.0 took 10 s (`open_bug_one_large_entry_crosses_thin_links_…`).
+- [BUG-1501](bug-1501-detours-resend-a-large-entry.md), in part: on a link of 2 Mbit/s with one queue for all connections, detours send an entry of 1 MB several times (`open_bug_one_large_entry_crosses_thin_links_…`).
 - [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
 - [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
@@ -40,7 +40,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
-- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`, `open_bug_a_catch_up_on_full_links_does_not_stall_…`).
+- [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`). The ordinary test of one seed passes by luck.
 - [BUG-686](bug-686-a-heal-was-late-as-a-disk-filled.md): a region with no spare node gets no remote entries while one disk is full (`open_bug_a_heal_is_on_time_though_a_disk_is_full_…`).
 - [BUG-1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md): lost records are repaired from a region that has trimmed one of their shards only on an operator's word (`open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator`).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
-use sennit_sim::{AppendId, Death, Fate, Message, Party, ReaderId, Shape, World};
+use sennit_sim::{AppendId, Death, Fate, Limits, Message, Party, ReaderId, Shape, Shipment, World};
 use sennit_wire::{Lane, Origin, Time, Wire};
 
 const EAST: Origin = Origin(0);
@@ -632,4 +632,31 @@ fn open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_agai
         longest = longest.max(tail.lag(&world));
     }
     assert!(longest < Duration::from_secs(12), "far fell {longest:?} behind east");
+}
+
+/// BUG-1501. The entry needs 4 s, which is twice as long as a link that loses large messages is given.
+#[test]
+fn a_large_entry_that_is_still_arriving_is_not_pulled_again() {
+    for seed in 1..=4 {
+        let limits = Limits { node_bytes_per_s: Some(100_000_000), ..Limits::default() };
+        let mut world = World::new(Shape { limits, ..Shape::of(&[3, 3], 1, 1) }, seed);
+        world.await_health();
+        let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
+        let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
+        let nodes = world.nodes_of(CENTRAL);
+        nodes.iter().for_each(|node| world.limit_card(*node, 250_000));
+        let central = Vec::from_iter(nodes.iter().copied().map(Party::Node));
+        let copies = world.count_messages(move |it| {
+            let is_large = |it: Shipment| it.records.iter().any(|record| record.bytes().len() > 1_000_000);
+            !central.contains(&it.from) && it.shipment().is_some_and(is_large)
+        });
+        world.append_sized(writer, &[0], 1_000_000);
+        world.run_until("the first copy", |_| copies.count() > 0);
+        // The cards stood for the link between the regions. Inside one, the entry is quick.
+        nodes.iter().for_each(|node| world.limit_card(*node, 100_000_000));
+        world.run_until("the entry", |it| !it.reading(reader).delivered.is_empty());
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(copies.count(), 1, "seed {seed}");
+        world.finish();
+    }
 }

@@ -129,8 +129,11 @@ async fn receive(
             ack.set(sleep(until_wall_multiple(LINK_ACK_INTERVAL)));
         }
         // A message that is slow to arrive must not pass for silence.
-        let parts = if channel == Channel::Data { receiver.arrived_bytes() / PART_BYTES } else { 0 };
-        if std::mem::replace(&mut reported_parts, parts) < parts {
+        let parts = if channel == Channel::Control { 0 } else { receiver.arrived_bytes() / PART_BYTES };
+        let has_new_part = std::mem::replace(&mut reported_parts, parts) < parts;
+        if has_new_part && channel == Channel::Bulk {
+            inputs.push(Input::BulkPart(from));
+        } else if has_new_part {
             inputs.push(Input::PeerPart(from));
         }
         if !inputs.is_empty() {

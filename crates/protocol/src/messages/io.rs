@@ -27,6 +27,8 @@ pub enum Input {
     /// At least [`PART_BYTES`] more of an unfinished message have arrived from the node, on its
     /// [data channel](super::Channel::Data).
     PeerPart(NodeId),
+    /// The same, on its [bulk channel](super::Channel::Bulk).
+    BulkPart(NodeId),
     /// A connection to the node has just been made.
     PeerUp(NodeId),
     /// The node closed or refused a connection, so its process is gone. Silence is not reported.

@@ -53,6 +53,7 @@ impl Server {
                     self.ctx.send(from, Message::Control(ControlMessage::Receiving));
                 }
             }
+            Input::BulkPart(from) => self.mirrors.handle_part(&self.ctx, from),
             Input::PeerUp(node) => {
                 self.ctx.scheduler.forget(node);
                 self.ctx.regions.handle_up(self.ctx.now, node);

@@ -167,6 +167,13 @@ impl Mirrors {
         mirrors.for_each(|mirror| mirror.detour.handle_traffic(now, from, bytes));
     }
 
+    /// A link on which a large record is still arriving is neither silent nor blocked. To pull it again would only queue another copy.
+    pub fn handle_part(&mut self, ctx: &NodeContext, from: NodeId) {
+        self.receivers_of(from).for_each(|receiver| receiver.handle_part(ctx));
+        let mirrors = self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut());
+        mirrors.for_each(|mirror| mirror.detour.handle_traffic(ctx.now, from, crate::PART_BYTES as u64));
+    }
+
     fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
         self.receivers().filter(move |receiver| receiver.source.1 == node)
     }

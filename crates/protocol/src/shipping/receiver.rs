@@ -293,6 +293,13 @@ impl MirrorReceiver {
         }
     }
 
+    /// Part of a large message has come from its source. Between regions, the answers to its pulls queue behind that.
+    pub fn handle_part(&mut self, ctx: &NodeContext) {
+        if self.source.0 != ctx.origin && self.is_answered() {
+            self.heard = Some(ctx.now);
+        }
+    }
+
     pub fn handle_status(&mut self, now: Time, feed_id: u64, status: FeedStatus) {
         if feed_id != self.feed_id {
             return;

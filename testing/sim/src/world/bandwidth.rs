@@ -209,6 +209,12 @@ impl World {
             (Party::Node(from), _) if flow.channel == Some(Channel::Data) => {
                 self.give(to, Input::PeerPart(from))
             }
+            // A server has no use for those from its own region.
+            (Party::Node(from), _)
+                if flow.channel == Some(Channel::Bulk) && self.region_of(from) != self.region_of(to) =>
+            {
+                self.give(to, Input::BulkPart(from))
+            }
             (_, &Message::Request(from, _)) if self.is_connected(to, from) => {
                 self.give(to, Input::RequestPart(from))
             }
