@@ -111,7 +111,7 @@ impl Dev {
         for client in if self.settings.is_empty() { Vec::new() } else { target.start_all()? } {
             settings::change(&client, |it| self.settings.apply(it), false).await?;
         }
-        let status = status::wait_for_health(&target, READY_TIMEOUT, Default::default()).await?;
+        let status = status::wait_for_health(&target, READY_TIMEOUT, None, Default::default()).await?;
         let headline = match status.healthy {
             true => format!("Ready in {:.1} s.", started.elapsed().as_secs_f64()),
             false => format!("{status}\nRunning, but not healthy yet."),

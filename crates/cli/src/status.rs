@@ -22,6 +22,9 @@ pub struct Status {
     /// Wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait: Option<Duration>,
+    /// Wait up to this long for the nodes to check a slow bucket [default: 2]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    bucket_wait: Option<Duration>,
     #[command(flatten)]
     excuses: Excuses,
     /// Print it all as one JSON object
@@ -42,7 +45,8 @@ pub struct Excuses {
 
 impl Status {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
-        let status = wait_for_health(target, self.wait.unwrap_or_default(), self.excuses).await?;
+        let status =
+            wait_for_health(target, self.wait.unwrap_or_default(), self.bucket_wait, self.excuses).await?;
         let text = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
         // The exit status is an answer too, even for a reader that has stopped listening.
         let _ = writeln!(io::stdout(), "{text}");
@@ -58,6 +62,7 @@ impl Status {
 pub async fn wait_for_health(
     target: &Target,
     wait: Duration,
+    bucket_wait: Option<Duration>,
     excuses: Excuses,
 ) -> anyhow::Result<sennit::Status> {
     let (start, mut progress) = (Instant::now(), Progress::start());
@@ -68,8 +73,9 @@ pub async fn wait_for_health(
     }
     target.origin(&target.cluster()?)?;
     let (clients, mut first_answered) = (target.start_all()?, None);
+    let bucket_wait = bucket_wait.unwrap_or(sennit::Status::CHECK_TIMEOUT);
     loop {
-        let mut status = sennit::Status::gather_checked(&clients).await;
+        let mut status = sennit::Status::gather_checked(&clients, bucket_wait).await;
         // A slow bucket must not use up the time that a lane has to move.
         let looked = first_answered.get_or_insert_with(Instant::now).elapsed();
         if excuses.excuse_differing_files {

@@ -347,6 +347,22 @@ fn status_waits_two_seconds_at_most_for_a_bucket() {
     }
 }
 
+/// BUG-1570. Some lane of so many always takes over 2 s.
+#[test]
+fn status_verifies_a_slow_bucket_if_it_is_given_the_time() {
+    let mut world = world_with(Shape::of(&[3], 16, 16), None);
+    append(&mut world, 0, 5);
+    await_uploads(&mut world);
+    world.set_bucket_fault(EAST, BucketFault { delay: 3 * SECOND, ..BucketFault::default() });
+    assert!((0..5).all(|_| !says_backed_up(&world.checked_status())));
+    let status = world.status_checked_for(60 * SECOND);
+    assert!(says_backed_up(&status), "{status}");
+    world.bucket().objects().retain(|path, _| !path.contains("/0/manifests/"));
+    let status = world.status_checked_for(60 * SECOND);
+    let has_manifest = world.paths_of(EAST).iter().any(|it| it.contains("/0/manifests/"));
+    assert!(has_manifest || !says_backed_up(&status), "a restore would fail:\n{status}");
+}
+
 #[test]
 fn status_does_not_wait_without_a_bucket_or_before_version_5() {
     for shape in [Shape::plain(1), with_bucket(Shape { is_unfinalized: true, ..Shape::plain(1) }, None)] {
@@ -821,4 +837,76 @@ fn retention_spares_the_backup_just_after_an_overrule_whose_head_has_no_bucket()
     world.hide_bucket_from(Vec::new());
     let backup = world.bucket().clone();
     assert_eq!(restored(&mut world, &backup), appends);
+}
+
+/// BUG-683. The bucket goes back to any earlier moment, and a node fails just before, so lanes may move during `status`.
+/// Whenever `status` says that the bucket has everything, a restore must give it. And it must say so in the end.
+#[test]
+fn status_is_right_about_a_rollback_whatever_fails_meanwhile() {
+    for seed in 0..108 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut up_to = |ms| Duration::from_millis(random.u64(..ms));
+        let mut world = world_with(Shape::of(&[4], [1, 3, 12][seed as usize % 3], 12), None);
+        let mut appends = append(&mut world, 0, 5);
+        await_uploads(&mut world);
+        world.set_bucket_fault(EAST, BucketFault { delay: up_to(500), ..BucketFault::default() });
+        appends.extend(append(&mut world, 0, 3));
+        world.run_for(up_to(1_000));
+        let earlier = world.bucket().clone();
+        world.run_for(up_to(2_000));
+        let node = world.replicas(EAST, STREAM.lane)[seed as usize / 12 % 3];
+        match seed / 3 % 4 {
+            0 => world.pause(node, up_to(1_500)),
+            1 => world.kill(node, Death::PowerLoss),
+            2 => {
+                world.kill(node, Death::PowerLoss);
+                world.start(node);
+            }
+            _ => drop(world.checked_status()),
+        }
+        world.run_for(up_to(1_500));
+        world.roll_back_bucket(EAST, &earlier);
+        let mut is_ordered = false;
+        world.outwait(|world| {
+            let status = world.checked_status();
+            if !is_ordered && status.problems.iter().any(|it| it.contains(OLD_COPY)) {
+                is_ordered = true;
+                world.mark_bucket(EAST);
+            }
+            if world.server(node).is_none() {
+                world.start(node);
+            }
+            (!says_backed_up(&status)).then(|| format!("seed {seed}: {status}"))
+        });
+        let backup = world.bucket().clone();
+        world.set_bucket_fault(EAST, BucketFault::default());
+        assert_eq!(restored(&mut world, &backup), appends, "seed {seed}");
+    }
+}
+
+/// BUG-331 and BUG-1421. A knock may be refused again and again, and its head may die before it is over.
+#[test]
+fn uploads_begin_after_a_power_cut_however_its_knocks_fare() {
+    for seed in 0..24 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut world = world_with(Shape { is_unfinalized: seed % 4 == 3, ..Shape::plain(1) }, None);
+        let mut appends = append(&mut world, 0, 5);
+        await_uploads(&mut world);
+        power_cut(&mut world);
+        world
+            .set_bucket_fault(EAST, BucketFault { error_percent: random.u8(..60), ..BucketFault::default() });
+        world.refuse_writes((seed % 3 == 0).then_some("/knock"));
+        for _ in 0..3 {
+            world.run_for(Duration::from_millis(random.u64(..9_000)));
+            appends.extend(append(&mut world, 0, 2));
+            let node = random.choice(world.nodes_of(EAST)).unwrap();
+            world.kill(node, Death::PowerLoss);
+            world.start(node);
+        }
+        world.refuse_writes(None);
+        world.set_bucket_fault(EAST, BucketFault::default());
+        world.outwait(|world| (!says_backed_up(&world.checked_status())).then(|| format!("seed {seed}")));
+        let backup = world.bucket().clone();
+        assert_eq!(restored(&mut world, &backup), appends, "seed {seed}");
+    }
 }

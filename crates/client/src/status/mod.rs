@@ -25,8 +25,7 @@ const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
 /// For all of a region's consumer groups, whose lag is found by reading it.
 const GROUPS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How long status waits for the heads to check a bucket, and how often it asks them meanwhile.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often status asks the heads whether they have checked the bucket.
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Follows a node's name, among the problems.
@@ -188,9 +187,12 @@ impl Status {
         Self::from_clients(clients, &reports)
     }
 
-    /// The same, once each head has compared its lane with the bucket, so that it shows any rollback from before the
-    /// call. A bucket that takes over two seconds gets a warning, and is not said to have everything.
-    pub async fn gather_checked(clients: &[Client]) -> Self {
+    /// How long `sennit status` waits for a check of the bucket, unless it is told otherwise.
+    pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+    /// Like [`Self::gather`], once each head has compared its lane with the bucket, so that it shows any rollback from
+    /// before the call. A bucket that takes longer than `timeout` gets a warning, and is not said to have everything.
+    pub async fn gather_checked(clients: &[Client], timeout: Duration) -> Self {
         let began = Instant::now();
         loop {
             let waited = began.elapsed();
@@ -198,7 +200,7 @@ impl Status {
                 (it.origin(), it.shared().run(GatherReports::checked_within(waited)).await)
             };
             let reports = join_all(clients.iter().map(ask)).await;
-            match Self::pause_for_check(&reports, waited) {
+            match Self::pause_for_check(&reports, waited, timeout) {
                 Some(pause) => tokio::time::sleep(pause).await,
                 None => return Self::from_clients(clients, &reports),
             }
@@ -207,9 +209,13 @@ impl Status {
 
     /// How long [`Self::gather_checked`] pauses before it asks again, or none if these reports are its last.
     #[doc(hidden)]
-    pub fn pause_for_check(reports: &[(Origin, Reports)], waited: Duration) -> Option<Duration> {
+    pub fn pause_for_check(
+        reports: &[(Origin, Reports)],
+        waited: Duration,
+        timeout: Duration,
+    ) -> Option<Duration> {
         let mut reports = reports.iter().flat_map(|(_, nodes)| nodes).flat_map(|(_, report)| report);
-        (waited < CHECK_TIMEOUT && reports.any(|it| it.bucket.is_unchecked)).then_some(CHECK_POLL_INTERVAL)
+        (waited < timeout && reports.any(|it| it.bucket.is_unchecked)).then_some(CHECK_POLL_INTERVAL)
     }
 
     fn from_clients(clients: &[Client], reports: &[(Origin, Reports)]) -> Self {

@@ -1,5 +1,7 @@
 //! What `sennit status` would print, for an operator who can reach every running node.
 
+use std::time::Duration;
+
 use sennit::Status;
 use sennit_wire::{NodeId, NodeInfo, Origin, Report, Request};
 
@@ -15,6 +17,11 @@ impl World {
 
     /// As `sennit status` does it: has the heads check the bucket, and asks again until they have. Time passes.
     pub fn checked_status(&mut self) -> Status {
+        self.status_checked_for(Status::CHECK_TIMEOUT)
+    }
+
+    /// The same, with `--bucket-wait`.
+    pub fn status_checked_for(&mut self, timeout: Duration) -> Status {
         let began = self.now;
         loop {
             let waited = self.now - began;
@@ -24,7 +31,7 @@ impl World {
             nodes.for_each(|(node, _)| {
                 self.give_request(node.id, Request::Report { id: 0, checked_within_ms })
             });
-            match Status::pause_for_check(&reports, waited) {
+            match Status::pause_for_check(&reports, waited, timeout) {
                 Some(pause) => self.run_for(pause),
                 None => return Status::from_reports(&self.listed_cluster(), &reports),
             }
