@@ -15,7 +15,7 @@ use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::history::Repair;
 use crate::log::Log;
-use crate::messages::{FeedKey, FeedStatus, Pacing, Pull};
+use crate::messages::{FeedKey, FeedStatus, PART_BYTES, Pacing, Pull};
 use crate::replica::Replica;
 use crate::state::RegionUuids;
 
@@ -171,7 +171,7 @@ impl Mirrors {
     pub fn handle_part(&mut self, ctx: &NodeContext, from: NodeId) {
         self.receivers_of(from).for_each(|receiver| receiver.handle_part(ctx));
         let mirrors = self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut());
-        mirrors.for_each(|mirror| mirror.detour.handle_traffic(ctx.now, from, crate::PART_BYTES as u64));
+        mirrors.for_each(|mirror| mirror.detour.handle_traffic(ctx.now, from, PART_BYTES as u64));
     }
 
     fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
