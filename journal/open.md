@@ -20,6 +20,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`). `status` does not show a region's gap records.
 - [BUG-1501](bug-1501-detours-resend-a-large-entry.md), in part: on a link of 2 Mbit/s with one queue for all connections, detours send an entry of 1 MB several times (`open_bug_one_large_entry_crosses_thin_links_…`).
+- [BUG-1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md): with two regions, large entries do not go round one node's slow or one-way link while their parts arrive (`open_bug_large_entries_go_round_one_nodes_bad_link_…`).
 - [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
 - [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).

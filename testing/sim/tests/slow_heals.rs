@@ -8,7 +8,7 @@ use std::time::Duration;
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_sim::{AppendId, Death, Fate, Limits, Message, Party, ReaderId, Shape, Shipment, World};
-use sennit_wire::{Lane, Origin, Time, Wire};
+use sennit_wire::{Lane, NodeId, Origin, Time, Wire};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -659,4 +659,87 @@ fn a_large_entry_that_is_still_arriving_is_not_pulled_again() {
         assert_eq!(copies.count(), 1, "seed {seed}");
         world.finish();
     }
+}
+
+/// The longest lag in central. East's source has 2 Mbit/s to its gateway, and `fault` meets those two in the first of four large entries.
+fn lag_among_large_entries(
+    sizes: &[u16],
+    lanes: u16,
+    fault: impl Fn(&mut World, NodeId, NodeId),
+) -> Duration {
+    let limits = Limits { node_bytes_per_s: Some(100_000_000), ..Limits::default() };
+    let mut world = World::new(Shape { limits, ..Shape::of(sizes, lanes, lanes.into()) }, 1);
+    world.await_health();
+    let last = u32::from(lanes) - 1;
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[last]));
+    let [east, central] = [EAST, CENTRAL].map(|region| world.nodes_of(region));
+    let ends = Rc::new(Cell::new(None));
+    let seen = ends.clone();
+    world.count_messages(move |it| {
+        let is_marked = |it: Shipment| it.records.iter().any(|record| record.bytes().len() > 5000);
+        if let (Party::Node(from), Party::Node(to)) = (it.from, it.to)
+            && east.contains(&from)
+            && central.contains(&to)
+            && it.shipment().is_some_and(is_marked)
+        {
+            seen.set(Some((from, to)));
+        }
+        true
+    });
+    world.append_sized(session, &[0], 10_000);
+    world.run_for(ms(2000));
+    let (source, gateway) = ends.get().unwrap();
+    world.limit_bulk(source, gateway, 250_000);
+    let mut longest = Duration::ZERO;
+    for turn in 0..150 {
+        if turn < 4 {
+            world.append_sized(session, &[0], 1_000_000);
+        }
+        if turn == 5 {
+            fault(&mut world, source, gateway);
+        }
+        tail.sent.insert(world.append(session, &[last]), world.now());
+        world.run_for(ms(100));
+        longest = longest.max(tail.lag(&world));
+    }
+    longest
+}
+
+/// BUG-1501. The parts that have come must not excuse a source that has since failed.
+#[test]
+fn a_source_that_fails_inside_a_large_record_is_left_at_once() {
+    let faults: [fn(&mut World, NodeId, NodeId); 3] = [
+        |world, source, _| world.kill(source, Death::PowerLoss),
+        |world, source, _| world.pause(source, ms(60_000)),
+        |world, source, gateway| world.cut(Party::Node(source), Party::Node(gateway)),
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let lag = lag_among_large_entries(&[3, 3], 2, fault);
+        assert!(lag < ms(2000), "fault {number}: {lag:?} behind");
+    }
+}
+
+fn trickle(world: &mut World, source: NodeId, gateway: NodeId) {
+    world.limit_bulk(source, gateway, 33_000);
+}
+
+fn lose_pulls(world: &mut World, source: NodeId, gateway: NodeId) {
+    world.cut(Party::Node(gateway), Party::Node(source));
+}
+
+/// BUG-391 and BUG-1501.
+#[test]
+fn large_entries_go_through_a_third_region_though_their_parts_still_arrive() {
+    for fault in [trickle, lose_pulls] {
+        let lag = lag_among_large_entries(&[3, 3, 3], 2, fault);
+        assert!(lag < ms(2000), "{lag:?} behind");
+    }
+}
+
+/// The other nodes' links have 100 MB/s.
+#[test]
+#[ignore = "open bug: BUG-1590"]
+fn open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions() {
+    let lags = [trickle, lose_pulls].map(|fault| lag_among_large_entries(&[3, 3], 2, fault));
+    assert!(lags.iter().all(|lag| *lag < ms(5000)), "{lags:?} behind");
 }

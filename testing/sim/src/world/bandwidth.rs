@@ -50,6 +50,8 @@ pub(super) struct Bandwidth {
     cards: BTreeMap<NodeId, Card>,
     /// The limit on each connection from a client, if it is not the shape's.
     uplink_bytes_per_s: Option<u64>,
+    /// Flows with a limit for all of their connections together.
+    thin_flows: BTreeMap<Flow, Card>,
 }
 
 #[derive(Default)]
@@ -228,6 +230,13 @@ impl World {
         self.bandwidth.cards.entry(node).or_default().bytes_per_s = Some(bytes_per_s);
     }
 
+    /// Slows one node's bulk channel to another. The shape must limit the network.
+    pub fn limit_bulk(&mut self, from: NodeId, to: NodeId, bytes_per_s: u64) {
+        assert!(self.shape.limits.limits_network(), "messages take no time in this world");
+        let flow = Flow { from: Party::Node(from), to: Party::Node(to), channel: Some(Channel::Bulk) };
+        self.bandwidth.thin_flows.entry(flow).or_default().bytes_per_s = Some(bytes_per_s);
+    }
+
     /// Slows what clients send on each connection. The shape must limit the network.
     pub fn limit_uplinks(&mut self, bytes_per_s: u64) {
         self.bandwidth.uplink_bytes_per_s = Some(bytes_per_s);
@@ -242,6 +251,9 @@ impl World {
             *free_at = now.max(*free_at) + transfer_time(bytes, bytes_per_s.or(limits.node_bytes_per_s));
             ends = ends.max(*free_at);
         };
+        if let Some(link) = self.bandwidth.thin_flows.get_mut(&flow) {
+            occupy(&mut link.egress_free_at, link.bytes_per_s);
+        }
         if let Party::Node(node) = flow.from {
             let card = self.bandwidth.cards.entry(node).or_default();
             card.sent_bytes += bytes;
