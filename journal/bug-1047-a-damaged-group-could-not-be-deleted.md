@@ -17,3 +17,6 @@ So such a deletion now loads the group again, and fails with `DamagedIn`, which 
 Its record stays in the log, and counts if the lost records come back. It still does not work there (`open_bug_a_damaged_group_can_be_deleted_in_any_region`), so a retired region's lost records leave no way. `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
 
 **Review.** An independent review lost a random range of a group's records in each of 20 seeds, in one region. The group could always be deleted, and a snapshot then saved. Mutant 1247 is caught.
+
+Another review damaged a group's last records on every disk of two real regions. A deletion in the wrong one named the right one: in the command line, over HTTP (502 `damaged`) and in Python (`GroupError`, not retryable).
+A deletion there then worked, and the group could be joined anew. `a_deletion_succeeds_only_if_the_group_is_then_of_use` adds that a repeated deletion fails again. Mutant 1742 is caught.

@@ -15,4 +15,8 @@ The region's retention is still removed too, for the sake of a head of 0.3.0.
 **The cost.** As at version 5: after such a loss, disks fill until an operator acts.
 
 **What is left.** While a node of 0.3.0 heads the epoch lane, it records no suspension, and drops one that it finds as an unused age. A later head cannot know of either.
-Only that release's code decides this, so it has no fix and no test. Upgrade every node of the region before an overrule, and roll none back until the settings are confirmed.
+Only that release's code decides this, so it has no fix. `open_bug_an_overrule_suspends_topics_ages_under_a_head_of_0_3` has the simulator imitate such a head. Upgrade every node of the region before an overrule, and roll none back until the settings are confirmed.
+
+**Review.** An independent review overruled the epoch lane of three real nodes that were upgraded but not finalized. It then rolled them back to the real 0.3.0, once in turn and once all together, and forward again.
+No node panicked or logged an error, and topics that were kept for ever, for an hour or by default lost nothing. The suspension ended under 0.3.0, as said above. Without a rollback it outlasted finalizing, and `admin set` ended it, in three runs of three.
+Since the region's own retention is removed, `status` gives the suspension as a warning, and is healthy.

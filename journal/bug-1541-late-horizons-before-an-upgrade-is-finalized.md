@@ -16,4 +16,7 @@ By hand, two regions of real 0.3.0 nodes were rolled forward, back and forward a
 
 **The cost.** While a node of 0.3.0 heads the epoch lane, nothing expires in the lanes that upgraded nodes head. That ends when the region's last node is upgraded, with no need to finalize.
 
-**What is left.** A lane whose head runs 0.3.0 acts on any horizons, however late. Only that release's code is involved, so it has no fix and no test.
+**What is left.** A lane whose head runs 0.3.0 acts on any horizons, however late. Only that release's code is involved, so it has no fix. `open_bug_late_horizons_take_nothing_under_a_head_of_0_3` has the simulator imitate such a head.
+
+**Review.** An independent review rolled two real regions with `--retain-bytes` from 0.3.0 forward and back, a node at a time. No node panicked or logged an error, no stage kept less than the limit, and a `forever` topic lost nothing.
+The regions grew beyond the limit only while partly upgraded, and were back at it once the last node was upgraded. Mutant 1741 is caught.

@@ -12,3 +12,5 @@ Promise 10 says that a trim which is refused as a mistake changes nothing.
 **Test.** `a_trim_that_names_an_absent_topic_is_not_refused_after_other_lanes_have_trimmed`. Mutant 1750.
 
 **Cost.** BUG-1082 is open again for trims.
+
+**Review.** An independent review added to a trim an absent topic, a shard beyond a topic's count, a numbered shard that does not exist, and a reserved one, at versions 4 and 5. Every trim that was refused had trimmed nothing. Mutant 1750 is caught.

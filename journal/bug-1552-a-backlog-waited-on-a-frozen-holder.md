@@ -12,3 +12,5 @@ In 5 of 20 seeds the backlog took 2.6 to 4.5 s. Without that fix it took at most
 **Test.** `a_backlog_does_not_wait_long_for_a_new_member_whose_own_source_is_frozen`. Mutant 1752.
 
 **Cost.** A receiver may try once more a holder that it cannot reach.
+
+**Review.** An independent review ran the test with 160 other seeds and a wider range of timings, and crashed the holder in a third of them. The backlog took at most 1.5 s. BUG-1440's test still passes, and mutant 1752 is caught.

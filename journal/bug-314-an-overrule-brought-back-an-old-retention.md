@@ -20,3 +20,6 @@ also commits a *suspension* of all retention (T9): when it is overruled, when a 
 since [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md). If every disk of a region goes back together, nothing shows that a change was lost.
 
 **Review.** An independent review read the fix, and saw its test fail under mutant 514. It found no fault, and wrote no new script.
+
+A later review found that `overruling_the_epoch_lane_suspends_…` shows the suspension, but loses no change: a former member of the lane still has it. `an_overrule_that_loses_every_copy_of_a_change_takes_nothing` checks that it is lost,
+at versions 4 and 5. It passes, and loses entries under mutant 514.

@@ -12,7 +12,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
-- [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md) and [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md), in part: an epoch lane's head that runs 0.3.0 neither records nor keeps a suspension of retention, and any head of 0.3.0 acts on late horizons. Only that release's code decides this, so it has no fix and no test.
+- [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md) and [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md), in part: an epoch lane's head that runs 0.3.0 neither records nor keeps a suspension of retention, and any head of 0.3.0 acts on late horizons. Only that release's code decides this, so it has no fix (`open_bug_an_overrule_suspends_topics_ages_under_a_head_of_0_3`, `open_bug_late_horizons_take_nothing_under_a_head_of_0_3`).
 
 ## Stalls and other bugs
 

@@ -42,6 +42,8 @@ pub struct Shape {
     pub moves_keys: bool,
     /// Whether a restore keeps no restore points, as in version 0.3.
     pub forgets_restore_points: bool,
+    /// Whether heads drop a suspension of retention and act on late horizons, as in version 0.3.
+    pub has_old_retention: bool,
 }
 
 impl Shape {
@@ -98,6 +100,7 @@ impl Shape {
             is_unfinalized: false,
             moves_keys: false,
             forgets_restore_points: false,
+            has_old_retention: false,
         }
     }
 
@@ -194,6 +197,7 @@ impl fmt::Display for Shape {
             is_unfinalized: _,
             moves_keys: _,
             forgets_restore_points: _,
+            has_old_retention: _,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;

@@ -90,7 +90,8 @@ pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
 
 /// Stops counting the ages that no topic has any more.
 pub(super) fn drop_unused_ages(ctx: &NodeContext, builder: &mut RecordBuilder, used: &BTreeSet<Duration>) {
-    let counted = builder.state.retention.topic_ages.keys().copied().filter(|ms| *ms != SUSPENSION_AGE_MS);
+    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS || ctx.plays_old_retention;
+    let counted = builder.state.retention.topic_ages.keys().copied().filter(is_age);
     for age_ms in counted.filter(|ms| !used.contains(&Duration::from_millis(*ms))).collect::<Vec<_>>() {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(age_ms, Ages::default()))));
     }

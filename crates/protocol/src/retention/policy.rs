@@ -60,6 +60,9 @@ impl Policy {
         } else if before.is_some_and(|before| horizons.as_of < before.as_of) {
             return false;
         }
+        if ctx.plays_old_retention {
+            horizons.asked = ctx.head_time(generation);
+        }
         let has_moved = before.is_none_or(|it| (it.age, it.size) != (horizons.age, horizons.size));
         let is_ours = horizons.asked.generation == generation && Time(horizons.asked.nanos) <= ctx.now;
         let until = if is_ours { Time(horizons.asked.nanos) + HORIZONS_LEASE } else { Time(0) };

@@ -117,6 +117,7 @@ impl Server {
             tuning,
             spare_signing_key,
             plays_old_catalogue: false,
+            plays_old_retention: false,
             map: Arc::new(map),
             regions: RemoteRegions::default(),
             addresses: AddressBook::default(),
@@ -299,6 +300,13 @@ impl Server {
     #[doc(hidden)]
     pub fn move_keys_as_0_3(mut self, moves_keys: bool) -> Self {
         self.ctx.plays_old_catalogue = moves_keys;
+        self
+    }
+
+    /// For a simulator likewise: a head drops a suspension of version 4, and acts on horizons however late they are.
+    #[doc(hidden)]
+    pub fn retain_as_0_3(mut self, is_old: bool) -> Self {
+        self.ctx.plays_old_retention = is_old;
         self
     }
 

@@ -147,7 +147,8 @@ impl World {
         node.process = Some(Process {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
                 .expect("whatever passes its checksum decodes")
-                .move_keys_as_0_3(self.shape.moves_keys),
+                .move_keys_as_0_3(self.shape.moves_keys)
+                .retain_as_0_3(self.shape.has_old_retention),
             inbox: Vec::new(),
             jobs: Vec::new(),
             transfers: Vec::new(),
