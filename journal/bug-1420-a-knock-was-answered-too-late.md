@@ -11,3 +11,5 @@
 **The test.** `a_knock_is_answered_in_time_however_long_upload_after_is`, and mutant 1620.
 
 **The cost.** None.
+
+**Review.** An independent review saw mutant 1620 fail that test, and found nothing wrong in the change.

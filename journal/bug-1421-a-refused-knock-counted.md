@@ -13,3 +13,5 @@
 **The cost.** If the bucket is down after a power cut, the 8 s begin only when it is back.
 
 **What is left.** A folder that is too full for a knock gives a running region no warning, so it counts as one that cannot answer.
+
+**Review.** An independent review saw mutant 1621 fail that test. It then refused knocks while nodes died, and uploads always began once the bucket worked (`uploads_begin_after_a_power_cut_however_its_knocks_fare`).

@@ -11,3 +11,6 @@
 **The test.** That one, unchanged.
 
 **The cost.** None.
+
+**Review.** An independent review looked for a spin, by logging each skipped pause. In 61 seeds with 486 accepted losses, no lane skipped more than four for one gap and source, and every repair ended.
+By reading, answers are forgotten for a gap that is not sought for the bucket while another of its stream is. A pull for that one may then skip the pause each time, though it still waits for a round trip between regions. No run showed that.

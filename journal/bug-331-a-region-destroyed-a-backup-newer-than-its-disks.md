@@ -55,3 +55,5 @@ abandoned cutoffs. The test now checks both (mutant 694). What is left is shown 
 A second review ran the three reproductions again after the latest change, and they passed.
 
 A third review saw mutant 1259 fail. Uploads began after a power cut though a node died, paused or was wiped a second after the region was healthy again.
+
+A fourth review saw mutant 1253 fail, and the three reproductions pass. In 24 worlds, six of them at version 4, knocks failed or were refused while nodes died. Uploads always began once the bucket worked (`uploads_begin_after_a_power_cut_however_its_knocks_fare`).

@@ -18,3 +18,7 @@ Both seeds fail on 85c88676, and pass with only this change on top. On real node
 
 **What is left.** The metrics, `/healthz`, the console and `Status::gather` ask for no check, so they learn of a rollback within about 5 s. So does `status` until an upgrade is finalized. `Status::gather_checked` is the SDK's way to ask.
 The check reads the manifests' names and each stream's latest object. The loss of an older object is still for the scrub to find, and `status` says how old that is.
+
+**Review.** An independent review got no wrong answer. It rolled a slow bucket back in 108 worlds of 1 to 12 lanes, while a node was paused, dead or restarting, and each restore was whole once `status` said so (`status_is_right_about_a_rollback_whatever_fails_meanwhile`).
+200 new seeds of lost objects passed, with 32 rollbacks, and planted bug 883 fails its test. On real nodes, six commands at once did not hinder each other. But at 200 ms for each request to S3, `status` did not say that the bucket had everything: [BUG-1570](bug-1570-a-slow-bucket-was-never-verified.md).
+The three changed tests are as strict about what `status` says. But the seeds now make the heads look after a rollback, so it is `a_rollback_of_the_bucket_is_mended_as_soon_as_a_head_looks` that shows that they do so unasked. No test shows that the real command asks for the check.

@@ -15,3 +15,6 @@ Any other listed object is followed by one of those, or by a loss. What a node m
 and replacements that are committed or abandoned. Both failed without the fix. Mutant 884. That seed passes with this change alone, and so does 74003883, which failed in the same way.
 
 **The cost.** One more object may be uploaded again in a repair.
+
+**Review.** An independent review saw planted bugs 884 and 1245 fail their tests. It ran 200 new seeds of lost objects, and 61 in which 486 losses were accepted, and none failed.
+The scripts demand more of the reader than the seed did, but no node evicts in them. That eviction goes on is left to the seeds.
