@@ -4,7 +4,7 @@ Each entry records one design decision: the problem and how we knew, what we tri
 its status or successor, the code that it concerns, and how to repeat its measurement. The code links back with `See journal/N`.
 
 An entry describes the code of its day, and its figures are not updated. [PROTOCOL.md](../docs/PROTOCOL.md) and [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describe the present.
-The numbers have gaps, and entries from 70 on belong to version 0.3. [bugs.md](bugs.md) lists every bug that was found, and [test-runs.md](test-runs.md) the long runs of 0.2.
+The numbers have gaps, and entries from 70 on belong to version 0.3, and those from 201 on to 0.4. [bugs.md](bugs.md) lists every bug that was found, and [test-runs.md](test-runs.md) the long runs of 0.2.
 
 Older entries use earlier words:
 
