@@ -1,6 +1,6 @@
 # What the fixes since 0.3.0 cost the main job
 
-2027-01-02. Status: a measurement, to be repeated on the release's code. Before is be846a7, and after is 9455c15, which lacks the last few fixes of that day.
+2027-01-02. Status: a measurement. [The last section](#the-release-at-c4280b30) is of the release. In the first, before is be846a7, and after is 9455c15, which lacks the last few fixes of that day.
 Repeat with `sennit bench testing/workloads/kestrel.toml --duration 20 --rate 500000 --dir /dev/shm/kestrel`.
 
 Release builds ran in turn, three times each, on 32 cores that ran nothing else. Each cell is the median, with the range.
@@ -34,3 +34,16 @@ Heads now tell every node of each commit ([BUG-350](bug-350-torn-disk-snapshots-
 
 So the servers use about 6% more CPU, or 9% against the two undisturbed runs of 0.3.0. Its first run was slow, which makes the ranges overlap. Latency has not changed.
 Those messages are the likely cause, but no fix was measured alone. Each goes to every node, so larger regions will pay more.
+
+## The release, at c4280b30
+
+Clients now pass on signed positions too. The same command, in turn with be846a7, three times each:
+
+| | 0.3.0 | 0.4.0 |
+|---|--:|--:|
+| Servers' CPU-seconds for a million appends | 12.4 (12.2 to 16.1) | 13.3 (13.0 to 14.4) |
+| Append p99, ms | 8.5 (8.4 to 12.1) | 8.6 (8.5 to 8.8) |
+| Atomic append p99, ms | 18.2 (18.1 to 26.2) | 18.8 (18.3 to 19.3) |
+| Remote delivery p99, ms | 122 (122 to 141) | 123 (122 to 123) |
+
+So 0.4.0's servers use about 7% more CPU. Again the first run of 0.3.0 was slow, which makes the ranges overlap.

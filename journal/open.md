@@ -67,7 +67,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Missed targets
 
-- The fixes since 0.3.0 [cost the main job 6 to 9% more CPU](201-what-the-fixes-since-0.3.0-cost.md#again-at-2e0de715). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
+- The fixes since 0.3.0 [cost the main job about 7% more CPU](201-what-the-fixes-since-0.3.0-cost.md#the-release-at-c4280b30). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
