@@ -165,13 +165,16 @@ async fn pages_ahead_of(request: Request) -> u64 {
     session.append(0, b"the pages are queued").await.unwrap();
     slow.send(&request).await;
     session.append(0, b"the answer is queued").await.unwrap();
-    let mut pages_ahead = 0;
-    while let Response::Read { id, answer } = slow.answer().await.unwrap()
-        && (id.cursor < PAGES || answer.is_warning())
-    {
-        pages_ahead += u64::from(!answer.is_warning());
+    // A page has 1 MiB, and may come in parts.
+    let mut bytes_ahead = 0;
+    loop {
+        match slow.answer().await.unwrap() {
+            Response::PagePart { cursor, bytes, .. } if cursor < PAGES => bytes_ahead += bytes.len() as u64,
+            Response::Read { answer, .. } if answer.is_warning() => {}
+            Response::Read { id, .. } if id.cursor < PAGES => bytes_ahead += 1 << 20,
+            _ => return bytes_ahead >> 20,
+        }
     }
-    pages_ahead
 }
 
 #[tokio::test]
