@@ -164,14 +164,17 @@ async fn pages_ahead_of(request: Request) -> u64 {
     // Each append gives the node time to answer all that came before it.
     session.append(0, b"the pages are queued").await.unwrap();
     slow.send(&request).await;
+    // The node takes a connection's requests in order, so one more page shows that it has had that one.
+    slow.send(&read_all(PAGES + 1)).await;
+    eventually(async || read_bytes().await >= (PAGES + 1) << 20).await;
     session.append(0, b"the answer is queued").await.unwrap();
     // A page has 1 MiB, and may come in parts.
     let mut bytes_ahead = 0;
     loop {
         match slow.answer().await.unwrap() {
-            Response::PagePart { cursor, bytes, .. } if cursor < PAGES => bytes_ahead += bytes.len() as u64,
+            Response::PagePart { cursor, bytes, .. } if cursor != PAGES => bytes_ahead += bytes.len() as u64,
             Response::Read { answer, .. } if answer.is_warning() => {}
-            Response::Read { id, .. } if id.cursor < PAGES => bytes_ahead += 1 << 20,
+            Response::Read { id, .. } if id.cursor != PAGES => bytes_ahead += 1 << 20,
             _ => return bytes_ahead >> 20,
         }
     }
