@@ -1,6 +1,6 @@
 # A group whose last records were lost could not be deleted
 
-2027-01-02. Severity: medium (disks fill). Status: fixed. It was never released.
+2027-01-02. Severity: medium (disks fill). Status: fixed, but for what is left, below. It was never released.
 
 **How it showed.** [BUG-1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) left such a group, and advised another name. But a trim behind a snapshot waits for every group that it cannot load, so none could be made again.
 

@@ -1,6 +1,6 @@
 # BUG-1540: before an upgrade was finalized, retention went on after an overrule
 
-2027-01-03. Severity: medium (lost data). Status: fixed. It was what [BUG-314](bug-314-an-overrule-brought-back-an-old-retention.md) had left.
+2027-01-03. Severity: medium (lost data). Status: fixed, but for what is left, below. It was what [BUG-314](bug-314-an-overrule-brought-back-an-old-retention.md) had left.
 
 **How it showed.** In a script at protocol version 4, a topic with an age was made `forever`. The epoch lane lost that change and was overruled, and the old age deleted the entries.
 In another, a node gave the lane its lost settings back, and their age deleted a topic whose `forever` was lost with them.

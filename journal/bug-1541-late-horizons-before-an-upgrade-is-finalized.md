@@ -1,6 +1,6 @@
 # BUG-1541: before an upgrade was finalized, late horizons took entries that were to be kept
 
-2027-01-03. Severity: medium (lost data). Status: fixed. It was what [BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md) had left.
+2027-01-03. Severity: medium (lost data). Status: fixed, but for what is left, below. It was what [BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md) had left.
 
 **How it showed.** In a script at protocol version 4, a topic was made `forever`, and a read after the answer had all of its entries. Horizons from before the change then arrived, and its lane trimmed them.
 

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Severity | Critical: lost data |
-| Status | Fixed |
+| Status | Fixed, but for what is left, below |
 
 **How it showed.** After three of five disks died, `status` advised an overrule. Before it a restore gave every entry, and after it none of that lane's. A region that was started from disk snapshots
 did the same. So did a copy of an old data folder, which also deleted the live region's objects by its old retention.

@@ -20,7 +20,7 @@ A node evicts nothing that it finds by listing, and it evicts the oldest records
 **What 0.3.0 repaired.** Those replacements name only the lost object. But the lane committed some object that ends just before it, so if a listing has exactly one, and that is no replacement, a node now evicts on the strength of it.
 It is the committed one, unless the bucket has lost that too. The test is `what_lies_before_a_replacement_of_0_3_0_can_be_evicted`, on an imitated repair.
 
-**What is left.** If an upload that was given up has left a second object that ends there, the stream stays stuck until retention passes those records, or the region moves to a new bucket.
+**What is left.** If an upload that was given up has left a second object that ends there, the stream stays stuck until retention passes those records, or the region moves to a new bucket. By reading, the fix of [BUG-1045](bug-1045-an-uncommitted-replacement-ended-a-repair.md) has since mended that.
 
 **Review.** An independent review lost nine other sets of objects, and eviction went on after each repair (`eviction_goes_on_whichever_objects_are_replaced`). A replacement of the old kind is still made if the object before is away at the time, and is
 later put back. Its records can then be found only by listing, as with one of 0.3.0.

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Severity | Medium: a stall |
-| Status | Fixed |
+| Status | Fixed, but for what is left, below |
 
 **How it showed.** If a new bucket was down for 10 s after `admin set --bucket`, uploads never began. And a shorter retention did not free a full folder.
 

@@ -1,6 +1,6 @@
 # BUG-346: a read from a time skipped entries after a failover to a slower clock
 
-2027-01-02. Severity: medium (wrong answer). Status: fixed.
+2027-01-02. Severity: medium (wrong answer). Status: fixed, but for what is left, below.
 
 **How it showed.** In the simulator, a lane's head was replaced by one whose clock was two seconds slower. Reads from some times then lacked up to ten entries with that time or a later one,
 against promise 13. No clock had stepped.

@@ -1,6 +1,6 @@
 # BUG-347: Four `admin` commands claimed what they had not done
 
-Date: 2027-01-02. Severity: medium. Status: fixed.
+Date: 2027-01-02. Severity: medium. Status: fixed, but for what is left, below.
 
 **How it showed, and why.** Each exited with 0.
 

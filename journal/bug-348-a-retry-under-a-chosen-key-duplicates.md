@@ -1,6 +1,6 @@
 # BUG-348: a retry under a key of the caller's choosing duplicated
 
-2027-01-02. Severity: critical. Status: fixed.
+2027-01-02. Severity: critical. Status: fixed, but for what is left, below.
 
 **How it showed.** An append under `order-17` was made again if it was retried after ten minutes, or in another region. So was one under any key, even from `new_key()`, if it was retried with another token.
 

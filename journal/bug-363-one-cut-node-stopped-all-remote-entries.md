@@ -1,6 +1,6 @@
 # BUG-363: one node that could not reach the other regions stopped every remote entry into its own
 
-2027-01-02. Severity: high (outage). Status: fixed.
+2027-01-02. Severity: high (outage). Status: fixed, but for what is left, below.
 
 **How it showed.** With one node's links to the other regions cut, as by a wrong firewall rule, its region got no remote entry for as long as the cut lasted. `status` did not name the node.
 Seeds had such cuts, but the simulator excused a pair of regions if any link between them was cut.

@@ -1,6 +1,6 @@
 # BUG-366: A small disk that had filled never resumed after a trim
 
-Date: 2027-01-02. Severity: high. Status: fixed.
+Date: 2027-01-02. Severity: high. Status: fixed, but for what is left, below.
 
 **How it showed.** On a full disk of 1 GiB, trimming half of the data freed nothing. Two such regions that had filled in a split waited for each other, even once they had a retention.
 

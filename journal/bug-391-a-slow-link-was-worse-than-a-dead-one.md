@@ -1,6 +1,6 @@
 # BUG-391: a slow link held up two regions whose own link was fast
 
-2027-01-02. Severity: medium (late). Status: fixed.
+2027-01-02. Severity: medium (late). Status: fixed, but for what is left, below.
 
 **How it showed.** In the simulator, east wrote four times what its link to far could carry, and central fell 2.1 s behind east on a link with no limit. With a link that carried small
 messages and no records, far got nothing for 30 s, though central had it all. A dead link did neither.

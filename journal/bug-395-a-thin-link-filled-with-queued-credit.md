@@ -1,6 +1,6 @@
 # BUG-395: a catch-up queued seconds of records on a thin link, and restarts wasted them
 
-2027-01-02. Severity: medium. Status: fixed. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
+2027-01-02. Severity: medium. Status: fixed, but for what is left, below. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
 
 **How it showed.** With 16 s of entries to cross a link of 1 MB/s, and three restarts, the link was busy for over 24 s in about one seed of eight. `a_thin_link_is_not_filled_with_repeats` ran only a seed that passed, until other changes altered that seed.
 

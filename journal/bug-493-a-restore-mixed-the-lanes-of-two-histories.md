@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Severity | High: a wrong answer |
-| Status | Fixed |
+| Status | Fixed, but for what is left, below |
 
 **How it showed.** A copy of a region's disks was started beside the region, and was slow to write one lane's manifest. That lane stayed the region's, and the others became the copy's.
 A restore succeeded, and gave half of each atomic entry from either history.

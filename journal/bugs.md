@@ -725,7 +725,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   `a_holder_that_was_forwarded_a_pull_sends_the_backlog_once`, and mutants 393 and 394.
 - **BUG-282, high** (memory). **A head acknowledged appends to shards that no topic has,** from a program that spoke the protocol itself, and kept cutoffs for them. Each cost memory, without bound
   ([192](192-lanes-know-which-topics-exist.md)). Tests: `nothing_is_appended_to_a_shard_that_no_topic_has`, `no_cutoff_is_kept_for_a_topic_that_does_not_exist`, and mutants 412 and 413.
-- **BUG-361, high** (outage). [A region that had seen many writers failed over again and again](bug-361-a-full-lane-state-stalls-the-region.md).
+- **BUG-361, high** (outage, partly fixed). [A region that had seen many writers failed over again and again](bug-361-a-full-lane-state-stalls-the-region.md).
 - **BUG-311, high** (lost data). [A new region deleted a `forever` topic's old entries](bug-311-a-new-region-deleted-a-forever-topic.md).
 - **BUG-312, high** (lost data). [A topic that was made `forever` in a split lost its entries at the heal](bug-312-a-longer-retention-came-too-late.md).
 - **BUG-313, high** (lost data). [A topic's new age deleted at once if another topic had that age](bug-313-a-new-age-deleted-at-once.md).
@@ -737,13 +737,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-342, high** (wrong answer). [A `--context` file lacked what its holder had seen](bug-342-a-context-file-lacks-what-was-seen.md).
 - **BUG-343, high** (wrong answer). [`sennit append` exited with "not appended" after appending](bug-343-append-says-not-appended-after-appending.md).
 - **BUG-345, medium** (wrong answer). [HTTP changed a key in silence, and a read from `oldest` could not be resumed](bug-345-a-key-is-changed-and-oldest-is-not-resumed.md).
-- **BUG-347, medium** (wrong answer). [Four `admin` commands claimed what they had not done](bug-347-commands-claim-success.md).
+- **BUG-347, medium** (wrong answer, partly fixed). [Four `admin` commands claimed what they had not done](bug-347-commands-claim-success.md).
 - **BUG-366, high** (partly fixed). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
 - **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
 - **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).
 - **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).
-- **BUG-331, critical.** [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
-- **BUG-332, critical.** [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).
+- **BUG-331, critical** (partly fixed). [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
+- **BUG-332, critical** (partly fixed). [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).
 - **BUG-383, high** (memory). [An HTTP follower held 150 MB that no pool counted, and outlived its token](bug-383-a-follower-holds-hundreds-of-megabytes.md).
 - **BUG-315, critical** (loss). [A trim behind a snapshot deleted entries that a group had yet to process](bug-315-a-trim-behind-a-snapshot-passed-groups.md).
 - **BUG-316, critical** (loss). [A state machine trimmed behind a snapshot that it could not decode](bug-316-a-snapshot-could-not-be-decoded.md).
@@ -759,19 +759,19 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-333, critical.** [A change of bucket was believed](bug-333-a-change-of-bucket-was-believed.md).
 - **BUG-337, high.** [`status` was healthy while the backup was broken](bug-337-status-was-healthy-while-the-backup-was-broken.md).
 - **BUG-339, high.** [A restore chose the new, empty life of a region](bug-339-a-restore-chose-the-empty-life.md).
-- **BUG-340, medium.** [Uploads stalled for good after a late new bucket, or a full one](bug-340-uploads-stalled-for-good.md).
+- **BUG-340, medium** (partly fixed). [Uploads stalled for good after a late new bucket, or a full one](bug-340-uploads-stalled-for-good.md).
 - **BUG-351, high** (wrong answer). [A dead client's append was made 10 s after its death](bug-351-a-dead-clients-append-was-made-late.md).
 - **BUG-365, high** (outage). [With a `failure_timeout` of 2 s or more, a member that could not join was never dropped](bug-365-timeouts-ignored-failure-timeout.md).
 - **BUG-364, high** (outage). [One small fault could leave a region without a controller](bug-364-a-living-controller-was-discarded.md).
-- **BUG-363, high** (outage). [One node that could not reach the other regions stopped every remote entry into its own](bug-363-one-cut-node-stopped-all-remote-entries.md).
+- **BUG-363, high** (outage, partly fixed). [One node that could not reach the other regions stopped every remote entry into its own](bug-363-one-cut-node-stopped-all-remote-entries.md).
 - **BUG-362, high** (outage). [With host names in the cluster file, a split could take a region down, or never heal](bug-362-slow-lookups-held-up-every-dial.md).
-- **BUG-346, medium** (wrong answer). [A read from a time skipped entries after a failover to a slower clock](bug-346-a-read-from-a-time-skipped-entries.md).
-- **BUG-391, medium** (late). [A slow link held up two regions whose own link was fast](bug-391-a-slow-link-was-worse-than-a-dead-one.md).
+- **BUG-346, medium** (wrong answer, partly fixed). [A read from a time skipped entries after a failover to a slower clock](bug-346-a-read-from-a-time-skipped-entries.md).
+- **BUG-391, medium** (late, partly fixed). [A slow link held up two regions whose own link was fast](bug-391-a-slow-link-was-worse-than-a-dead-one.md).
 - **BUG-321, medium** (lost data). [The only intact copy was released for three damaged ones](bug-321-holders-vouched-without-reading.md).
-- **BUG-386, medium** (early expiry). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
+- **BUG-386, medium** (early expiry, partly fixed). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
 - **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).
 - **BUG-400, low** (crash). [A variant of version 5 was decoded in a message of version 4](bug-400-a-new-variant-was-read-under-an-old-label.md).
-- **BUG-470, high** (loss). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
+- **BUG-470, high** (loss, partly fixed). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
 - **BUG-471, medium** (outage). [A read error that passed could leave a node down for good](bug-471-a-passing-read-error-stranded-a-node.md).
 - **BUG-480, high.** [A trim behind a snapshot on a full disk passed a group beyond a split](bug-480-a-trim-on-a-full-disk-passed-a-group.md).
 - **BUG-481, medium.** [A trim behind a snapshot passed an expired group that could still go on](bug-481-a-trim-passed-an-expired-groups-last-plan.md).
@@ -779,11 +779,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-483, medium, open.** [A trim behind a snapshot cannot free a full disk if there is another region](bug-483-a-full-disk-cannot-hear-from-a-region.md).
 - **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
 - **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).
-- **BUG-334, critical**. [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
+- **BUG-334, critical** (partly fixed). [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
 - **BUG-335, critical.** [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
 - **BUG-336, critical.** [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
 - **BUG-341, critical** (partly fixed). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
-- **BUG-348, critical**. [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
+- **BUG-348, critical** (partly fixed). [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
 - **BUG-349, critical** (open, and now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
 - **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
 - **BUG-369, high** (partly fixed). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
@@ -796,13 +796,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-490, high.** [The loss of the newest object went unnoticed](bug-490-the-loss-of-the-newest-object-went-unnoticed.md).
 - **BUG-491, critical.** [A copy from before an upgrade was taken for the bucket](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
 - **BUG-492, high.** [A good verdict on the bucket outlived an overrule](bug-492-a-good-verdict-outlived-an-overrule.md).
-- **BUG-493, high.** [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).
+- **BUG-493, high** (partly fixed). [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).
 - **BUG-530, high.** [A trim on a full disk trusted a late offer, and passed a group](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md).
 - **BUG-500, medium.** [Entries still went after a longer retention was acknowledged](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md).
 - **BUG-501, medium.** [A new region deleted a `forever` topic once the old regions were retired](bug-501-a-new-region-outlived-those-that-knew-its-topics.md).
 - **BUG-502, medium.** [Retention could not free a full disk once another region had created a topic](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md).
 - **BUG-503, low.** [A test of `retain_bytes` assumed records of 16 entries at most](bug-503-a-test-of-retain-bytes-assumed-small-records.md).
-- **BUG-504, medium.** [Two changes of retention lost entries until an upgrade was finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
+- **BUG-504, medium** (partly fixed). [Two changes of retention lost entries until an upgrade was finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
 - **BUG-510, medium.** [Detours filled a region's own thin link with repeats](bug-510-detours-filled-a-thin-link-with-repeats.md).
 - **BUG-511, low**. [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
 - **BUG-512, low.** [`admin exclude` took a stopped node for one whose disk hangs](bug-512-a-stopped-node-passed-for-a-hung-one.md).
@@ -843,9 +843,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
 - **BUG-1020, low** (partly fixed). [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
 - **BUG-392, medium**. [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
-- **BUG-393, medium**. [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
+- **BUG-393, medium** (partly fixed). [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
 - **BUG-394, medium**. [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
-- **BUG-395, medium**. [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
+- **BUG-395, medium** (partly fixed). [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
 - **BUG-461, medium**. [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
 - **BUG-592, medium**. [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
 - **BUG-1082, low** (partly fixed). [An append or a trim for a topic that does not exist was told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
@@ -869,7 +869,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1004, high** (partly fixed). [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
 - **BUG-1005, low.** [A node's budget of credit went to feeds that could not use it, and missed what they held](bug-1005-the-credit-budget-was-miscounted.md).
 - **BUG-1046, high.** [A trim, and a member, passed over a group's lost place](bug-1046-a-group-passed-over-its-lost-place.md).
-- **BUG-1047, medium.** [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
+- **BUG-1047, medium** (partly fixed). [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
 - **BUG-1048, medium.** [After a restore, lost admissions were called a trim](bug-1048-lost-admissions-were-called-a-trim.md).
 - **BUG-1160, low** (never released). [A read from the oldest entries could fail as trimmed](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).
 - **BUG-681, medium** (open). [A head that cannot reach the bucket uploads nothing](bug-681-a-head-without-the-bucket-uploads-nothing.md).
@@ -878,21 +878,17 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1122, low** (open). [On a link of 4 Mbit/s, entries flowed 2 s after a heal](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md).
 - **BUG-683, low**. [`status` was healthy for a moment after the bucket was rolled back](bug-683-status-is-healthy-just-after-a-rollback.md).
 - **BUG-684, high.** [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
-- **BUG-685, medium** (open). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
-- **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1460, high.** [A new member sometimes skipped the end of loading its group](bug-1460-a-new-member-skipped-the-end-of-its-load.md).
 - **BUG-1500, low** (open). [Recent damage on every replica stops a lane, though intact copies exist](bug-1500-recent-damage-on-every-replica-stops-a-lane.md).
 - **BUG-1480, medium** (open). [A repair waits for an operator if the other regions have trimmed a shard](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).
 - **BUG-1420, high.** [A knock was answered too late if `upload_after` was long](bug-1420-a-knock-was-answered-too-late.md).
 - **BUG-1421, high.** [A knock that the bucket had refused counted as one](bug-1421-a-refused-knock-counted.md).
 - **BUG-1422, low.** [A repair from two trimmed copies took 3 s for each bundle](bug-1422-a-repair-from-trimmed-copies-was-slow.md).
-- **BUG-684, high** (open). [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
 - **BUG-685, medium** (partly fixed). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
 - **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
 - **BUG-1440, medium**. [A backlog waited on holders that the other region could not reach](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).
-- **BUG-1400, low** (open). [A read that a node had turned away waited for up to a second](bug-1400-a-read-that-was-turned-away-waited.md).
-- **BUG-1540, medium**. [Before an upgrade was finalized, retention went on after an overrule](bug-1540-topics-ages-went-on-after-an-overrule.md).
-- **BUG-1541, medium**. [Before an upgrade was finalized, late horizons took entries that were to be kept](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).
+- **BUG-1540, medium** (partly fixed). [Before an upgrade was finalized, retention went on after an overrule](bug-1540-topics-ages-went-on-after-an-overrule.md).
+- **BUG-1541, medium** (partly fixed). [Before an upgrade was finalized, late horizons took entries that were to be kept](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).
 - **BUG-1550, high.** [A refused trim had trimmed its other lanes](bug-1550-a-refused-trim-had-trimmed-other-lanes.md).
 - **BUG-1551, medium** (open). [A stream of large entries hides a failed follower for over a second](bug-1551-large-entries-hide-a-failed-follower.md).
 - **BUG-1552, low.** [A backlog waited for a member that was fetching it from a frozen node](bug-1552-a-backlog-waited-on-a-frozen-holder.md).

@@ -10,6 +10,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md), in part: after a restore, a place inside the cut is refused to an SDK of 0.3.0 (`open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut`), after a restore by 0.3.0 (`open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3`), and if it was read after a power cut that the backup does not reach (`open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut`).
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and on a topic that its SDK looked up before the counts met, that SDK's groups go unchecked, as do its guards until their lane hears of the counts at version 5 (`open_bug_an_epoch_lane_of_0_3_moves_no_key`, `open_bug_the_guards_of_an_sdk_of_0_3_are_refused_…`). Its groups can leave the added shards unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). No test shows them splitting a key's shards.
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
+- [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in part: an SDK of 0.3.0 can skip entries that 0.3 wrote, in a read from a time (`open_bug_an_sdk_of_0_3_skips_nothing_among_records_that_0_3_wrote`).
+- [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md), in part: a restore can mix the lanes of a region and of a running copy of it, until an upgrade is finalized, or if both began on a bucket without manifests. No test shows it.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
 - [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md) and [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md), in part: an epoch lane's head that runs 0.3.0 neither records nor keeps a suspension of retention, and any head of 0.3.0 acts on late horizons. Only that release's code decides this, so it has no fix (`open_bug_an_overrule_suspends_topics_ages_under_a_head_of_0_3`, `open_bug_late_horizons_take_nothing_under_a_head_of_0_3`).
@@ -17,7 +19,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 ## Stalls and other bugs
 
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
-- [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split.
+- [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split (`testing/open_bugs/bug_396.py`, `open_bug_appends_go_on_whichever_two_of_four_nodes_crash`).
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`). `status` does not show a region's gap records.
 - [BUG-1501](bug-1501-detours-resend-a-large-entry.md), in part: on a link of 2 Mbit/s with one queue for all connections, detours send an entry of 1 MB several times (`open_bug_one_large_entry_crosses_thin_links_…`).
 - [BUG-1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md): with two regions, large entries do not go round one node's slow or one-way link while their parts arrive (`open_bug_large_entries_go_round_one_nodes_bad_link_…`).
@@ -29,7 +31,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
 - BUG-363, in part: remote entries wait if a lane's members reach some of another region's nodes, but none of that lane's replicas there (`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`). Until an upgrade from 0.3.0 is finalized, they also wait if no member reaches that region at all.
 - BUG-391, in part: a node's link that carries no bulk delays entries by about 4 s, which is twice what a dead one does, and by 12 s if there is a backlog. With two regions, one that is merely slow is not left (`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`). Where a region's own link is the limit, trying detours makes a catch-up a third longer (`open_bug_trying_detours_does_not_lengthen_…`).
-- Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)).
+- Until an upgrade from 0.3.0 is finalized, retention frees nothing new in a region that has topics and is too full to copy anything ([BUG-504](bug-504-two-losses-before-an-upgrade-is-finalized.md)). An epoch lane whose head runs 0.3.0 still has both of that bug's losses.
 - While a node of 0.3.0 heads the epoch lane, nothing expires in the lanes that upgraded nodes head. That is the cost of [BUG-1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md)'s fix.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A small disk that 0.3.0 has filled still needs more space once if its filesystem cannot punch holes ([BUG-366](bug-366-a-small-full-disk-never-resumes.md), `open_bug_a_full_disk_that_cannot_punch_holes_…`), or if it has no room to move one record (`open_bug_a_full_disk_with_no_room_to_move_…`).
@@ -39,6 +41,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
+- [BUG-340](bug-340-uploads-stalled-for-good.md), in part: a bucket's folder that 0.3.0 filled, or an S3 bucket at its quota, needs a little room from an operator. No test shows it.
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
 - [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`). The ordinary test of one seed passes by luck.
