@@ -25,3 +25,6 @@ The audit's case then took 8.2, 9.2 and 9.3 s on real nodes, as it did in 0.3.0.
 **Review.** An independent review, in the simulator, failed a source in the middle of a large record. After a loss of power, a freeze or a cut from the source, the lag was at most 1.2 s, about as without the fix.
 With a third region, a link of 20 to 70 KB/s or a cut towards the source cost at most 1.6 s. `a_source_that_fails_inside_a_large_record_is_left_at_once` and `large_entries_go_through_a_third_region_though_their_parts_still_arrive` keep those cases.
 With two regions, the fix keeps a gateway on one node's slow or one-way link, which it used to leave ([BUG-1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md)). The fix's test fails without either of its halves.
+
+On the final code the audit appended 1 MB to three shards at once, which needs 12 s. It took 76 s, and under the same light load the other regions were then three minutes behind when the run ended. Version 0.3.0 took 84 s, and fell two minutes behind.
+In a run that had no earlier large entry, and whose load then stopped, it took 23 s and everything arrived. We did not confirm that detours are the cause of this.

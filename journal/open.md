@@ -21,11 +21,12 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md), in part: if most of a region's clocks were very fast, reads from a time fail once those records are dropped, until the true time has passed theirs (`open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast`).
 - [BUG-396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md): appends can stop in a long split with retention, or when two of four nodes crash. No fix is possible for either, though another design might last longer in a split (`testing/open_bugs/bug_396.py`, `open_bug_appends_go_on_whichever_two_of_four_nodes_crash`).
 - [BUG-550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md), in part: records that every disk has damaged before they were shipped or uploaded block shipping, since only a bucket's loss can be accepted (`open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged`). `status` does not show a region's gap records.
-- [BUG-1501](bug-1501-detours-resend-a-large-entry.md), in part: on a link of 2 Mbit/s with one queue for all connections, detours send an entry of 1 MB several times (`open_bug_one_large_entry_crosses_thin_links_…`).
+- [BUG-1501](bug-1501-detours-resend-a-large-entry.md), in part: on a link of 2 Mbit/s with one queue for all connections, detours send an entry of 1 MB several times (`open_bug_one_large_entry_crosses_thin_links_…`). On real links of 2 Mbit/s, 1 MB on three shards took 76 s and left minutes of lag, as in 0.3.0.
 - [BUG-1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md): with two regions, large entries do not go round one node's slow or one-way link while their parts arrive (`open_bug_large_entries_go_round_one_nodes_bad_link_…`).
 - [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
-- [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
+- [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s, and again 14.1 s, to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
+- [BUG-1502](bug-1502-two-heals-took-just-over-a-second.md): under load, two heals took 1.02 s and 1.10 s, after a failover and with TLS. They were not traced, and no test shows them.
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).
@@ -108,7 +109,9 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 
 ## Not checked
 
-- The last audit checked 96 of the 128 [promises](../testing/audit/PROMISES.md) on its final code, and 32 on commits of the hour before. Many were checked only in part. Its wait for topics in `retention_in_a_split` has had no review. A review found its new measure of HTTP reads (BUG-306) looser in one case, and justified.
+- The last audit checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness have had no review.
+- With no processor time to spare, one of its runs was unhealthy before any fault, and one a minute after an S3 bucket was emptied. Heals took up to 12 s. Neither run failed so again, and none of this was traced.
+- If one region's clocks are minutes apart, `status` reports that as lag, and is unhealthy while anything is written.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - The fixes of BUG-1550 and 1552 have had no review, and that of 1460 only a reading. No run of an attack has reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
 - Compacting by holes (BUG-366) has run on tmpfs and ext4, with kills, power cuts and rollbacks to 0.3.0, but only by hand. No test does that, and XFS and Btrfs have not been tried.
