@@ -17,6 +17,6 @@ the lane gives up that file, and writes it again afterwards. Deleting first was 
 
 **The cost.** A new change, `BucketIsNew`, at version 5. The reserves, and one more read for each manifest in a folder.
 
-**What is left.** An upload can take the room in the moment after a reserve is given up; other lanes have their own. A folder that 0.3.0 filled has no reserve, and nor has an S3 bucket with a quota. Those need a little room from an operator.
+**What is left.** An upload can take the room in the moment after a reserve is given up; other lanes have their own. A folder that 0.3.0 filled has no reserve, and nor has an S3 bucket with a quota. Those need a little room from an operator (`open_bug_retention_frees_a_full_bucket_that_has_no_reserve`).
 
 **Review.** An independent review read both fixes, and ran both reproductions again. It found no fault.

@@ -19,3 +19,6 @@ Until it has claimed every lane, its manifests name only objects that both histo
 **The cost.** After a power cut, uploads wait for a new manifest from every lane. So one head that cannot write then holds up all lanes. Inventories have a new field at version 5.
 
 **What is left.** The rule does not apply until an upgrade is finalized, nor to two histories that both begin on a bucket without manifests. Applying it there kept a new region from uploading if one head lacked the bucket.
+`open_bug_a_restore_mixes_no_histories_before_an_upgrade_is_finalized` shows the first.
+
+Once every head knocked (BUG-331), the test's copy wrote nothing in its 8 s, and mutant 693 survived. The test now also waits for longer.

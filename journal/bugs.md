@@ -897,3 +897,4 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-1570, low.** [`status` never said that a slow bucket had everything](bug-1570-a-slow-bucket-was-never-verified.md).
 - **BUG-1590, low** (open). [With two regions, parts of a large record keep a gateway on a bad link](bug-1590-parts-keep-a-gateway-on-a-bad-link.md).
 - **BUG-1502, low** (open). [Two heals took just over a second](bug-1502-two-heals-took-just-over-a-second.md).
+- **BUG-1595, medium** (open). [A region admitted nothing more after losses were accepted](bug-1595-an-accepted-loss-stopped-admission.md).

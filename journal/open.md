@@ -11,7 +11,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-341](bug-341-a-raised-count-of-shards-breaks-guards.md), in part: under rival counts of shards, `shard_for` lacks other regions' entries, and no shard can have them (`open_bug_a_keys_shard_has_its_entries_from_every_region`). Nodes of 0.3.0 still move keys, and on a topic that its SDK looked up before the counts met, that SDK's groups go unchecked, as do its guards until their lane hears of the counts at version 5 (`open_bug_an_epoch_lane_of_0_3_moves_no_key`, `open_bug_the_guards_of_an_sdk_of_0_3_are_refused_…`). Its groups can leave the added shards unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). No test shows them splitting a key's shards.
 - [BUG-1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md), in part: a restore can change the count that places a topic's keys, and a shard that a program chose before it is still taken (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
 - [BUG-346](bug-346-a-read-from-a-time-skipped-entries.md), in part: an SDK of 0.3.0 can skip entries that 0.3 wrote, in a read from a time (`open_bug_an_sdk_of_0_3_skips_nothing_among_records_that_0_3_wrote`).
-- [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md), in part: a restore can mix the lanes of a region and of a running copy of it, until an upgrade is finalized, or if both began on a bucket without manifests. No test shows it.
+- [BUG-493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md), in part: a restore can mix the lanes of a region and of a running copy of it, until an upgrade is finalized, or if both began on a bucket without manifests (`open_bug_a_restore_mixes_no_histories_before_…`). Applying the rule there is a fix that is left to try.
 - BUG-347: a retired region acknowledges appends, which no other region gets, until it first hears from a survivor ([no fix is possible](bug-347-commands-claim-success.md#a-region-that-is-cut-off), `open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing`).
 - [BUG-348](bug-348-a-retry-under-a-chosen-key-duplicates.md), in part: a retry with another token is appended again if a program of 0.3 made its key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends it. `tokens_that_use_the_same_key_learn_nothing_of_each_other` requires that of such a key.
 - [BUG-1540](bug-1540-topics-ages-went-on-after-an-overrule.md) and [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md), in part: an epoch lane's head that runs 0.3.0 neither records nor keeps a suspension of retention, and any head of 0.3.0 acts on late horizons. Only that release's code decides this, so it has no fix (`open_bug_an_overrule_suspends_topics_ages_under_a_head_of_0_3`, `open_bug_late_horizons_take_nothing_under_a_head_of_0_3`).
@@ -42,7 +42,8 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - A head's one wait for a full member may still hold an atomic append for over 0.5 s if syncs take 40 ms or more ([BUG-1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md), `open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 - [BUG-681](bug-681-a-head-without-the-bucket-uploads-nothing.md): a head that cannot reach the bucket keeps its lane, and uploads nothing (`open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket`).
 - [BUG-1047](bug-1047-a-damaged-group-could-not-be-deleted.md), in part: a group that an accepted loss damaged can be deleted only in the region that wrote the lost records (`open_bug_a_damaged_group_can_be_deleted_in_any_region`).
-- [BUG-340](bug-340-uploads-stalled-for-good.md), in part: a bucket's folder that 0.3.0 filled, or an S3 bucket at its quota, needs a little room from an operator. No test shows it.
+- [BUG-340](bug-340-uploads-stalled-for-good.md), in part: a bucket's folder that 0.3.0 filled, or an S3 bucket at its quota, needs a little room from an operator (`open_bug_retention_frees_a_full_bucket_that_has_no_reserve`).
+- [BUG-1595](bug-1595-an-accepted-loss-stopped-admission.md): after losses in several buckets were accepted, a region admitted no more remote entries (`open_bug_a_region_goes_on_admitting_after_any_accepted_losses`).
 - From reading, with no test: a repair still refuses a bundle that ends beyond what is admitted, if it has no admitted entry (BUG-682).
 - [BUG-685](bug-685-entries-waited-in-a-partial-split.md), in part: in a partial split, a node can hear half a second late that another region's lanes have moved (`open_bug_a_node_goes_on_pinging_…`).
 - [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md), in part: a catch-up on full links can delay local delivery by half a second (`open_bug_a_catch_up_on_full_links_stalls_…`). The ordinary test of one seed passes by luck.

@@ -457,6 +457,17 @@ fn a_new_bucket_is_filled_however_late_it_comes() {
 fn retention_frees_a_full_bucket() {
     let mut world = World::new(with_bucket(Shape::plain(1), None), 1);
     world.limit_bucket(1 << 30);
+    assert_retention_frees_the_bucket(world);
+}
+
+/// Nothing is kept in reserve in a bucket that is not known to be limited, as in S3.
+#[test]
+#[ignore = "open bug: BUG-340"]
+fn open_bug_retention_frees_a_full_bucket_that_has_no_reserve() {
+    assert_retention_frees_the_bucket(World::new(with_bucket(Shape::plain(1), None), 1));
+}
+
+fn assert_retention_frees_the_bucket(mut world: World) {
     world.await_health();
     append(&mut world, 0, 200);
     await_uploads(&mut world);
@@ -744,6 +755,17 @@ fn open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone() {
 /// other lanes are the copy's.
 #[test]
 fn a_restore_does_not_mix_the_lanes_of_two_histories() {
+    // Only the longer wait outlasts the copy's knock.
+    [5, 15].into_iter().for_each(|it| assert_a_restore_mixes_no_histories(Shape::plain(1), it * SECOND));
+}
+
+#[test]
+#[ignore = "open bug: BUG-493"]
+fn open_bug_a_restore_mixes_no_histories_before_an_upgrade_is_finalized() {
+    assert_a_restore_mixes_no_histories(Shape { is_unfinalized: true, ..Shape::plain(1) }, 15 * SECOND);
+}
+
+fn assert_a_restore_mixes_no_histories(shape: Shape, wait: Duration) {
     fn append_to_two_lanes(world: &mut World) {
         let session = world.new_session(EAST);
         for _ in 0..5 {
@@ -753,7 +775,7 @@ fn a_restore_does_not_mix_the_lanes_of_two_histories() {
         world.kill_client(world.client_of(session));
         world.run_for(3 * SECOND);
     }
-    let mut world = world_with(Shape::plain(1), None);
+    let mut world = world_with(shape, None);
     let early = append(&mut world, 0, 5);
     await_uploads(&mut world);
     world.run_for(SECOND);
@@ -764,7 +786,7 @@ fn a_restore_does_not_mix_the_lanes_of_two_histories() {
     world.roll_back(&disks);
     replace_contents(&mut world, &common);
     world.refuse_writes(Some("/0/manifests/"));
-    world.run_for(5 * SECOND);
+    world.run_for(wait);
     append_to_two_lanes(&mut world);
     world.refuse_writes(None);
     let mixed = world.bucket().clone();

@@ -39,3 +39,10 @@ fn one_seed_gives_one_output() {
         assert_eq!(run_seed(seed, false).tally, here.tally, "tracing changed seed {seed}");
     }
 }
+
+/// Any change to the protocol may make this seed pass by luck. It should become a script first.
+#[test]
+#[ignore = "open bug: BUG-1595"]
+fn open_bug_a_region_goes_on_admitting_after_any_accepted_losses() {
+    assert_eq!(run_seed(75_007_291, false).failure, None);
+}
