@@ -7,6 +7,6 @@ A head had been killed in that split, and was restarted at the heal. With TLS, i
 
 **The cause** was not traced. The runs may have been short of processor time.
 
-**The test.** There is none, since we cannot make it happen every time.
+**The test.** We cannot make those runs miss every time. But seed 75012873 misses the second as a node loses power at the heal, which may or may not have the same cause (`open_bug_a_heal_takes_under_a_second_whichever_node_fails_then`).
 
 **What is left.** All of it. It was measured after the last change to the code.
