@@ -26,7 +26,7 @@ The README's [known issues](../README.md#known-issues) give the bugs in a user's
 - [BUG-1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md): a lane waits for an operator if each replica restarts with a recent record damaged, though intact copies exist (`open_bug_a_recent_record_that_every_replica_has_damaged_…`).
 - [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md): a backlog of 30 million took 13.2 s, and again 14.1 s, to read, on one machine. The pacer is one limit: jitter that begins in a catch-up makes even 300 MB late (`open_bug_jitter_that_begins_in_a_catch_up_…`).
 - [BUG-1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md): on a link of 4 Mbit/s, entries flowed 2 s after a heal (`open_bug_an_entry_behind_a_backlog_on_one_thin_link_…`).
-- [BUG-1502](bug-1502-two-heals-took-just-over-a-second.md): under load, two heals took 1.02 s and 1.10 s, after a failover and with TLS. They were not traced, and no test shows them.
+- [BUG-1502](bug-1502-two-heals-took-just-over-a-second.md): under load, two heals took 1.02 s and 1.10 s, after a failover and with TLS. They were not traced. A seed shows one like them (`open_bug_a_heal_takes_under_a_second_whichever_node_fails_then`).
 - [BUG-397](bug-397-a-catch-up-paused-once.md): a catch-up once paused for 12 s. A search in the simulator did not repeat it, so no test shows it.
 - Each checkpoint writes a stamp for every shard that has ever lost an entry. A million shards can double a node's disk writes ([BUG-386](bug-386-each-trim-logged-every-shard.md), `open_bug_a_checkpoint_writes_no_more_for_many_shards`).
 - BUG-361, in part: a lane's whole state is still written in each checkpoint and sent to each new member, and appends wait meanwhile: a second for 300 MB on a fast disk and link. Hundreds of busy named writers can cost nodes their lanes, until an upgrade from 0.3.0 is finalized ([what is left](bug-361-a-full-lane-state-stalls-the-region.md#what-is-left), `open_bug_a_checkpoint_does_not_grow_…` in `full_state.rs`).

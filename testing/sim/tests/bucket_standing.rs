@@ -842,10 +842,18 @@ fn open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing() {
 /// BUG-492, in the seconds before the good verdict lapses.
 #[test]
 fn retention_spares_the_backup_just_after_an_overrule_whose_head_has_no_bucket() {
+    // Lane 0's members are the controller too. Without them every head knocks, and the verdict lapses meanwhile.
+    (0..4).map(Lane).for_each(assert_retention_spares_the_backup_after_overruling);
+}
+
+fn assert_retention_spares_the_backup_after_overruling(lost: Lane) {
     let mut world = world_with(Shape::of(&[7], 4, 4), None);
     let appends = append(&mut world, 0, 50);
+    if lost != STREAM.lane {
+        append(&mut world, lost.0.into(), 5);
+    }
     await_uploads(&mut world);
-    let members = world.replicas(EAST, STREAM.lane);
+    let members = world.replicas(EAST, lost);
     world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
     world.run_for(10 * SECOND);
     world.hide_bucket_from(members);
