@@ -68,3 +68,13 @@ Most of the bugs were planted again on 2027-01-03. These got past what should ha
 
 The `storage` check also ran the tests of open bugs, which always fail, so it would have caught any patch. It now skips them.
 Each of the twelve bugs that it had judged by then also failed an ordinary test.
+
+| Bugs | Why | What was done |
+|---|---|---|
+| 191, 391 | Their tests no longer reached the rule. | New tests. |
+| 22 | A member that stands in relays too. | The patch takes away both. |
+| 341 | Keys no longer move, unless 0.3.0 moved them. | The test has that case. |
+| 390 | Once large pages came in parts, its test stopped counting at the first, and could not fail. | It counts the parts. |
+| 693, 1240 | Once every head knocked, their tests' heads wrote nothing in time. | Each test has more cases. |
+| 548 | It only added a line, so it still applied, in the wrong place. So did 343, which was mended before it was run again. | Each now replaces a line. |
+| 581 | It is a race, which showed on a real disk, and not with `TMPDIR` in memory. | Nothing. |

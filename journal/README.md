@@ -210,3 +210,4 @@ Older entries use earlier words:
 | 10 | [Version 0.1.0's speed, as a baseline](10-baseline.md) | A measurement |
 | 82 | [Version 0.2 on the model: the baseline for the new data path](82-version-0.2-on-the-model.md) | A measurement |
 | 201 | [What the fixes since 0.3.0 cost the main job](201-what-the-fixes-since-0.3.0-cost.md) | A measurement |
+| 202 | [What the last checks of 0.4.0 found](202-the-last-checks-of-0.4.0.md) | A measurement |
