@@ -9,7 +9,7 @@ use std::fmt;
 use crate::Wire;
 
 /// The newest version that this program speaks.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 
 /// The oldest. It is the newest of the oldest release that an upgrade can roll from.
 pub const MIN_PROTOCOL_VERSION: u32 = 4;
