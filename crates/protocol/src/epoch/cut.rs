@@ -34,6 +34,8 @@ pub(crate) struct RemoteAdmissions {
     passed: Epoch,
     next: Index,
     reading: Option<Ticket>,
+    /// The record before `next` is lost for good.
+    follows_loss: bool,
 }
 
 impl RemoteAdmissions {
@@ -49,6 +51,7 @@ impl RemoteAdmissions {
             passed,
             next: 1,
             reading: None,
+            follows_loss: false,
         }
     }
 
@@ -64,8 +67,9 @@ impl RemoteAdmissions {
         {
             let seek = self.seek();
             let want = Want::Chunks(Selection::Only(vec![Shard::CATALOGUE, Shard::ADMISSIONS]));
+            let max_bytes = if self.follows_loss { 0 } else { PAGE_BYTES };
             match ctx.find(
-                Query { stream, seek, want, max_bytes: PAGE_BYTES, last_epoch: None },
+                Query { stream, seek, want, max_bytes, last_epoch: None },
                 ReadWaiter::EpochAdvancer(origin),
             ) {
                 Ok(answer) => self.take_or_request(ctx, answer),
@@ -99,7 +103,15 @@ impl RemoteAdmissions {
     }
 
     fn take(&mut self, answer: Answer) {
-        let Answer::Page(page) = answer else { return };
+        if let Answer::Lost(loss) = answer {
+            reached!("admissions were read past an accepted loss");
+            (self.next, self.follows_loss) = (self.next.max(loss.last + 1), true);
+        }
+        let Answer::Page(mut page) = answer else { return };
+        // O16: lost admissions depend on no more than the record after them.
+        if std::mem::take(&mut self.follows_loss) {
+            page.trimmed_deps = Some(page.through.deps);
+        }
         let mut logged: Vec<_> = admissions_in(&page).collect();
         logged.sort_by_key(|(admission, _)| admission.epoch);
         self.sources.extend(logged.iter().map(|(admission, sources)| (admission.epoch, *sources)));
@@ -265,6 +277,19 @@ mod tests {
                     .all(|other| cut.covers(&other))
             );
         }
+    }
+
+    /// BUG-1595.
+    #[test]
+    fn admissions_that_were_lost_are_passed_and_still_hold_an_epoch_back() {
+        let (mut first, mut page) = (remote(1, 3, &[]), Page::default());
+        first.take(Answer::Lost(sennit_wire::Damage { stream: Stream::default(), first: 1, last: 7 }));
+        assert_eq!(first.seek().from, 8);
+        (page.through.clock, page.through.deps) = (Stamp::start_of(Epoch(10)), deps([0, 0, 6, 0]));
+        first.take(Answer::Page(Box::new(page)));
+        let remotes = [first, remote(2, 10, &[])];
+        let cut = |copied| max_consistent_cut(&remotes, HERE, &deps([0, 3, 0, 0]), &deps([0, 9, copied, 0]));
+        assert_eq!([cut(5), cut(6)], [deps([0, 3, 5, 0]), deps([0, 9, 6, 0])]);
     }
 
     #[test]
