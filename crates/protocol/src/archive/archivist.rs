@@ -185,7 +185,7 @@ impl Archivist {
             self.publisher.forget(ctx.now);
             return;
         }
-        let ends_knock = match self.knocker.tick(ctx, log.lane, builder) {
+        let ends_knock = match self.knocker.tick(ctx, log.lane, builder, surveyor.is_bare(log.lane)) {
             Manifest::Wait => return,
             manifest => manifest == Manifest::EndKnock,
         };
@@ -395,9 +395,11 @@ pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
     is_marker_shared(ctx) && ctx.ranges.own_verdicts.is_accounted(lane) && RangeMap::may_change_bucket(ctx)
 }
 
-/// O8: whether no other history can write a manifest any more. Before version 5 a node hears only of its own lanes.
+/// O8: whether no other history can write a manifest any more.
 fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
-    ctx.version() < 5 || ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane))
+    // Version 4 sends no claims. This clause goes with it.
+    let is_excused = |lane| ctx.version() < 5 && ctx.is_outside(lane);
+    ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane) || is_excused(lane))
 }
 
 /// The oldest lost records that some disk of the region has, or some other object.

@@ -47,8 +47,14 @@ pub(super) enum Manifest {
 }
 
 impl Knocker {
-    pub fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, builder: &mut RecordBuilder) -> Manifest {
-        let is_claimed = ctx.ranges.own_verdicts.claimed.contains(&lane);
+    pub fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        lane: Lane,
+        builder: &mut RecordBuilder,
+        is_bare: bool,
+    ) -> Manifest {
+        let is_claimed = is_bare || ctx.ranges.own_verdicts.claimed.contains(&lane);
         match &mut self.state {
             KnockState::Quiet if self.running.is_none() && !is_claimed => {
                 (self.state, self.running) = (KnockState::Knocking, Some(ctx.store.knock(lane)));

@@ -164,6 +164,11 @@ impl Surveyor {
         if let Finding::Accounted(began, _) = self.lanes.get(&lane)?.finding { Some(began) } else { None }
     }
 
+    /// Whether the lane has no manifest, so that there is nobody to knock for.
+    pub fn is_bare(&self, lane: Lane) -> bool {
+        matches!(self.lanes.get(&lane).map(|it| it.finding), Some(Finding::Accounted(_, None)))
+    }
+
     /// Whether a survey that began after `written_at` found no manifest as new as this.
     pub fn misses_manifest(&self, lane: Lane, as_of: Position, written_at: Time) -> bool {
         matches!(self.lanes.get(&lane).map(|it| it.finding), Some(Finding::Accounted(began, newest))
@@ -172,11 +177,10 @@ impl Surveyor {
 }
 
 impl LaneSurvey {
-    /// A lane that has no manifest yet needs no claim, so a node without the bucket does not keep a new region from it.
     fn look_for_claim(&mut self, outcome: &BucketOutcome) {
         if let BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }) = outcome {
             let epoch = self.generation.controller_epoch();
-            self.is_claimed |= manifest.is_none_or(|as_of| as_of.generation.controller_epoch() == epoch);
+            self.is_claimed |= manifest.is_some_and(|as_of| as_of.generation.controller_epoch() == epoch);
         }
     }
 
