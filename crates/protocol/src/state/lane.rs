@@ -101,6 +101,9 @@ pub(crate) enum Change {
     /// The same in fewer bytes, for a record that is so many after the last one named, in its generation.
     #[wire(since = 5)]
     FollowsFurther(Lane, u64),
+    /// The lane was overruled, and may have lost any key that was used up to this stamp.
+    #[wire(since = 6)]
+    ForgetKeys(Stamp),
 }
 
 impl Change {
@@ -172,6 +175,7 @@ impl LaneState {
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
+            Change::ForgetKeys(through) => self.keys.forget_through(through),
             Change::AgeKeys(aging) => self.keys.age(aging),
         }
     }

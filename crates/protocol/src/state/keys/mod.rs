@@ -146,6 +146,10 @@ impl KeyTable {
         Self { expired_through, ..Self::default() }
     }
 
+    pub fn forget_through(&mut self, stamp: Stamp) {
+        self.expired_through = self.expired_through.max(stamp);
+    }
+
     pub fn len(&self) -> u64 {
         self.counts.total
     }
