@@ -129,6 +129,14 @@ impl Archiver {
         }
     }
 
+    pub fn has_bucket(&self, ctx: &NodeContext) -> bool {
+        self.marker.sought_since.is_none_or(|since| ctx.now - since < Duration::from_secs(5))
+    }
+
+    pub fn lacks_bucket(&self, ctx: &NodeContext) -> bool {
+        self.marker.sought_since.is_some_and(|since| ctx.now - since >= Duration::from_secs(30))
+    }
+
     /// Every node is given the order, and only the lane's head heeds it.
     pub fn accept_loss(&mut self, loss: Damage) {
         let archivist = self.archivists.get_mut(&loss.stream.lane);
@@ -155,7 +163,7 @@ impl Archiver {
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.uploader.handle_outcome(ctx, ticket, outcome);
-        self.marker.handle_outcome(ctx, ticket);
+        self.marker.handle_outcome(ctx, ticket, matches!(outcome, BucketOutcome::Succeeded));
         self.witness.handle_outcome(ctx, ticket, outcome);
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);

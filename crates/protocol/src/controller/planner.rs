@@ -266,6 +266,7 @@ impl Planner {
     fn is_willing(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
         map.node_state(node) == Some(NodeState::Serving)
             && view.heartbeat(node).is_some_and(|it| !it.health.leaving)
+            && !view.lacks_bucket(node)
             && self.full_at.get(&node).is_none_or(|at| view.ctx.now - *at >= FULL_DISK_HOLD_DOWN)
     }
 
@@ -379,6 +380,12 @@ impl Planner {
         }
         if members != *present {
             self.balance.seat(view, map, lane, placement, &mut members);
+        } else if view.lacks_bucket(members[0].node)
+            && view.is_stable(lane, placement)
+            && let Some(heir) = members.iter().position(|it| view.fit.contains(&it.node))
+        {
+            reached!("a head without the bucket made way for a follower");
+            members.swap(0, heir);
         } else if !placement.is_active() && self.is_opening_overdue(view, lane, placement) {
             reached!("a head that could not open its generation was passed over");
             members.rotate_left(1);

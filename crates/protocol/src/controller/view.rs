@@ -32,6 +32,13 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
     }
 
+    /// Whether it cannot reach the bucket, though most nodes can. If the bucket itself is down, no lane moves.
+    pub fn lacks_bucket(&self, node: NodeId) -> bool {
+        let has_bucket = |node: &&NodeId| self.heartbeat(**node).is_some_and(|it| it.health.has_bucket);
+        self.heartbeat(node).is_some_and(|it| it.health.lacks_bucket)
+            && 2 * self.alive.keys().filter(has_bucket).count() > self.alive.len()
+    }
+
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
         let limit_ms = self.ctx.tuning.failure_timeout.as_millis() as u64 / 4;
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)

@@ -79,6 +79,12 @@ pub(crate) struct NodeHealth {
     /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.
     #[wire(since = 5)]
     pub is_sending_large_record: bool,
+    /// It has long failed to find the region's bucket.
+    #[wire(since = 6)]
+    pub lacks_bucket: bool,
+    /// It found the bucket when it last looked.
+    #[wire(since = 6)]
+    pub has_bucket: bool,
 }
 
 #[derive(Clone, Debug, Wire)]

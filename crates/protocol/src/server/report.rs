@@ -33,6 +33,8 @@ impl Server {
             delays_us: ctx.commit_delays.report(ctx.now),
             is_writing_state: ctx.state_writes.is_excused(ctx.now),
             is_sending_large_record: ctx.transfers.is_sending_large_record,
+            lacks_bucket: self.archiver.lacks_bucket(ctx),
+            has_bucket: self.archiver.has_bucket(ctx),
             passing_ms: Vec::new(),
             reaches: ctx.remote_origins().filter(|it| ctx.regions.is_reachable(ctx.now, *it)).collect(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
