@@ -309,7 +309,12 @@ impl Server {
             Request::Cancel { cursor, lane } => self.reads.cancel(from, lane, cursor),
             Request::Admin { id, command } => {
                 match command {
-                    AdminCommand::AcceptLoss(loss) => self.archiver.accept_loss(loss),
+                    AdminCommand::AcceptLoss(loss) => {
+                        let damaged = ctx.damaged.values().flatten().copied();
+                        ctx.accepted_damage =
+                            damaged.filter(|it| *it == loss || ctx.accepted_damage.contains(it)).collect();
+                        self.archiver.accept_loss(loss)
+                    }
                     _ => self.controller.handle_command(ctx, command),
                 }
                 ctx.respond(from, Response::AdminAck { id });

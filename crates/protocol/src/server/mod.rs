@@ -136,6 +136,7 @@ impl Server {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             damaged: BTreeMap::new(),
+            accepted_damage: Vec::new(),
             read_slots: Default::default(),
             lookups: Default::default(),
             tailed_lanes: Vec::new(),

@@ -14,6 +14,7 @@ use sennit_wire::{
     Seek, Shard, Stamp, StreamState, Wire, watermark,
 };
 
+use crate::context::NodeContext;
 use crate::state::LaneState;
 
 /// Bounds the work that one pull causes. The next goes on from there.
@@ -65,7 +66,8 @@ impl GapFiller {
     }
 
     /// Gap records from `from` on, once it has all that it needs.
-    pub fn fill(&self, store: &Store, state: &LaneState, from: Index) -> Option<Vec<Record>> {
+    pub fn fill(&self, ctx: &NodeContext, state: &LaneState, from: Index) -> Option<Vec<Record>> {
+        let store = &ctx.store;
         let (Self { loss, .. }, (before, after), next) = (self, self.before?, self.next.as_ref()?);
         let (end, open_reservations) = state_before(next, &before);
         let generation_at = |index| match index {
@@ -85,8 +87,15 @@ impl GapFiller {
             open_reservations: open_reservations.clone(),
             ..Header::default()
         };
-        let shards = store.archive(loss.stream)?.newest_entries();
-        let shards = Vec::from_iter(shards.filter(|(shard, newest)| !shard.is_reserved() && *newest > after));
+        let shards = if loss.last <= store.archived(loss.stream) {
+            let shards = store.archive(loss.stream)?.newest_entries();
+            Vec::from_iter(shards.filter(|(shard, newest)| !shard.is_reserved() && *newest > after))
+        } else {
+            // Nothing says which shards had entries in records that were never uploaded.
+            let (layout, lane) = (ctx.layout, loss.stream.lane);
+            let of_topics = state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
+            Vec::from_iter(layout.shards_of(lane).chain(of_topics).map(|shard| (shard, end.clock)))
+        };
         let mut definitions = Some(state.catalogue.topics.values().map(|it| it.definition.to_bytes()));
         let gap_record = |first: Index| {
             let (last, mut marks) =

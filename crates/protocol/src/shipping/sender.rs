@@ -265,7 +265,7 @@ impl MirrorSenders {
                 return;
             }
             let (stream, state) = (pull.feed.stream, &replica.log().state);
-            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(&ctx.store, state, sender.next))
+            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(ctx, state, sender.next))
             {
                 reached!("gap records were sent in place of an accepted loss");
                 sender.gap = None;
@@ -507,6 +507,15 @@ impl MirrorSender {
             return true;
         }
         let has_come = self.requested.take().is_some_and(|it| ctx.store.holds(feed.stream, it..=it));
+        let is_shipping = !feed.is_backfill && feed.stream.origin == ctx.origin && self.region != ctx.origin;
+        let answer = match answer {
+            Answer::Missing if is_shipping && !ctx.accepted_damage.is_empty() => {
+                let first = RangeMap::first_lacking(ctx, feed.stream, self.seek);
+                let loss = crate::context::damage_at(ctx, feed.stream, first);
+                loss.filter(|it| ctx.accepted_damage.contains(it)).map_or(Answer::Missing, Answer::Lost)
+            }
+            answer => answer,
+        };
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)

@@ -184,6 +184,10 @@ impl ShardCounts {
         shard.topic().is_some_and(|topic| shard.number() >= self.of(topic))
     }
 
+    pub fn shards(&self) -> impl Iterator<Item = Shard> {
+        self.0.iter().flat_map(|(topic, count)| (0..*count).map(|number| topic.shard(number)))
+    }
+
     pub fn raise(&mut self, topic: TopicId, shards: u32) {
         self.0.insert(topic, shards.max(self.of(topic)));
     }

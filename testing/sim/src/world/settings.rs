@@ -108,7 +108,11 @@ impl World {
     pub fn accept_losses(&mut self, region: Origin) -> Vec<Damage> {
         self.allow_losses();
         let servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
-        let losses = Vec::from_iter(servers.flat_map(|server| server.report().bucket.unrepairable));
+        let mut losses = Vec::new();
+        for report in servers.map(|server| server.report()) {
+            losses.extend(report.bucket.unrepairable);
+            losses.extend(report.replicas.into_iter().flat_map(|replica| replica.damaged));
+        }
         losses.iter().for_each(|loss| self.order(region, AdminCommand::AcceptLoss(*loss)));
         losses
     }
