@@ -37,6 +37,8 @@ pub struct RecoveredLane {
     pub state: Option<Bytes>,
     /// The committed records after `state`, up to the tip.
     pub records: Vec<Record>,
+    /// The intact records that damage has cut off from the tip, in the order that they were written.
+    pub orphans: Vec<Record>,
     /// The highest commit seen anywhere. It is above the tip if the disk has lost something.
     pub commit_seen: Index,
     /// Every intact [attachment](crate::Store::set_attachments), by name.
@@ -150,6 +152,7 @@ pub fn recover(
     let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;
     disk.sync_folder()?;
 
+    replay.cut_tails();
     reconcile(&mut replay, identity);
     let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
     Ok(RecoveryState { replay, checkpointed, newest, trims_files, attachment_files })

@@ -29,6 +29,8 @@ pub struct LogReplay {
     orphans: BTreeMap<Lane, Tail>,
     /// The tails as they stood when the segment began.
     inherited: BTreeSet<(Lane, Position)>,
+    /// The segment and offset of each record with damaged entries. It counts for its lane's state, and is otherwise a gap.
+    salvaged: BTreeSet<(u64, u64)>,
     pub catalog: Catalog,
     pub recovered: Recovered,
     pub trims: Vec<(Stream, Trim)>,
@@ -57,11 +59,21 @@ impl LogReplay {
         self.orphans.clear();
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
         self.inherited = tails.map(|placed| identify(&placed.record)).collect();
+        scanner.salvages = self.keeps_records;
         while let Some(scanned) = scanner.next()? {
+            self.salvaged.extend(scanner.has_salvaged.then_some((id.number, scanned.location.offset)));
             self.apply(id, scanned);
         }
         self.damage += scanner.damage;
         Ok(())
+    }
+
+    /// A tail is sent to other nodes, so it ends before any record with damaged entries.
+    pub fn cut_tails(&mut self) {
+        for log in self.catalog.streams.values_mut() {
+            let is_intact = |it: &&Placed| !self.salvaged.contains(&(it.segment, it.row.location.offset));
+            log.tail.0.truncate(log.tail.0.iter().take_while(is_intact).count());
+        }
     }
 
     pub fn apply(&mut self, id: SegmentId, Scanned { location, item, .. }: Scanned) {
@@ -158,11 +170,18 @@ impl LogReplay {
         let header = placed.record.header();
         let (lane, committed) = (header.stream.lane, header.committed.min(placed.record.index()));
         self.see_commit(lane, committed);
+        let is_intact = !self.salvaged.contains(&(placed.segment, placed.row.location.offset));
         let log = self.catalog.stream(self.local(lane));
         if let Some(fit) = log.tail.fit(log.tip.stream_state.position, &placed.record) {
-            log.tail.put(fit, placed);
-            self.commit(lane, committed);
-        } else {
+            // A torn write must not take the place of a whole record.
+            if is_intact || fit == Fit::New(log.tail.0.len()) {
+                log.tail.put(fit, placed);
+                self.commit(lane, committed);
+            }
+        } else if is_intact {
+            if self.keeps_records {
+                self.recovered.lanes.entry(lane).or_default().orphans.push(placed.record.clone());
+            }
             let orphans = self.orphans.entry(lane).or_default();
             let base = orphans.0.front().map(|first| Position {
                 generation: first.record.header().previous,
@@ -186,9 +205,13 @@ impl LogReplay {
     fn commit(&mut self, lane: Lane, through: Index) {
         let stream = self.local(lane);
         while let Some(placed) = self.catalog.stream(stream).tail.pop_through(through) {
-            let record = self.catalog.index(placed);
+            let is_intact = !self.salvaged.contains(&(placed.segment, placed.row.location.offset));
+            let record = match is_intact {
+                true => self.catalog.index(placed),
+                false => Record::assemble(placed.record.header().clone(), &placed.record.changes(), &[]),
+            };
             self.catalog.stream(stream).tip.move_to(&record);
-            if self.inherited.contains(&identify(&record)) {
+            if is_intact && self.inherited.contains(&identify(&record)) {
                 self.strays.push(record.clone());
             }
             if self.keeps_records {

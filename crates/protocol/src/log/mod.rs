@@ -39,6 +39,8 @@ pub(crate) struct Log {
     pub state: LaneState,
     /// The highest commit mark that start-up saw, even if damage cut the log short of it.
     commit_seen: Index,
+    /// The intact records that start-up found beyond such damage.
+    pub orphans: Vec<Record>,
     diverged: bool,
     /// For a node outside the lane: what a member last said of it, if this log was a prefix of that.
     verified: Option<(GenerationHistory, Position)>,
@@ -59,14 +61,15 @@ impl Log {
             lane,
             state,
             commit_seen: 0,
+            orphans: Vec::new(),
             diverged: false,
             verified: None,
             heard_trims,
             fetcher,
             parts,
         };
-        if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
-            log.commit_seen = commit_seen;
+        if let Some(RecoveredLane { state, records, orphans, commit_seen, attachments }) = recovered {
+            (log.commit_seen, log.orphans) = (commit_seen, orphans);
             if let Some(state) = state {
                 log.state = LaneState::from_versioned_bytes(state)?;
             }

@@ -86,6 +86,9 @@ impl Recovery {
 
     /// Becomes the head once this replica's own log is known to be complete.
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Head> {
+        // R1: another replica's log may have bridged this one's damage.
+        let (lane, store) = (log.lane, &mut ctx.store);
+        log.orphans.retain(|it| it.position() > store.last(lane) && !store.stage(it.clone()));
         let mine = log.status(ctx);
         self.handle_status(ctx.now, ctx.me.node, mine.clone());
         let copies = ctx.remote_copies.of_lane(log.lane).filter(|(it, _)| !ctx.map.retired.contains(it));
@@ -111,7 +114,8 @@ impl Recovery {
             return Some(head);
         }
         let is_due = |at| ctx.now - ctx.transfers.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
-        if (overruled || self.is_complete(&ctx.map, best)) && self.fetched.is_none_or(is_due) {
+        let may_bridge = best > mine.last && !log.orphans.is_empty();
+        if (overruled || may_bridge || self.is_complete(&ctx.map, best)) && self.fetched.is_none_or(is_due) {
             reached!("a new head fetched a better log than its own");
             self.fetched = Some(ctx.now);
             log.send(ctx, holder, self.placement.generation(), ReplicationMessage::Fetch(mine));

@@ -134,4 +134,21 @@ impl ItemHeader {
             ItemKind::MetaRecord => Wire::from_bytes(body).ok().map(Item::MetaRecord),
         }
     }
+
+    /// A staged record whose only damage is inside its chunks, so that its header and its changes can be trusted.
+    ///
+    /// A CRC of a whole depends on each part only by that part's CRC. So if each damaged chunk is made to have the sum
+    /// that it carries, the item has its own sum again unless something else is damaged too.
+    pub fn salvage(&self, body: &[u8]) -> Option<Record> {
+        let record = Record::parse(Bytes::copy_from_slice(body)).ok()?;
+        let (mut forced, mut end) = (body.to_vec(), record.chunks_at());
+        for chunk in record.chunks() {
+            end += chunk.bytes.len();
+            let unshift = |it: u32, _| if it >> 31 == 1 { (it ^ 0x82f6_3b78) << 1 | 1 } else { it << 1 };
+            let flips = (0..32).fold(chunk.sum() ^ checksum(&chunk.bytes[4..]), unshift);
+            forced[end - 4..end].iter_mut().zip(flips.to_le_bytes()).for_each(|(byte, flip)| *byte ^= flip);
+        }
+        let is_staged = matches!(self.kind, ItemKind::Staged) && (1..MAX_NUMBER).contains(&record.index());
+        (is_staged && !record.is_bundle() && checksum(&forced) == self.body_sum).then_some(record)
+    }
 }

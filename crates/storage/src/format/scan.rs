@@ -27,12 +27,16 @@ pub struct Scanner<'a> {
     /// How many stretches between items held something other than padding. What follows the last
     /// item may be a torn write, or a recycled file's old contents.
     pub damage: u64,
+    /// Whether it also gives [salvaged](ItemHeader::salvage) records.
+    pub salvages: bool,
+    /// Whether the last item was one.
+    pub has_salvaged: bool,
 }
 
 impl<'a> Scanner<'a> {
     pub fn new(disk: &'a dyn Disk, id: SegmentId, file_bytes: u64) -> Self {
         let (name, salt) = (id.file_name(), id.salt);
-        Self { disk, name, salt, file_bytes, offset: 0, window: Vec::new(), window_at: 0, damage: 0 }
+        Self { disk, name, salt, file_bytes, offset: 0, window: Vec::new(), window_at: 0, damage: 0, salvages: false, has_salvaged: false }
     }
 
     /// The next intact item.
@@ -49,7 +53,12 @@ impl<'a> Scanner<'a> {
             let location = Location { offset, body_bytes: header.body_bytes };
             self.offset = location.end();
             if location.end() <= self.file_bytes {
-                let item = header.item(self.view(location.body_at(), location.body_bytes.into())?);
+                let salvages = self.salvages;
+                let body = self.view(location.body_at(), location.body_bytes.into())?;
+                let intact = header.item(body);
+                let salvaged = (salvages && intact.is_none()).then(|| header.salvage(body)).flatten();
+                (self.has_salvaged, damaged) = (salvaged.is_some(), damaged || salvaged.is_some());
+                let item = intact.or(salvaged.map(Item::Staged));
                 found = item.map(|item| Scanned { location, in_checkpoint: header.in_checkpoint, item });
             }
             damaged |= found.is_none();
