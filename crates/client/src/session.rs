@@ -258,8 +258,16 @@ impl Session {
         until: Until,
     ) -> Result<Reader, ReadError> {
         let shards = shards.into_iter().map(|set| self.client.unsettle_unless_known(set.into()));
+        self.note_wall_clock(&start);
         let open = OpenReader::new(&self.seen, shards.collect(), start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
+    }
+
+    pub(crate) fn note_wall_clock(&self, start: &Start) {
+        if let Start::Time(_) = start {
+            let now = self.client.shared().wall_clock();
+            self.client.shared().with(|state, _| state.machine.set_wall_clock(now));
+        }
     }
 
     /// Lets go of these shards' history up to a bookmark, **in this region only**. What the bookmark's reader had is

@@ -131,6 +131,10 @@ impl From<&Topic> for ShardSet {
 }
 
 impl ClientCore {
+    pub fn set_wall_clock(&mut self, now: std::time::SystemTime) {
+        self.view.wall_ms = now.duration_since(std::time::UNIX_EPOCH).ok().map(|it| it.as_millis() as u64);
+    }
+
     /// The topic as this client last heard of it.
     pub fn known_topic(&self, id: TopicId) -> Option<&Topic> {
         self.view.topics.get(&id)

@@ -65,6 +65,8 @@ pub struct View {
     pub deps: EpochVector,
     /// The region UUID of the region whose history the client has seen, or zero until it has seen some.
     region_uuid: RegionUuid,
+    /// The application's wall clock when it last began a read from a time.
+    pub wall_ms: Option<u64>,
     pub history: HistoryCheck,
     pub signed_commits: SignedCommits,
     /// Why nothing can be appended, if waiting will not help.
@@ -107,6 +109,7 @@ impl View {
             deps: EpochVector::default(),
             region_uuid: RegionUuid(0),
             history: HistoryCheck::default(),
+            wall_ms: None,
             signed_commits: SignedCommits::default(),
             outage: None,
             has_panicked: false,

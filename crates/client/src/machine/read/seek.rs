@@ -254,6 +254,14 @@ impl TimeSearch {
     }
 }
 
+/// The latest time at which a dropped entry can truly have been written. A peak that lies in the reader's future came from
+/// a wrong clock. The margin covers its rounding, and a reader whose own clock is in the wrong time zone.
+fn credible_ms(last: &StreamState, now_ms: Option<u64>) -> u64 {
+    const MARGIN_MS: u64 = 24 * 3_600_000;
+    let is_false = now_ms.is_some_and(|now_ms| last.latest_ms() > now_ms.saturating_add(MARGIN_MS));
+    if is_false { last.wall_ms } else { last.latest_ms() }
+}
+
 impl Bisection {
     fn middle(&self) -> Option<Index> {
         let may_bisect = self.order != Order::Unsorted && self.high.saturating_sub(self.low) > 1;
@@ -294,7 +302,7 @@ impl Bisection {
                 Some(lost) => lost.last = next.last,
                 none => *none = Some(next),
             },
-            (Probed::Trimmed(last), _) if last.latest_ms() < time_ms => {
+            (Probed::Trimmed(last), _) if credible_ms(&last, ctx.view.wall_ms) < time_ms => {
                 self.lost = None;
                 self.pass(&last)
             }
