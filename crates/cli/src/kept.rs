@@ -75,7 +75,7 @@ impl Seen {
             None => session.context(),
         };
         // A file that cannot be written is better found before anything has been done.
-        let mut seen = Self { file, context, is_saved: false };
+        let mut seen = Self { file, context: context.clone(), is_saved: false };
         seen.save(&context).map(|()| seen)
     }
 
@@ -100,13 +100,18 @@ impl Seen {
             self.context.anchors.0[origin] = anchor;
         }
         // Commands of one pipeline can share the file, so what another has added to it is kept.
-        let (_lock, mut merged) = (self.file.lock()?, self.context);
+        let (_lock, mut merged) = (self.file.lock()?, self.context.clone());
+        merged.commits.0.extend(&source.commits.0);
         if let Some(theirs) = self.file.load::<Context>()?.filter(|it| it.cluster == merged.cluster) {
             for (origin, stamp) in theirs.seen.iter().filter(|(origin, it)| *it > self.context.seen[*origin])
             {
                 (merged.seen[origin], merged.anchors.0[origin]) = (stamp, theirs.anchors.0[origin]);
             }
+            merged.commits.0.extend(theirs.commits.0);
         }
+        let commits = &mut merged.commits.0;
+        commits.sort_by_key(|(origin, it)| (*origin, it.record.lane, std::cmp::Reverse(it.record.position)));
+        commits.dedup_by_key(|(origin, it)| (*origin, it.record.lane));
         self.file.save(&merged).map(|()| self.is_saved = true)
     }
 }

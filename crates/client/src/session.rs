@@ -285,11 +285,11 @@ impl Session {
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.
     pub fn context(&self) -> Context {
-        self.seen.context()
+        self.client.shared().with(|state, _| state.machine.context_of(&self.seen))
     }
 
     /// Takes on a context from any session in any region, waiting until this region has all of it.
     pub async fn follow(&self, context: &Context) -> Result<(), ContextError> {
-        self.client.shared().run(Follow::new(&self.seen, *context)).await
+        self.client.shared().run(Follow::new(&self.seen, context.clone())).await
     }
 }

@@ -1,8 +1,8 @@
 //! The key with which a region's nodes tell each other of commits by way of clients (C10).
 
 use std::fmt;
+use std::hash::Hasher;
 
-use ring::digest::{SHA256, digest};
 use sennit_wire::{Anchor, Generation, Wire};
 
 /// A secret that a region's nodes share through its map, and that no client sees.
@@ -14,12 +14,13 @@ impl SigningKey {
         Self((random >> 64) as u64, random as u64)
     }
 
-    /// The signature holds only under the controller that has this base. All inputs have one length, so a plain hash
-    /// of the key and the rest will do.
+    /// The signature holds only under the controller that has this base.
+    #[expect(deprecated, reason = "it is the standard library's only keyed SipHash-2-4")]
     pub(crate) fn sign(self, base: Generation, Anchor { lane, position }: Anchor) -> u64 {
-        let words = [self.0, self.1, base.0, lane.0.into(), position.generation.0, position.index];
-        let hash = digest(&SHA256, words.map(u64::to_le_bytes).as_flattened());
-        u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes"))
+        let words = [base.0, lane.0.into(), position.generation.0, position.index];
+        let mut hasher = std::hash::SipHasher::new_with_keys(self.0, self.1);
+        hasher.write(words.map(u64::to_le_bytes).as_flattened());
+        hasher.finish()
     }
 }
 

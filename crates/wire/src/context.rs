@@ -33,12 +33,14 @@ pub struct SignedCommit {
 
 /// What a session has seen: the newest stamp from each origin. Whoever takes it on, in any region,
 /// writes after all of that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Context {
     pub cluster: ClusterId,
     pub seen: PerOrigin<Stamp>,
     /// One for each of those stamps.
     pub anchors: Trailing<PerOrigin<Anchor>>,
+    /// C10: the furthest record that it may have seen in each lane of each region.
+    pub commits: Trailing<Vec<(crate::Origin, SignedCommit)>>,
 }
 
 macro_rules! as_text {

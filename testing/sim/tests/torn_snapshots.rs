@@ -285,6 +285,7 @@ fn assert_waits(status: String) {
 /// Whether it tells a node how far lanes have committed.
 fn is_news(envelope: &Envelope) -> bool {
     matches!(envelope.peer(), Some(Message::History(_) | Message::Control(ControlMessage::Committed(_))))
+        || matches!(envelope.to_head(), Some((_, sennit_protocol::messages::HeadMessage::Progress(..))))
 }
 
 /// BUG-350. No client has seen both entries, and no context passes between them.
@@ -473,7 +474,8 @@ fn tear_around_a_context(lost: Lane) -> String {
     tear_around(lost, |world| {
         let spender = world.new_process(EAST);
         let session = spender.client().session();
-        let context = read_two_deposits(world).1.context();
+        let (reader, has_read) = read_two_deposits(world);
+        let context = world.block_on(&reader, async move { has_read.context() });
         world.block_on(&spender, async move {
             session.follow(&context).await.unwrap();
             session.append(1, "spend").await.unwrap()
@@ -607,4 +609,66 @@ fn open_bug_a_tear_is_noticed_though_only_a_context_has_passed_its_cause_on() {
 #[ignore = "open bug: BUG-350"]
 fn open_bug_a_tear_is_noticed_though_an_sdk_of_0_3_has_overtaken_the_news() {
     assert_waits(tear_around(Lane(0), |world| append_with_altered_news(world, Vec::clear)));
+}
+
+/// BUG-350. Nodes hear nothing from each other. Causes pass between clients only by contexts, and each lane's disks are
+/// copied at a moment of its own. The region must wait, or have no effect without its cause.
+#[test]
+fn no_tear_goes_unnoticed_whichever_contexts_pass_causes_on() {
+    let (mut waits, mut whole) = (0, 0);
+    for seed in 0..100 {
+        let (mut random, mut world) = (fastrand::Rng::with_seed(seed), World::healthy(Shape::of(&[9], 3, 3)));
+        world.run_for(30 * SECOND);
+        let joiner = world.new_process(EAST);
+        world.run_for(SECOND / 10);
+        world.drop_messages(is_news);
+        let (mut moments, mut entries) = (vec![world.back_up_region(EAST)], Vec::<(sennit::Context, Vec<usize>)>::new());
+        for number in 0..6 {
+            let causes = Vec::from_iter((0..number).filter(|_| random.bool()));
+            let contexts = Vec::from_iter(causes.iter().map(|it| entries[*it].0.to_string()));
+            let shard = random.u32(..3);
+            // One process joins the contexts, so that only the newest of their stamps reaches the writer.
+            let relay = joiner.client().session();
+            let joined = world.block_on(&joiner, async move {
+                for context in contexts {
+                    relay.follow(&context.parse().unwrap()).await.unwrap();
+                }
+                relay.context().to_string()
+            });
+            let process = world.new_process(EAST);
+            let session = process.client().session();
+            let context = world.block_on(&process, async move {
+                session.follow(&joined.parse().unwrap()).await.unwrap();
+                session.append(shard, number.to_string()).await.unwrap();
+                session.context()
+            });
+            entries.push((context, causes));
+            moments.push(world.back_up_region(EAST));
+        }
+        let mut disks = moments[6].clone();
+        for lane in 0..3 {
+            let (members, moment) = (world.replicas(EAST, Lane(lane)), &moments[random.usize(..7)]);
+            let pairs = disks.iter_mut().zip(moment).filter(|(_, it)| members.contains(&it.0));
+            pairs.for_each(|(disk, earlier)| *disk = earlier.clone());
+        }
+        world.clear_filter();
+        world.roll_back(&disks);
+        world.run_for(10 * SECOND);
+        if world.status().to_string().contains("no replica has every committed record") {
+            waits += 1;
+            continue;
+        }
+        let process = world.new_process(EAST);
+        let session = process.client().session();
+        let kept = world.block_on(&process, async move {
+            let (mut reader, mut kept) = (session.read([0, 1, 2], Start::Beginning, Until::End).await.unwrap(), vec![]);
+            while let Some(entry) = reader.next().await {
+                kept.push(str::from_utf8(&entry.unwrap().data).unwrap().parse::<usize>().unwrap());
+            }
+            kept
+        });
+        assert!(kept.iter().flat_map(|it| &entries[*it].1).all(|it| kept.contains(it)), "seed {seed}: {kept:?}");
+        whole += 1;
+    }
+    println!("{waits} waited, and {whole} were whole");
 }

@@ -184,6 +184,12 @@ impl Operation for Follow {
                 let (Context { seen, anchors, .. }, here) = (&self.context, ctx.view.origin);
                 ctx.view.history.see(seen[here], anchors.0[here]);
                 self.session.see_all(seen, &anchors.0);
+                let (mut commits, last_lane) = (self.context.commits.0.clone(), ctx.view.layout.epoch_lane());
+                commits.retain(|(origin, it)| origin.0 < ctx.view.origins && it.record.lane <= last_lane);
+                self.session.carry(&commits);
+                for (_, commit) in commits.into_iter().filter(|(origin, _)| *origin == here) {
+                    ctx.view.signed_commits.raise(true, commit);
+                }
                 Some(Ok(()))
             }
             Err(error) => Some(Err(error)),

@@ -11,8 +11,9 @@ use sennit_wire::{Anchor, Lane, NodeId, SignedCommit};
 pub struct SignedCommits {
     /// How many times a lane's furthest record has changed.
     changes: u64,
-    /// Each lane's furthest record, and the change that brought it.
-    furthest: BTreeMap<Lane, (SignedCommit, u64)>,
+    /// Each lane's furthest record, and the change that brought it. Those from contexts may be forged, so they are kept
+    /// apart, and come last.
+    furthest: BTreeMap<(bool, Lane), (SignedCommit, u64)>,
     /// How many of the changes each node has been sent. A connection keeps its requests in order.
     sent: BTreeMap<NodeId, u64>,
 }
@@ -20,9 +21,14 @@ pub struct SignedCommits {
 impl SignedCommits {
     pub fn see(&mut self, record: Anchor, signature: Option<u64>) {
         let Some(signature) = signature else { return };
-        if self.furthest.get(&record.lane).is_none_or(|(known, _)| record.position > known.record.position) {
+        self.raise(false, SignedCommit { record, signature });
+    }
+
+    pub fn raise(&mut self, is_from_context: bool, commit: SignedCommit) {
+        let slot = (is_from_context, commit.record.lane);
+        if self.furthest.get(&slot).is_none_or(|(known, _)| commit.record.position > known.record.position) {
             self.changes += 1;
-            self.furthest.insert(record.lane, (SignedCommit { record, signature }, self.changes));
+            self.furthest.insert(slot, (commit, self.changes));
         }
     }
 

@@ -43,6 +43,7 @@ impl LaneProgress {
             copied,
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
+            index: ctx.tip(log.lane).position.index,
         }
     }
 

@@ -340,7 +340,8 @@ impl RecordBuilder {
     /// Encodes the draft as a record, queues that for the pipeline, and begins the next draft.
     pub fn finish(&mut self, ctx: &NodeContext) {
         let batch = self.agreements.take_batch();
-        if ctx.version() >= 5 && (self.has_entries || batch.is_some()) {
+        let is_epoch_lane = self.stream.lane == ctx.layout.epoch_lane();
+        if ctx.version() >= 5 && (self.has_entries || batch.is_some() || is_epoch_lane) {
             self.log_commits(ctx);
         }
         // A head's first record commits the entries that it inherited, of which nobody may have been told.

@@ -86,6 +86,9 @@ pub(crate) struct LaneProgress {
     pub spans: Vec<CopySpan>,
     /// The generation whose replicas have those copies.
     pub generation: Generation,
+    /// With that, the lane's newest committed record (C10).
+    #[wire(since = 6)]
+    pub index: u64,
 }
 
 /// The part of a copy that one controller epoch of its origin's controller wrote.

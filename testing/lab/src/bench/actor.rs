@@ -22,7 +22,7 @@ pub(super) struct Actor {
 }
 
 /// A context on its way to another session.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Handover {
     context: Context,
     name: u64,
