@@ -202,7 +202,7 @@ impl Session {
         let until = if follow { Until::Forever } else { Until::End };
         let (session, threads, topic) = (self.0.clone(), self.1, topic.0.clone());
         threads.task(async move {
-            let options = GroupOptions { start, until, max_idle: max_idle.0 };
+            let options = GroupOptions { start, until, max_idle: max_idle.0, ..GroupOptions::default() };
             let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
             Ok(Member::new(Exclusive::new(member, session.client(), threads)))
         })

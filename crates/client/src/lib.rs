@@ -60,7 +60,7 @@ pub use discovery::ClusterUrl;
 pub use error::*;
 pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
 pub use machine::{
-    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, KeyedPending, MemberId, NoRoom, Pending,
+    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyedPending, MemberId, NoRoom, Pending,
     Start, Topic, Tuning, Until,
 };
 #[doc(hidden)]

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use sennit::json::EntryJson;
-use sennit::{Bookmark, Entry, Member, Session, Start, Until};
+use sennit::{Bookmark, Entry, GroupOptions, GroupOrder, Member, Session, Start, Until};
 use sennit_sim::{Shape, World};
 use sennit_wire::Origin;
 
 const EAST: Origin = Origin(0);
+
+fn per_key() -> GroupOptions {
+    GroupOptions { order: GroupOrder::PerKey, ..GroupOptions::default() }
+}
 
 /// Its data, after a `*` if the order starts anew.
 fn spell(entry: &Entry) -> String {
@@ -25,7 +29,7 @@ fn take_over(region: Origin) -> Vec<String> {
     let session = process.client().session();
     let (topic, mut stays, mut leaves) = world.block_on(&process, async move {
         let topic = session.client().create_topic("events", 2).await.unwrap();
-        let join = async || session.join_group("workers", &topic, Default::default()).await.unwrap();
+        let join = async || session.join_group("workers", &topic, per_key()).await.unwrap();
         let (stays, leaves) = (join().await, join().await);
         (topic, stays, leaves)
     });
@@ -59,10 +63,34 @@ fn a_member_is_told_where_its_order_starts_anew() {
     }
 }
 
+/// BUG-349. Each entry is the cause of the next, and each owner leaves with one entry uncommitted.
 #[test]
-#[ignore = "open bug: BUG-349"]
-fn open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause() {
-    assert_eq!(take_over(EAST)[..2], ["cause", "effect"]);
+fn by_default_no_member_has_an_effect_before_its_cause() {
+    let mut world = World::healthy(Shape::plain(2));
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let (topic, mut members) = (session.client().create_topic("events", 4).await.unwrap(), Vec::new());
+        for _ in 0..3 {
+            members.push(session.join_group("workers", &topic, GroupOptions::default()).await.unwrap());
+        }
+        for number in 0..20 {
+            session.append(topic.shard(number * 3 % 4).unwrap(), number.to_string()).await.unwrap();
+        }
+        for first in [0, 5, 10] {
+            let waits = members.iter_mut().map(|member| Box::pin(take(member)));
+            let (entry, owner, others) = futures::future::select_all(waits).await;
+            drop(others);
+            let mut owner = members.remove(owner);
+            assert_eq!((entry.trim_start_matches('*'), owner.shards().len()), (&*first.to_string(), 4));
+            for number in first + 1..first + 5 {
+                assert_eq!(take(&mut owner).await, number.to_string());
+            }
+            owner.commit().await.unwrap();
+            take(&mut owner).await;
+            owner.leave().await;
+        }
+    });
 }
 
 /// A worker has had an effect, and is started again after its colleague has left without the cause.
@@ -73,7 +101,7 @@ fn a_new_member_is_told_that_its_order_starts_anew() {
     let session = process.client().session();
     let (topic, mut first, second) = world.block_on(&process, async move {
         let topic = session.client().create_topic("events", 2).await.unwrap();
-        let join = async || session.join_group("workers", &topic, Default::default()).await.unwrap();
+        let join = async || session.join_group("workers", &topic, per_key()).await.unwrap();
         let (first, second) = (join().await, join().await);
         (topic, first, second)
     });
@@ -88,7 +116,7 @@ fn a_new_member_is_told_that_its_order_starts_anew() {
         for mut member in [first, second] {
             member.leave().await;
         }
-        let mut again = session.join_group("workers", &topic, Default::default()).await.unwrap();
+        let mut again = session.join_group("workers", &topic, per_key()).await.unwrap();
         assert_eq!([take(&mut again).await, take(&mut again).await], ["*cause", "later"]);
     });
 }
@@ -103,14 +131,14 @@ fn a_new_member_is_told_that_its_order_starts_anew_however_long_the_groups_log_i
         world.block_on(&process, async move {
             let (topic, name) =
                 (session.client().create_topic("events", 1).await.unwrap(), format!("group-{commits}"));
-            let mut first = session.join_group(&name, &topic, Default::default()).await.unwrap();
+            let mut first = session.join_group(&name, &topic, per_key()).await.unwrap();
             for _ in 0..commits {
                 session.append(&topic, "event").await.unwrap();
                 take(&mut first).await;
                 first.commit().await.unwrap();
             }
             session.append(&topic, "event").await.unwrap();
-            let mut second = session.join_group(&name, &topic, Default::default()).await.unwrap();
+            let mut second = session.join_group(&name, &topic, per_key()).await.unwrap();
             first.leave().await;
             assert_eq!(take(&mut second).await, "*event", "after {commits} commits");
             second.leave().await;

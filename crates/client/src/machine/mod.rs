@@ -45,7 +45,7 @@ use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
-pub use self::group::{COMMIT_HEADER, GroupOptions, MemberCore, MemberId, planned_topic};
+pub use self::group::{COMMIT_HEADER, GroupOptions, GroupOrder, MemberCore, MemberId, planned_topic};
 pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
