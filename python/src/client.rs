@@ -298,7 +298,7 @@ impl Writer {
     fn was_committed(&self, number: Number, shards: Shards) -> PyResult<Option<bool>> {
         let shard = |set| match set {
             ShardSet::One(shard) => Ok(shard),
-            ShardSet::Topic { .. } => {
+            ShardSet::Topic { .. } | ShardSet::Key(..) => {
                 Err(PyValueError::new_err("give the topic's shard_for(key), not the topic"))
             }
         };

@@ -171,6 +171,8 @@ pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry:
     let key = entry.metadata().and_then(|metadata| metadata.key.as_deref()).unwrap_or(entry.data());
     let choose = |set| match set {
         ShardSet::One(shard) => shard,
+        // It was not replaced, and no node takes an entry for this.
+        ShardSet::Key(..) => sennit_wire::Shard::CATALOGUE,
         ShardSet::Topic { id, key_modulus, .. } => id.shard_for(key, key_modulus),
     };
     sets.into_iter().map(|set| choose(set.into())).collect()

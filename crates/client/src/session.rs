@@ -257,9 +257,12 @@ impl Session {
         start: Start,
         until: Until,
     ) -> Result<Reader, ReadError> {
-        let shards = shards.into_iter().map(|set| self.client.unsettle_unless_known(set.into()));
+        let (sets, mut shards) = (Vec::from_iter(shards.into_iter().map(Into::into)), Vec::new());
+        for set in sets {
+            shards.extend(self.client.for_reader(set).await?);
+        }
         self.note_wall_clock(&start);
-        let open = OpenReader::new(&self.seen, shards.collect(), start, until);
+        let open = OpenReader::new(&self.seen, shards, start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
     }
 

@@ -146,7 +146,11 @@ impl Client {
     #[inline]
     fn replace_known(&self, sets: &mut [ShardSet]) -> Option<TopicId> {
         for set in sets {
-            if let ShardSet::Topic { id, placed_in, first_shards, .. } = *set {
+            if let ShardSet::Key(id, checksum) = *set {
+                let machine = &self.shared().state.lock().machine;
+                let Some(known) = machine.known_topic(id) else { return Some(id) };
+                *set = ShardSet::One(id.shard(checksum % known.key_modulus()));
+            } else if let ShardSet::Topic { id, placed_in, first_shards, .. } = *set {
                 let is_foreign = placed_in & 1 << self.origin().0 == 0;
                 let machine = &self.shared().state.lock().machine;
                 let Some(known) = machine.known_topic(id) else { return Some(id) };
@@ -156,6 +160,15 @@ impl Client {
             }
         }
         None
+    }
+
+    /// What a reader takes for this set. Until a topic is settled, any shard may yet have any key.
+    pub(crate) async fn for_reader(&self, set: ShardSet) -> Result<Vec<ShardSet>, crate::ReadError> {
+        let ShardSet::Key(id, checksum) = set else { return Ok(vec![self.unsettle_unless_known(set)]) };
+        let found = self.shared().run(FindTopics::one(id)).await.ok().and_then(|mut topics| topics.pop());
+        let topic = found.ok_or(crate::ReadError::Unavailable(self.cluster().layout().epoch_lane()))?;
+        let class = topic.key_class(id.shard(checksum % topic.key_modulus())).map(ShardSet::One);
+        Ok(if topic.is_settled() { class.collect() } else { vec![(&topic).into()] })
     }
 
     /// A topic that was settled before a restore may have been created again since, with more shards. So unless the

@@ -305,6 +305,8 @@ impl TopicId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardSet {
     One(Shard),
+    /// A key of a topic, by its checksum. The client puts shards in its place, going by its own lookup.
+    Key(TopicId, u32),
     /// The fields are as in [`TopicListing`], but `key_modulus` is never zero.
     Topic {
         id: TopicId,
@@ -322,7 +324,7 @@ impl ShardSet {
     pub fn range(self) -> (Shard, Shard) {
         match self {
             Self::One(shard) => (shard, shard),
-            Self::Topic { id, .. } => id.shard_range(),
+            Self::Topic { id, .. } | Self::Key(id, _) => id.shard_range(),
         }
     }
 
@@ -335,6 +337,7 @@ impl ShardSet {
     pub fn possible_shards(self, origins: u8) -> impl Iterator<Item = Shard> {
         let count = match self {
             Self::One(_) => 1,
+            Self::Key(..) => 0,
             Self::Topic { shards, settled_among, .. } if settled_among >= origins => shards,
             Self::Topic { .. } => MAX_TOPIC_SHARDS,
         };

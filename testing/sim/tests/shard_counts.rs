@@ -448,10 +448,23 @@ fn open_bug_a_keys_shard_has_its_entries_from_every_region() {
     let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
     heal(&mut world);
     let key = keys_apart(&wide, [4, 12]).next().unwrap();
-    let shard = narrow.shard_for(&key);
+    let of_key = narrow.key(&key);
     run(&mut world, &west, async move |it| it.append(&wide, NewEntry::new("1").key(key)).await.unwrap());
     world.run_for(ms(1000));
-    assert_eq!(run(&mut world, &east, async move |it| read_all(&it, shard.into()).await).len(), 1);
+    assert_eq!(run(&mut world, &east, async move |it| read_all(&it, of_key).await).len(), 1);
+}
+
+/// BUG-341. The reader is opened before its region has heard of the other count.
+#[test]
+fn a_reader_of_a_key_that_was_opened_in_a_split_gets_it_from_every_region() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 7]);
+    let key = keys_apart(&wide, [4, 7]).next().unwrap();
+    let of_key = narrow.key(&key);
+    let open = async move |it: Session| it.read([of_key], Start::Beginning, Until::Forever).await.unwrap();
+    let mut reader = run(&mut world, &east, open);
+    run(&mut world, &west, async move |it| it.append(of_key, NewEntry::new("1").key(key)).await.unwrap());
+    heal(&mut world);
+    assert_eq!(run(&mut world, &east, async move |_| number(&reader.next().await.unwrap().unwrap())), 1);
 }
 
 /// Two of east's clients hold the topic from before and after its keys moved. Each guards only the shard that it has for the key.
@@ -901,7 +914,7 @@ fn a_reader_and_a_member_miss_no_shard_of_a_topic_that_was_settled_before_a_rest
 #[ignore = "open bug: BUG-1004"]
 fn open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore() {
     let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
-    let targets = [kept.shard_for(&key).into(), (&kept).into()];
+    let targets = [kept.key(&key), (&kept).into()];
     assert_eq!(run(&mut world, &process, async move |it| withdraw(&it, &key, targets).await), 1);
 }
 

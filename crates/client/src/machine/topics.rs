@@ -50,6 +50,12 @@ impl Topic {
         (number < self.shard_count()).then(|| self.id.shard(number))
     }
 
+    /// Stands for a key. An append goes to the key's shard in its own region, and a read takes every shard that can have
+    /// the key in any region, with whatever other entries those have. It stays right through splits and restores.
+    pub fn key(&self, key: impl AsRef<[u8]>) -> ShardSet {
+        ShardSet::Key(self.id, sennit_wire::checksum(key.as_ref()))
+    }
+
     /// The shard that entries with this key go to, in the region where the topic was looked up. It never changes there.
     /// To read the key's entries from all regions, use [`Self::shards_for`].
     pub fn shard_for(&self, key: impl AsRef<[u8]>) -> Shard {
