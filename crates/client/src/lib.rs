@@ -60,8 +60,8 @@ pub use discovery::ClusterUrl;
 pub use error::*;
 pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
 pub use machine::{
-    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyedPending, MemberId, NoRoom, Pending,
-    Start, Topic, Tuning, Until,
+    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyedPending, MemberId, NoRoom,
+    Pending, Start, Topic, Tuning, Until,
 };
 #[doc(hidden)]
 pub use metadata::Addressed;

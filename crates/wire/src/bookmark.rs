@@ -284,7 +284,12 @@ impl Bookmark {
     pub fn context(&self) -> Context {
         let mut all = self.common_part();
         self.ahead.0.iter().for_each(|part| all.advance_to(part));
-        Context { cluster: self.cluster, seen: all.delivered, anchors: Trailing(all.anchors), commits: Trailing::default() }
+        Context {
+            cluster: self.cluster,
+            seen: all.delivered,
+            anchors: Trailing(all.anchors),
+            commits: Trailing::default(),
+        }
     }
 
     /// Enough of its anchors to say which history every place is in: the furthest of each origin and block of

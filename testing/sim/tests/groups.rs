@@ -103,8 +103,14 @@ impl Shop {
         let (client, state) = (self.world.new_client(region), Rc::<RefCell<WorkerState>>::default());
         let (orders, log, shared, mut member) = (self.orders.clone(), self.log.clone(), state.clone(), None);
         let waker = self.world.run_program(client, move |client, now, waker| {
-            let (session, options) =
-                (client.session(), GroupOptions { start: start.clone(), order: sennit::GroupOrder::PerKey, ..Default::default() });
+            let (session, options) = (
+                client.session(),
+                GroupOptions {
+                    start: start.clone(),
+                    order: sennit::GroupOrder::PerKey,
+                    ..Default::default()
+                },
+            );
             let member = member
                 .get_or_insert_with(|| MemberCore::new(client, now, &session, &log, orders.clone(), options));
             shared.borrow_mut().work(member, client, now, waker);

@@ -622,7 +622,8 @@ fn no_tear_goes_unnoticed_whichever_contexts_pass_causes_on() {
         let joiner = world.new_process(EAST);
         world.run_for(SECOND / 10);
         world.drop_messages(is_news);
-        let (mut moments, mut entries) = (vec![world.back_up_region(EAST)], Vec::<(sennit::Context, Vec<usize>)>::new());
+        let (mut moments, mut entries) =
+            (vec![world.back_up_region(EAST)], Vec::<(sennit::Context, Vec<usize>)>::new());
         for number in 0..6 {
             let causes = Vec::from_iter((0..number).filter(|_| random.bool()));
             let contexts = Vec::from_iter(causes.iter().map(|it| entries[*it].0.to_string()));
@@ -661,13 +662,17 @@ fn no_tear_goes_unnoticed_whichever_contexts_pass_causes_on() {
         let process = world.new_process(EAST);
         let session = process.client().session();
         let kept = world.block_on(&process, async move {
-            let (mut reader, mut kept) = (session.read([0, 1, 2], Start::Beginning, Until::End).await.unwrap(), vec![]);
+            let (mut reader, mut kept) =
+                (session.read([0, 1, 2], Start::Beginning, Until::End).await.unwrap(), vec![]);
             while let Some(entry) = reader.next().await {
                 kept.push(str::from_utf8(&entry.unwrap().data).unwrap().parse::<usize>().unwrap());
             }
             kept
         });
-        assert!(kept.iter().flat_map(|it| &entries[*it].1).all(|it| kept.contains(it)), "seed {seed}: {kept:?}");
+        assert!(
+            kept.iter().flat_map(|it| &entries[*it].1).all(|it| kept.contains(it)),
+            "seed {seed}: {kept:?}"
+        );
         whole += 1;
     }
     println!("{waits} waited, and {whole} were whole");

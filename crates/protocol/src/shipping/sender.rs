@@ -265,8 +265,7 @@ impl MirrorSenders {
                 return;
             }
             let (stream, state) = (pull.feed.stream, &replica.log().state);
-            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(ctx, state, sender.next))
-            {
+            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(ctx, state, sender.next)) {
                 reached!("gap records were sent in place of an accepted loss");
                 sender.gap = None;
                 sender.take(ctx, key, Answer::Records(records));

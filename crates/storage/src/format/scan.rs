@@ -36,7 +36,18 @@ pub struct Scanner<'a> {
 impl<'a> Scanner<'a> {
     pub fn new(disk: &'a dyn Disk, id: SegmentId, file_bytes: u64) -> Self {
         let (name, salt) = (id.file_name(), id.salt);
-        Self { disk, name, salt, file_bytes, offset: 0, window: Vec::new(), window_at: 0, damage: 0, salvages: false, has_salvaged: false }
+        Self {
+            disk,
+            name,
+            salt,
+            file_bytes,
+            offset: 0,
+            window: Vec::new(),
+            window_at: 0,
+            damage: 0,
+            salvages: false,
+            has_salvaged: false,
+        }
     }
 
     /// The next intact item.
