@@ -258,7 +258,15 @@ fn keepsakes(samples: &mut Samples) {
     let shards = vec![(Shard(3), Shard(7))];
     let grants = Grants { append: ShardRanges(shards.clone()), ..Grants::everything() };
     samples.text("stamp", stamp(1));
-    samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
+    samples.text(
+        "context",
+        Context {
+            commits: Default::default(),
+            cluster: CLUSTER,
+            seen: stamps(1),
+            anchors: Default::default(),
+        },
+    );
     let bookmark = Bookmark {
         ahead: Default::default(),
         is_from_oldest: false,
@@ -272,7 +280,10 @@ fn keepsakes(samples: &mut Samples) {
     let mut anchors = Trailing::<PerOrigin<Anchor>>::default();
     anchors.0[STREAM.origin] =
         Anchor { lane: STREAM.lane, position: Position { generation: Generation(3), index: 4 } };
-    samples.text("anchored-context", Context { cluster: CLUSTER, seen: stamps(1), anchors });
+    samples.text(
+        "anchored-context",
+        Context { commits: Default::default(), cluster: CLUSTER, seen: stamps(1), anchors },
+    );
     samples.text("anchored-bookmark", Bookmark { anchors, ..bookmark });
     let parts = [0, 1].map(|number| {
         let shards = vec![(TopicId(5).shard(number), TopicId(5).shard(number))];

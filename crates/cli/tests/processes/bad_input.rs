@@ -103,7 +103,12 @@ async fn bad_contexts_and_bookmarks_are_refused_and_move_no_clock() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     let (shell, now) = (&rig.shell, rig.probe(EAST, &[0]).await);
     let context = |cluster, stamp: Stamp| {
-        let mut context = Context { cluster, seen: Default::default(), anchors: Default::default() };
+        let mut context = Context {
+            commits: Default::default(),
+            cluster,
+            seen: Default::default(),
+            anchors: Default::default(),
+        };
         context.seen[stamp.origin()] = stamp;
         context.to_string()
     };

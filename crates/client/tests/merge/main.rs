@@ -391,7 +391,7 @@ fn a_context_or_bookmark_that_cannot_be_honoured_gets_a_clear_error_and_moves_no
     let mut trial = Trial { session, world, region, shards, busy_steps: 100, delivered: Vec::new() };
     let empty = trial.session.context();
     let mut follow = |place, lane, origin| {
-        let (mut context, stamp) = (empty, Stamp::new(Epoch(1 << 40), 1, Lane(lane), Origin(origin)));
+        let (mut context, stamp) = (empty.clone(), Stamp::new(Epoch(1 << 40), 1, Lane(lane), Origin(origin)));
         context.seen[Origin(place)] = stamp;
         trial.run(Follow::new(&trial.session, context)).unwrap_err()
     };
@@ -399,8 +399,8 @@ fn a_context_or_bookmark_that_cannot_be_honoured_gets_a_clear_error_and_moves_no
         assert!(matches!(follow(place, lane, origin), ContextError::Forged(_)));
     }
     assert!(matches!(follow(1, 0, 1), ContextError::NotYetHere { region, .. } if region == "r1"));
-    let foreign = Context { cluster: Default::default(), ..empty };
-    assert_eq!(trial.run(Follow::new(&trial.session, foreign)), Err(ContextError::OtherCluster));
+    let foreign = Context { cluster: Default::default(), ..empty.clone() };
+    assert_eq!(trial.run(Follow::new(&trial.session, foreign.clone())), Err(ContextError::OtherCluster));
     assert!(trial.region.client.after().epoch() < Epoch(1000));
     assert_eq!(trial.session.context(), empty);
 

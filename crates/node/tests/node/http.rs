@@ -298,7 +298,12 @@ async fn bad_requests_get_clear_errors_and_append_nothing() {
     let port = Port::ready(&fixture, "east-1").await;
     let (clerk, stranger) = (Port::of(&fixture, "east-1", &token), Port::of(&fixture, "east-1", "t1.guess"));
     let bookmark = success(port.get("/v1/read?shards=1")).await["bookmark"].clone();
-    let foreign = Context { cluster: ClusterId(7), seen: Default::default(), anchors: Default::default() };
+    let foreign = Context {
+        commits: Default::default(),
+        cluster: ClusterId(7),
+        seen: Default::default(),
+        anchors: Default::default(),
+    };
     let mut future = Context { cluster: fixture.cluster.id, ..foreign };
     future.seen[Origin(0)] = Stamp::new(Epoch(1 << 40), 1, Lane(0), Origin(0));
 
