@@ -31,4 +31,4 @@ an application that cares must keep request ids in its state.
   Pickle would let whoever can save a snapshot run code in every replica.
 - **This is async code, and not a hand-written state machine** as groups are. The simulator lends it a client (`crates/client/src/simulated.rs`), so the ledger example runs there unchanged.
 
-Patches 183 to 185 break these rules, and the scripts in `testing/sim/tests/snapshots.rs` catch each.
+Patches 183 to 185 break these rules, and the scripts in `testing/sim/tests/sim/snapshots.rs` catch each.

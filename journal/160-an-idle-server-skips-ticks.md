@@ -22,7 +22,7 @@ Each row is one run of 4 or 5 s on a 32-core VM (AMD EPYC). Runs of one design m
 | One proxy thread, and the control thread waits 1 ms for more messages | 0.20 | 0.052 | 2,600 |
 
 An idle server has 12 ticks a second in place of 50: those at which a heartbeat or a pull is due. Any work, and any missed heartbeat or answer, brings
-back the rest. No interval or timeout changed. `testing/sim/tests/idle.rs` shows that a frozen node is replaced as soon as in a busy region, to within one tick.
+back the rest. No interval or timeout changed. `testing/sim/tests/sim/idle.rs` shows that a frozen node is replaced as soon as in a busy region, to within one tick.
 
 An idle bulk link is acknowledged every 9 s in place of every 300 ms. When the control link to the same node stalls, the bulk link is dialled again too.
 A fault that kills only an idle bulk connection is therefore found when that is next used, and no longer before.

@@ -51,6 +51,6 @@ The last also held up another token's appends for 9 s, and now for 0.2 s. These 
 |---|---|
 | `check/kept.rs` accepts the longer of two requested retentions (96f4204) | **Weaker than it had to be.** It accepted `forever` for any topic that was created with `default` and later given an age, with no split. It now requires that each choice was asked for. |
 | `only_a_token_that_is_granted_it_may_trim_or_change_a_retention` (96f4204) | As strict. The 409 is now asked of an administrator, since the writer gets 403 first, and three cases are new. |
-| `sim/tests/groups.rs` (2f802ba) | As strict. An error from beginning a commit goes to the same checks as one from polling it. |
-| `sim/tests/snapshots.rs` (2f802ba) | As strict. Each trim names the topic that the snapshot covers, and every assertion is kept. |
+| `sim/tests/sim/groups.rs` (2f802ba) | As strict. An error from beginning a commit goes to the same checks as one from polling it. |
+| `sim/tests/sim/snapshots.rs` (2f802ba) | As strict. Each trim names the topic that the snapshot covers, and every assertion is kept. |
 | `node/tests/node/http.rs` (2f802ba) | Stricter. It names the shards to trim, and adds three refusals. |

@@ -61,7 +61,7 @@ H1 to H4 were first stated here, and are now in [PROTOCOL.md](../docs/PROTOCOL.m
 
 ## What an independent review found in the first draft
 
-The draft passed 800 simulator seeds. A reviewer then reproduced seven faults in 25 minutes. Each is a test in `testing/sim/tests/history_faults.rs`.
+The draft passed 800 simulator seeds. A reviewer then reproduced seven faults in 25 minutes. Each is a test in `testing/sim/tests/sim/history_faults.rs`.
 
 | Fault | Wrong guess | Fix |
 |---|---|---|

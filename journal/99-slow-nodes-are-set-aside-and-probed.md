@@ -30,7 +30,7 @@ heads in its first second. It took each node's work from the balancer's smoothed
 which have the same lane. Work is now measured over the same half second, and a late link is compared with the median node, and only a late disk with the busiest. A healthy node that is the first to fill its link can still be mistaken.
 It then passes its probes, and is back in 2 s.
 
-Scripts for the targets (`testing/sim/tests/history.rs`) found three more faults.
+Scripts for the targets (`testing/sim/tests/sim/history.rs`) found three more faults.
 
 | Fault | Cause | Fix |
 |---|---|---|

@@ -8,7 +8,7 @@
 
 **Fix.** If the bookmark has any shard that can share a key with one of the entry's, it must have them all. Otherwise the append is refused with `KeyPartlyRead`.
 
-**Test.** `a_transfer_between_topics_is_refused_if_it_read_only_another_regions_shard`, in `testing/sim/tests/shard_counts.rs`. Mutant 1209.
+**Test.** `a_transfer_between_topics_is_refused_if_it_read_only_another_regions_shard`, in `testing/sim/tests/sim/shard_counts.rs`. Mutant 1209.
 
 **Cost.** None on a topic whose regions agree.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The append also judges by each answer that it got itself.
 
-**Test.** `a_late_answer_to_an_old_lookup_lets_no_guard_through`, in `testing/sim/tests/shard_counts.rs`. Mutant 1210.
+**Test.** `a_late_answer_to_an_old_lookup_lets_no_guard_through`, in `testing/sim/tests/sim/shard_counts.rs`. Mutant 1210.
 
 **Cost.** None.
 

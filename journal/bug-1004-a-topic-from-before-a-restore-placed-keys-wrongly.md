@@ -9,7 +9,7 @@ Its withdrawal and another were both appended at one bookmark, and its plain ent
 
 **Fix.** A client cannot outlive a restore, so only its own lookup counts. An append uses that, and makes one if it must. A member looks a settled topic up as it joins. A reader takes a topic for unsettled unless its client's lookup agrees.
 
-**Tests.** The three with `before_a_restore` in their names, in `testing/sim/tests/shard_counts.rs`. Mutant 1211.
+**Tests.** The three with `before_a_restore` in their names, in `testing/sim/tests/sim/shard_counts.rs`. Mutant 1211.
 
 **Cost.** A client's first append with another client's `Topic` takes a lookup, which waits while the epoch lane fails over, and `try_submit` refuses it. A reader of such a topic listens on every lane.
 Each append to a topic takes the client's lock once more. That has not been measured.

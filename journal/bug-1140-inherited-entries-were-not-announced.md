@@ -9,6 +9,6 @@ The region was started from snapshots that had the spend and not the deposit, an
 
 **Fix.** A head announces its first record too, unless the log was empty (C10).
 
-**Test.** `a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 1340.
+**Test.** `a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 1340.
 
 **Cost.** One small message to each node for each move of a lane.

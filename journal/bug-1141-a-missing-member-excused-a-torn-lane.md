@@ -9,7 +9,7 @@ A lane's other two members had snapshots that were two seconds older than the re
 
 **Fix.** The rule is now the same as in a repair: only an operator's exclusion, or a forgotten member, lifts the requirement (C10). Fewer nodes are excluded automatically than a commit needs, so intact disks still have every record.
 
-**Tests.** `a_torn_lane_waits_though_the_region_starts_without_one_of_its_members` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 1341.
+**Tests.** `a_torn_lane_waits_though_the_region_starts_without_one_of_its_members` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 1341.
 `a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automatically` shows that intact disks do not wait.
 
 **Cost.** As for BUG-671: such a lane waits for its newer disks, or for an overrule.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a read goes to the next replica at once.
 
-**Test.** `a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages` in `testing/sim/tests/limits.rs`, and planted bug 1600.
+**Test.** `a_read_that_is_turned_away_does_not_wait_behind_that_nodes_other_pages` in `testing/sim/tests/sim/limits.rs`, and planted bug 1600.
 
 **Cost.** None.

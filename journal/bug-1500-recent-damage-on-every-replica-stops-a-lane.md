@@ -11,7 +11,7 @@ The same happened with a different entry damaged on each disk, so that each had 
 **The cause,** as far as we traced it. Each restarted replica's log ends before its damaged record. A new head takes one whole log from one replica (`Recovery::advance`), and knows that none reaches what was committed.
 It does not join several logs, or ask another region. So the lane waits, which is safe.
 
-**The test.** `open_bug_a_recent_record_that_every_replica_has_damaged_is_fetched_from_another_region` in `testing/sim/tests/surplus_copies.rs`.
+**The test.** `open_bug_a_recent_record_that_every_replica_has_damaged_is_fetched_from_another_region` in `testing/sim/tests/sim/surplus_copies.rs`.
 
 **What is left.** All of it. It needs all three disks to damage their newest records at once. No fix was tried: it would change how a head recovers, and was found on the day of the release.
 The only way on is [to overrule the lane](../docs/OPERATIONS.md#a-lane-that-waits), which loses its entries from the damage on, and stops the region if another has them.

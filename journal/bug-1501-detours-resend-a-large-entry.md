@@ -15,7 +15,7 @@ With detours turned off it fell 4.5 s behind.
 **The fix.** A node already tells its server of each 32 KiB of an unfinished message on the data channel. It now does so on the bulk channel too. Such a part shows that the source is not silent, and that the link is not blocked.
 The audit's case then took 8.2, 9.2 and 9.3 s on real nodes, as it did in 0.3.0.
 
-**The tests.** `a_large_entry_that_is_still_arriving_is_not_pulled_again` in `testing/sim/tests/slow_heals.rs`, where the entry crossed four times without the fix, and planted bug 1701.
+**The tests.** `a_large_entry_that_is_still_arriving_is_not_pulled_again` in `testing/sim/tests/sim/slow_heals.rs`, where the entry crossed four times without the fix, and planted bug 1701.
 
 **The cost.** One more input to the server for each read of a socket that ends inside a large record. A source that no longer hears a gateway's pulls is left only once its large messages have stopped arriving. No format changed.
 

@@ -18,4 +18,4 @@ A link that slows gradually also lengthens the gateway's patience, to as much as
 
 **Why the fix stays.** The gateway does not know whether one node's link is slow or the whole region's. In the second case, leaving the source caused BUG-1501, an outage of minutes with nothing broken. No fix was tried.
 
-**The test.** `open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions` in `testing/sim/tests/slow_heals.rs`.
+**The test.** `open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions` in `testing/sim/tests/sim/slow_heals.rs`.

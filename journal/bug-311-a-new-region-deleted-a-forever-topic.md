@@ -1,6 +1,6 @@
 # BUG-311: a new region deleted a `forever` topic's old entries
 
-2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** With `retain_bytes` set, a region that was added by the runbook kept 7,628 of a ledger's 51,152 entries, and lost its snapshots. `status` was healthy.
 

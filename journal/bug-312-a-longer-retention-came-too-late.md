@@ -1,6 +1,6 @@
 # BUG-312: a topic that was made `forever` in a split lost its entries at the heal
 
-2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** Entries expired in a split, which kept them. The topic was then made `forever`, or given an age beside `retain_bytes`. At the heal they were deleted.
 

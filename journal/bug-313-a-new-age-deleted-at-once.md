@@ -1,6 +1,6 @@
 # BUG-313: a topic's new age deleted at once if another topic had that age
 
-2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** A `forever` topic with entries 30 s old was given 20 s. Beside a topic of 21 s it kept them for 20 s more, as TRIM.md says. Beside one of 20 s it lost them at once.
 

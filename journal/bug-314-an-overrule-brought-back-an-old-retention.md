@@ -1,6 +1,6 @@
 # BUG-314: overruling the epoch lane brought back an old retention
 
-2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: high (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** A region's retention was removed. The epoch lane's members were then rolled back, and the lane was overruled. The old retention deleted the entries of intact lanes,
 with `status` healthy. The bucket's setting could be lost in the same way, and so could a topic's `forever`.

@@ -15,11 +15,11 @@
    The restore also took a bundle's tombstones for a loss when the object before had those entries, and so trimmed them itself.
 5. *A bucket that is being filled again gets the disks' tombstones,* and one of 0.3.0 can have such too. Until its cut has passed their trims, a restore has neither those entries nor the snapshot that they were trimmed behind.
    The entries are nowhere, so `restore` now refuses, and says to wait for the uploads or use another region's bucket. With `--accept-loss` it goes on, and names the shards
-   (`a_refilled_bucket_is_not_restored_until_its_cut_has_the_trims_that_it_was_given` in `testing/sim/tests/buckets.rs`).
+   (`a_refilled_bucket_is_not_restored_until_its_cut_has_the_trims_that_it_was_given` in `testing/sim/tests/sim/buckets.rs`).
 
 I considered having clients drop the anchors of places that they find in the log. That needs no format, but would also hide a loss after an overrule or a rollback.
 
-**Tests.** `testing/sim/tests/restores.rs` has each cause, a place beyond the cut, two restores in a row and a region that joins later. One random seed in sixteen takes state machines and a group through two restores (`testing/sim/src/restores.rs`). Planted bugs 534 put each cause back.
+**Tests.** `testing/sim/tests/sim/restores.rs` has each cause, a place beyond the cut, two restores in a row and a region that joins later. One random seed in sixteen takes state machines and a group through two restores (`testing/sim/src/restores.rs`). Planted bugs 534 put each cause back.
 
 On real processes, three regions of three nodes ran a group, and state machines in two regions that saved and trimmed every second. Their buckets were copied 100 times in mid-work, and each copy was restored. All 100 groups billed each order once, and all 300 states were exact.
 In the audit's `restores`, at a rate of 50 with a debug build, all six restores were consistent and their applications went on. Its times were late, on a machine with a load of 60 to 100.

@@ -27,7 +27,7 @@ Three more routes were closed later.
 
 Refusing keys until a topic is settled was rejected: it would stop every new topic in a split, though nearly all have one count.
 
-**Tests.** `testing/sim/tests/shard_counts.rs`, whose seeds give three regions random counts, `a_client_of_0_3_is_refused_a_topic_with_rival_counts`, and mutants 541, 760 to 763, 1200, 1202, 1203 and 1208. Every random seed also checks K1.
+**Tests.** `testing/sim/tests/sim/shard_counts.rs`, whose seeds give three regions random counts, `a_client_of_0_3_is_refused_a_topic_with_rival_counts`, and mutants 541, 760 to 763, 1200, 1202, 1203 and 1208. Every random seed also checks K1.
 
 **Cost.** Only topics with rival counts pay, but for the lookups of an unsettled topic's members, which wait while the epoch lane fails over.
 

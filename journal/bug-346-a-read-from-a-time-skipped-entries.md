@@ -16,7 +16,7 @@ A header cannot gain a field, so the peak is in the 22 high bits of the time, wh
 The times of records that 0.3 wrote may go back with nothing to say so. So every record of version 5 has a peak, if only one in 1970, whose lowest bit says whether all before it have one too.
 The client reads all of its shards' entries among the records that have none, and bisects only the rest.
 
-**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the like in `testing/sim/tests/clocks.rs`, and mutants 546 and 774. Seeds no longer excuse any clock.
+**Tests.** `a_read_from_a_time_skips_nothing_after_a_failover_to_a_slower_clock` and the like in `testing/sim/tests/sim/clocks.rs`, and mutants 546 and 774. Seeds no longer excuse any clock.
 
 **Cost.** In a cluster that began before version 5, each read from a time first replays what its shards had before the upgrade was finalized, from the bucket if need be, until that is trimmed. A header grows by a byte.
 

@@ -38,7 +38,7 @@ Step 1 leaves two ways out: never to give `effect` first, or never to give `caus
 - **The entry at which the order starts anew says so**, in Rust, Python, HTTP and the command line. A member remembers the newest entry of each origin that it has given. Whenever it opens its shards again,
   it marks the first entry unless that follows all of those. A member that joins a group which has begun always marks its first, since the process that it replaces may have had later ones. A reader does the same as a member with what the parts of its bookmark had been given. So between two marks, causes come before their effects.
 
-**Tests.** `testing/sim/tests/member_order.rs`, `python/tests/test_groups.py`, and mutants 549, 764 and 1207. The group seeds check that a member goes back only at a mark.
+**Tests.** `testing/sim/tests/sim/member_order.rs`, `python/tests/test_groups.py`, and mutants 549, 764 and 1207. The group seeds check that a member goes back only at a mark.
 `open_bug_a_member_that_takes_over_has_had_no_effect_before_its_cause` shows the bug itself.
 
 **Cost.** One more field of an entry. A plain `sennit read --group` that resumes a group says so on stderr. With entries from several regions, a mark can be needless. A reader that is resumed before it has passed all the parts of its bookmark marks its first entry again.

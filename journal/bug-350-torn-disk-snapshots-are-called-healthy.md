@@ -25,7 +25,7 @@ Two such histories then have different positions, which is what regions, buckets
 A check that was skipped for an anchor of the same controller epoch is now skipped only for the same block of 1,024 generations. So two histories pass for one about once in 2^33 times, and it was once in 2^16.
 Taking the number from the clock was rejected: machines that resume from one snapshot have the same time.
 
-**Tests.** `testing/sim/tests/torn_snapshots.rs`, `no_two_children_of_one_controller_epoch_are_taken_for_one`, and planted bugs 550.
+**Tests.** `testing/sim/tests/sim/torn_snapshots.rs`, `no_two_children_of_one_controller_epoch_are_taken_for_one`, and planted bugs 550.
 
 **Cost.** Each record with entries costs one small message to each other node of the region, and grows by about three bytes for each lane that has committed entries since the last. With the other fixes, that costs the main job [6 to 9% more CPU](201-what-the-fixes-since-0.3.0-cost.md#again-at-2e0de715).
 A node makes two more small writes a second while the region commits, unless its disk is full. After a cold start, a client waits for every lane that it has seen, so one that cannot serve holds up its appends to the others. A new client does not wait.

@@ -12,7 +12,7 @@ with a tag, and each new head of a participant, got the whole timeout. So twelve
 connection has been silent for 1.5 s. A living client pings every second, so its attempts may still take as long as slow disks need ([BUG-365](bug-365-timeouts-ignored-failure-timeout.md)).
 
 **Tests.** `a_dead_clients_guarded_append_is_not_appended_ten_seconds_later` and `a_dead_clients_append_is_not_decided_late_by_many_slow_lanes`, in
-`testing/sim/tests/timeouts.rs`, and mutants 551.
+`testing/sim/tests/sim/timeouts.rs`, and mutants 551.
 
 **Cost.** One lookup in a hash map for each request. It has not been measured.
 

@@ -20,7 +20,7 @@ Moving the lane would not do instead, since a region of three nodes has nowhere 
 So if none of a lane's members has reached a region for a second, while another node reaches every region, the controller takes lanes from them until they reach it again (`controller/reach.rs`).
 The new member copies the backlog that only they hold, and ships it. That was added later, for `replicas = 1`, where one cut node was still enough.
 
-**Tests.** `testing/sim/tests/cut_nodes.rs`, and mutants 563. Seeds now hold two regions to promise 8 whenever each lane has a whole link between a replica in one and a replica in the other.
+**Tests.** `testing/sim/tests/sim/cut_nodes.rs`, and mutants 563. Seeds now hold two regions to promise 8 whenever each lane has a whole link between a replica in one and a replica in the other.
 
 **Cost.** In a split, each gateway also probes its peers, and they each other, about seven times a second, and there are up to four times as many pings. While a member stands in, entries pause briefly every 10 s, when the gateway tries the origin again.
 Version 5 adds the regions that a node reaches to its heartbeat, and the nodes that are cut off to the map.

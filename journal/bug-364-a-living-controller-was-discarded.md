@@ -19,7 +19,7 @@
 4. If the abandoned founding had drawn the higher number, it passed for a second history. A node that knows of no committed record, has no entry in any tail and has met no
    controller now drops its map and its opening records when it meets another history, and goes on as an empty one.
 
-**Tests.** `testing/sim/tests/forming.rs`, and mutants 564. `a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region` no longer wipes that disk by hand.
+**Tests.** `testing/sim/tests/sim/forming.rs`, and mutants 564. `a_disk_from_a_founding_that_came_to_nothing_does_not_pass_for_the_region` no longer wipes that disk by hand.
 
 **Cost.** If a group has its majority and still cannot elect a leader, the new controller comes 3 s later. A power cut is not delayed, since it leaves no member.
 The times here grow with `failure_timeout`.

@@ -19,7 +19,7 @@ outlast an fsync or a complaint:
 | An append's wait in a queue, and a voucher's word | Unchanged, since promises rest on them. |
 | Seals, inventories, pulls and other regions' pings | Unchanged, since their answers wait for no fsync. |
 
-**Tests.** The last four of `testing/sim/tests/timeouts.rs`, one of which tries seven values from 100 ms to a minute, and mutants 565.
+**Tests.** The last four of `testing/sim/tests/sim/timeouts.rs`, one of which tries seven values from 100 ms to a minute, and mutants 565.
 
 **Cost.** None at the default. Above it, a head that is alive and cannot open its lane is passed over after five failure timeouts, and a silent lane can hold up the
 readers of an atomic append's other lanes for one.

@@ -17,7 +17,7 @@ While it seeks a way, a source is logged only once it delivers, and only the gat
 `strand_a_copy` in `histories.rs` had relied on only the gateway pulling after a long loss of records. It now lets the records through to one member, and asserts that.
 
 **Tests.** `entries_go_round_one_nodes_link_that_carries_no_bulk_with_two_regions`, `entries_go_round_any_one_node_whose_links_carry_no_bulk`,
-`a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/slow_heals.rs`, and mutants 591.
+`a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/sim/slow_heals.rs`, and mutants 591.
 
 **Cost.** A region's entries depend on all that it has admitted, so a region that is slow by every path now gets its neighbours' entries no sooner than the backlog that they depend on.
 If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. In `open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link` it takes about 40 s, not 32. `Copied` between epoch lanes is no longer sent, and is ignored.

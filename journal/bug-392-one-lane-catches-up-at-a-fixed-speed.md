@@ -9,7 +9,7 @@
 **Fix.** A node has 256 MiB more, which its feeds share in proportion to their backlogs. A share grows only by what the others have given back. A window is still at most
 half a second of what its feed has lately taken, so a slow link or disk never uses this. A link to another region may queue as much more before it drops messages. The 1.5 GB now take 3.6 s.
 
-**Test.** `a_hot_shards_backlog_is_readable_within_five_seconds` in `testing/sim/tests/slow_heals.rs`, and mutant 592.
+**Test.** `a_hot_shards_backlog_is_readable_within_five_seconds` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 592.
 
 **Cost.** In a fast catch-up, a node may hold 256 MiB more of records that wait for its disk, and its source as much that waits for the link. The budget is used only once an upgrade is finalized, since a node of 0.3.0 would drop the excess.
 

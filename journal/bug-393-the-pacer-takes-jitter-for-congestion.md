@@ -9,7 +9,7 @@
 **Fix.** A reading of up to ten times the machine's mean noise counts only for what has stood for five ticks, less that mean, and it cuts the rate by half at most. A larger one counts at once, as before.
 After two seconds with no queue, unused class 4 goes back to its first rate. The three cases now take 1.3, 1.4 and 1.8 s.
 
-**Test.** `jitter_does_not_slow_a_catch_up` in `testing/sim/tests/slow_heals.rs`, and mutant 593.
+**Test.** `jitter_does_not_slow_a_catch_up` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 593.
 
 **Cost.** On a noisy machine, class 4 gives way to a small queue 80 ms later.
 

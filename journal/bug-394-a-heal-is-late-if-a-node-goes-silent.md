@@ -10,7 +10,7 @@ backlog forwarded the pull to any holder. That could be the failed node, whose i
 **Fix.** As soon as the origin is back, a gateway asks all of the lane's replicas there what they have. It turns to one if the usual source has not answered 0.1 s after that one did.
 A pull is forwarded to a holder that still has lanes, if there is one. The test's four heals now take 0.6 to 0.7 s.
 
-**Tests.** `entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent` in `testing/sim/tests/slow_heals.rs`, and mutant 594.
+**Tests.** `entries_flow_within_a_second_of_a_heal_though_a_node_goes_silent` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 594.
 One seed in sixteen now times two heals, each with a node that crashes, falls silent, freezes or fills its disk (`testing/sim/src/heals.rs`).
 
 **Cost.** A few more probes in each heal. If the usual source's link comes back over 0.1 s after another's, the first records cross twice.

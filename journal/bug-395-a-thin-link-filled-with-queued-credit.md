@@ -40,7 +40,7 @@ its own length. A lane that is taking local entries begins with an eighth of the
 
 At first the pause and the small credit also held for a feed whose lane had only moved, which delayed remote entries by 0.9 s under load (`moving_lanes_delays_remote_entries_by_one_round_trip`). That was in no release.
 
-**Test.** `a_catch_up_on_full_links_pauses_for_local_delivery` in `testing/sim/tests/limits.rs`, and mutant 595. Of four seeds, one must take under 0.3 s, and all under 0.6 s.
+**Test.** `a_catch_up_on_full_links_pauses_for_local_delivery` in `testing/sim/tests/sim/limits.rs`, and mutant 595. Of four seeds, one must take under 0.3 s, and all under 0.6 s.
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 

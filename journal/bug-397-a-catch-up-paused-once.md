@@ -15,4 +15,4 @@ So nothing shows that those fixes cured it. The search had no local load, and th
 
 **Cause.** Not known. Since the catch-up ended on time, the link was probably busy throughout. An epoch needs every lane, so one lane that falls behind the others would look like this.
 
-**Test.** `a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up` in `testing/sim/tests/slow_heals.rs` keeps two such cases. It passes, so no test shows the bug.
+**Test.** `a_second_cut_and_a_frozen_node_do_not_pause_a_long_catch_up` in `testing/sim/tests/sim/slow_heals.rs` keeps two such cases. It passes, so no test shows the bug.

@@ -1,6 +1,6 @@
 # BUG-460: A trim behind a snapshot waited for a remote link
 
-Date: 2027-01-02. Severity: low (late). Status: the wait is fixed, and the trim still fails in a split. It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/snapshots.rs`.
+Date: 2027-01-02. Severity: low (late). Status: the wait is fixed, and the trim still fails in a split. It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/sim/snapshots.rs`.
 
 **How it showed.** In the audit, a trim behind a snapshot in a region that was cut off waited out its timeout of 10 s, and failed. No local wait should depend on a remote link. Nothing was lost.
 

@@ -9,7 +9,7 @@ In the simulator, the first entry took 4.5 s at 4 Mbit/s.
 
 **Fix.** A new feed with a backlog of over a second sends its first four epochs, unbundled, and any more that fit in its share of 128 KiB. It sends the rest 0.2 s later, when the other lanes have begun too.
 
-**Test.** `entries_flow_within_a_second_of_a_heal_on_a_thin_link` in `testing/sim/tests/slow_heals.rs`, and mutant 661.
+**Test.** `entries_flow_within_a_second_of_a_heal_on_a_thin_link` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 661.
 
 **Cost.** A large backlog ends up to 0.2 s later.
 

@@ -1,6 +1,6 @@
 # BUG-500: entries still went after a longer retention was acknowledged
 
-2027-01-02. Severity: medium (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: medium (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** In a script, a topic was made `forever`, and a read after the answer had all of its entries. A lane then got its old horizons, and trimmed them. The fix of BUG-312 had left this.
 

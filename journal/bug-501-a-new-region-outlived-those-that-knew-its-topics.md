@@ -1,6 +1,6 @@
 # BUG-501: a new region deleted a `forever` topic once the old regions were retired
 
-2027-01-02. Severity: medium (lost data). Status: fixed. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: medium (lost data). Status: fixed. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** In a script, a new region had a ledger's entries but not yet its definition when the only old region was destroyed. Once that was retired, the new one gave the entries its own retention.
 

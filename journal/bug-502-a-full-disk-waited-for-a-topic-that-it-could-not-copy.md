@@ -1,6 +1,6 @@
 # BUG-502: retention could not free a full disk once another region had created or changed a topic
 
-2027-01-02. Severity: medium (outage). Status: fixed. It came with the fix of BUG-312, and was in no release. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: medium (outage). Status: fixed. It came with the fix of BUG-312, and was in no release. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** In a script, a region with no retention filled its disks with another's entries. The other then created a topic, or changed one's retention. Setting `retain_age`, which is the documented cure, trimmed nothing.
 

@@ -1,6 +1,6 @@
 # BUG-504: two changes of retention lost entries until an upgrade was finalized
 
-2027-01-02. Severity: medium (lost data). Status: fixed, but for what is left, below. Both were as in 0.3.0. The tests are in `testing/sim/tests/retention_changes.rs`.
+2027-01-02. Severity: medium (lost data). Status: fixed, but for what is left, below. Both were as in 0.3.0. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** At protocol version 4, a topic was made `forever` on one side of a split, and the other side deleted its expired entries at the heal (BUG-312). Or a topic was given an age that another topic had,
 the epoch lane moved, and its older entries went at once (BUG-313).

@@ -11,7 +11,7 @@ A detour was also judged against one second of the usual source, and was tried a
 **Fix.** Only a feed's own records use up its credit, and a window that was cut stays so at a change of source. Detours are judged by mean rates, and the wait after one that
 failed doubles, up to 80 s.
 
-**Test.** `detours_do_not_fill_a_regions_own_thin_link_with_repeats` in `testing/sim/tests/slow_heals.rs`, and mutant 710.
+**Test.** `detours_do_not_fill_a_regions_own_thin_link_with_repeats` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 710.
 
 **Cost.** After several detours have failed, a path that has become good may go unused for 80 s. No format changed.
 

@@ -9,7 +9,7 @@
 **Fix.** A grant may take a quarter longer than the feed's first records did, if that is over a second. Both cases now take about 6 s.
 Allowing twice as long brought the repeats of BUG-395 back. Timing the first pull's answer instead, which does not go with the records, mended only the first case.
 
-**Tests.** `a_long_round_trip_is_not_taken_for_a_queue` and `a_delay_that_only_records_have_does_not_slow_a_catch_up` in `testing/sim/tests/slow_heals.rs`, and mutant 711.
+**Tests.** `a_long_round_trip_is_not_taken_for_a_queue` and `a_delay_that_only_records_have_does_not_slow_a_catch_up` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 711.
 
 **Cost.** If a feed's first records are late, it may keep up to 1.5 s of records queued.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The node must also report a write that has taken a second, as `status` already required (`Report::is_disk_hung`).
 
-**Test.** `a_running_node_may_be_excluded_only_if_its_disk_hangs` in `testing/sim/tests/forming.rs`, and mutant 712.
+**Test.** `a_running_node_may_be_excluded_only_if_its_disk_hangs` in `testing/sim/tests/sim/forming.rs`, and mutant 712.
 
 **Cost.** None.

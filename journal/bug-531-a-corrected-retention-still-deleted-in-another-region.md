@@ -8,7 +8,7 @@
 
 **The fix.** The answer has each topic's whole setting, with its counts of changes. The region merges those into its catalogue, so the first change is already replaced when it is read.
 
-**The test.** `a_retention_that_was_shortened_and_put_back_in_a_split_takes_nothing_after_the_heal` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 731.
+**The test.** `a_retention_that_was_shortened_and_put_back_in_a_split_takes_nothing_after_the_heal` in `testing/sim/tests/sim/retention_changes.rs`, which failed before the fix. Mutant 731.
 
 **The cost.** `Retentions`, which is new in version 5, is a few bytes longer for each topic and region.
 

@@ -8,7 +8,7 @@
 
 **The fix.** The epoch lane's first trim that would count a new region waits until every region has admitted this one's newest definitions, which include those that were logged again.
 
-**The test.** `a_new_region_does_not_take_the_word_of_one_that_was_still_catching_up` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 733.
+**The test.** `a_new_region_does_not_take_the_word_of_one_that_was_still_catching_up` in `testing/sim/tests/sim/retention_changes.rs`, which failed before the fix. Mutant 733.
 
 **The cost.** The epoch lane, which is small, is not trimmed while a new region catches up. No format changed.
 

@@ -9,7 +9,7 @@ The fourth deleted the topic's entries.
 
 **The fix.** An epoch lane's very first trim waits too. Two more changes come from reading. The wait now covers definitions that are logged and not yet committed. And it is for one fixed epoch, so that later entries cannot prolong it for ever.
 
-**The test.** `a_regions_first_trim_does_not_count_one_that_is_still_catching_up` in `testing/sim/tests/retention_changes.rs`, which failed before the fix. Mutant 790.
+**The test.** `a_regions_first_trim_does_not_count_one_that_is_still_catching_up` in `testing/sim/tests/sim/retention_changes.rs`, which failed before the fix. Mutant 790.
 
 **The cost.** The epoch lane, which is small, is first trimmed only once every region has admitted this one's topics. No format changed.
 

@@ -8,7 +8,7 @@
 
 **The fix.** A holder remembers its last answer, and what it had written by then. Once that is fsynced, it answers a repeat at once, if the answer is still the same. We did not lengthen the half second, since a promise rests on it.
 
-**The test.** `a_surplus_copy_is_released_though_every_sync_outlasts_a_holders_word` in `testing/sim/tests/surplus_copies.rs`. Mutant 791.
+**The test.** `a_surplus_copy_is_released_though_every_sync_outlasts_a_holders_word` in `testing/sim/tests/sim/surplus_copies.rs`. Mutant 791.
 
 **The cost.** A holder keeps a few dozen bytes for each node and stream that it has vouched for, and may answer a request twice. No format changed.
 

@@ -9,6 +9,6 @@
 **Fix.** How long records waited cannot tell a queue from a delay, but how closely they follow each other can. Leaving out the longest wait, a grant's records show a speed that the link has at least.
 A window is never cut below one feed's share of a second at that speed, since all feeds together could not then have made the queue. This replaces BUG-511's timing of the first records.
 
-**Test.** `a_delay_of_two_seconds_does_not_shrink_the_window` in `testing/sim/tests/slow_heals.rs`, and mutant 711.
+**Test.** `a_delay_of_two_seconds_does_not_shrink_the_window` in `testing/sim/tests/sim/slow_heals.rs`, and mutant 711.
 
 **Cost.** BUG-511's case takes 8 s, where it took 6. A link that delivers in bursts looks faster than it is, and its windows are then cut less than they should be.

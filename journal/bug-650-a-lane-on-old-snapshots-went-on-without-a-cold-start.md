@@ -8,7 +8,7 @@
 
 **Fix.** Its leader also puts what it has heard in the map whenever it repairs a lane (`Placement::require`, C10).
 
-**Test.** `a_lane_whose_disks_alone_are_restored_waits_for_an_operator` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 850.
+**Test.** `a_lane_whose_disks_alone_are_restored_waits_for_an_operator` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 850.
 
 **Cost.** Such a lane now waits for its newer disks, or for an overrule. One that has lost nothing never waits for this.
 

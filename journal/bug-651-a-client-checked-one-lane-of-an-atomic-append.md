@@ -12,7 +12,7 @@ The position is not in `Finished` itself, since steps are always encoded at the 
 Two cases were fixed later. A retry that came after its append had finished was answered with the coordinator's record alone. The record that logs the finish now names the participants' records too (`Follows`), so any later head can give them.
 And a new head could answer an inherited append before its first commit, with an anchor from before the decision. It now waits for that commit.
 
-**Tests.** `a_client_is_told_if_half_of_its_atomic_append_is_lost` and `the_receipt_of_a_repeated_atomic_append_names_a_record_in_each_lane` in `testing/sim/tests/torn_snapshots.rs`, `a_new_head_anchors_an_inherited_append_at_or_after_its_decision`, and planted bugs 851.
+**Tests.** `a_client_is_told_if_half_of_its_atomic_append_is_lost` and `the_receipt_of_a_repeated_atomic_append_names_a_record_in_each_lane` in `testing/sim/tests/sim/torn_snapshots.rs`, `a_new_head_anchors_an_inherited_append_at_or_after_its_decision`, and planted bugs 851.
 
 **Cost.** Version 5 has a field in `ClockUpdate` and one in `Receipt`: about 12 bytes for each update and each participant, and one byte in any other receipt. The speed was not measured.
 

@@ -8,7 +8,7 @@
 
 **Fix.** If a living region holds more of the lane than its best log, C10 does not hold the lane back. It opens, and finds in the same step that the region must stop (C7).
 
-**Test.** That one, `a_region_stops_for_another_that_has_what_its_one_torn_lane_has_lost` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 852.
+**Test.** That one, `a_region_stops_for_another_that_has_what_its_one_torn_lane_has_lost` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 852.
 
 **Cost.** None beyond what 0.3.0 has: the region stops.
 

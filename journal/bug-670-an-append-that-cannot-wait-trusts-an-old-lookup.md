@@ -11,7 +11,7 @@ A call that can wait then looks the topic up, and `try_submit_if` is refused wit
 
 The lane cannot enforce this. An append does not say which shards its writer read, and a lane hears of a count only after the region has admitted it.
 
-**Tests.** `an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved` and `an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettled_topic`, in `testing/sim/tests/shard_counts.rs`. Mutant 870.
+**Tests.** `an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved` and `an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettled_topic`, in `testing/sim/tests/sim/shard_counts.rs`. Mutant 870.
 
 **Cost.** Until its client has seen a topic settled, `try_submit_if` is refused a guard on part of it, and a chosen shard that is not its key's and its tags' own. That lasts through a split in which the topic was created. `submit_if` works then, and so does a guard on the whole topic.
 

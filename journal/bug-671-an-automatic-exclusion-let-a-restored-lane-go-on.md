@@ -8,7 +8,7 @@
 
 **Fix.** When a lane is repaired, only an operator's exclusion lifts the requirement (C10).
 
-**Tests.** `a_restored_lane_waits_though_its_members_were_excluded_automatically` in `testing/sim/tests/torn_snapshots.rs`, and planted bug 871. `a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automatically` shows that intact disks do not wait.
+**Tests.** `a_restored_lane_waits_though_its_members_were_excluded_automatically` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 871. `a_power_cut_under_load_needs_no_operator_if_a_missing_node_is_excluded_automatically` shows that intact disks do not wait.
 
 **Cost.** Such a lane waits for its newer disks, or for an overrule, even if the missing node is later excluded by hand.
 

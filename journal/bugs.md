@@ -313,23 +313,23 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-80, critical** (loses data, was F4). **A region that started on empty folders served as a new, empty log.** A region is now
   [founded by a command](87-restored-regions.md). Test: `a_region_whose_disks_are_all_empty_waits_for_them`.
 - **BUG-81, critical** (wrong answer, was F5). **A region that was restored from snapshots delivered an effect without its cause.** It now
-  [finds out, and stops](87-restored-regions.md). Tests: `sim/tests/restored_regions.rs`.
+  [finds out, and stops](87-restored-regions.md). Tests: `sim/tests/sim/restored_regions.rs`.
 - **BUG-82, high** (outage, was F10). **One missing node stopped a whole region, reads included.** History stays readable, and the node
-  [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/missing_nodes.rs`, and the model checker.
+  [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/sim/missing_nodes.rs`, and the model checker.
 - **BUG-83, critical** (could lose data, was F10a). **`admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
   refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.
 - **BUG-84, critical** (lost data, was F6). **An idempotency key vouched for any entry.** With other shards or another body it was acknowledged and dropped, or
   appended again in another lane. [A key now has one lane and a fingerprint](72-keys-in-immutable-runs.md). Tests:
-  `a_key_is_refused_to_other_shards_and_to_other_data`, `testing/sim/tests/keys.rs`, and the model checker.
+  `a_key_is_refused_to_other_shards_and_to_other_data`, `testing/sim/tests/sim/keys.rs`, and the model checker.
 - **BUG-85, critical** (duplicate, was F6). **A key was forgotten after 65,536 others,** which took seconds. It now lasts ten minutes, and a full table pushes back.
   Tests: `a_key_lasts_ten_minutes_while_clocks_leap_and_every_disk_is_replaced_and_then_expires`, and one simulator seed in eight.
 - **BUG-86, critical** (wrong answer, was F6). **A retry of a committed keyed append was told "not appended".** [It never is now](73-a-keyed-append-is-never-refused.md).
   Tests: `a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other` and `no_failure_of_a_keyed_request_is_called_refused`.
 - **BUG-87, medium** (wrong answer, was F7). **Lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
   and the metric stayed 0 while an entry was stuck. [The origin now measures it](77-the-origin-measures-lag.md). Tests:
-  `testing/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
+  `testing/sim/tests/sim/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
 - **BUG-88, high** (outage, was F8). **Regions lost each other once one's nodes had all been replaced** and the other restarted.
-  [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `testing/sim/tests/addresses.rs`, and
+  [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `testing/sim/tests/sim/addresses.rs`, and
   `regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files_stay` on real processes.
 - **BUG-89, high** (outage, was F9). **A region that was replaced before another had heard from it was never found** (seeds 5022816 and 5042821 of
   0.2). It looked like F8, but no restart was needed, and saving addresses would not have helped. The new node's hails arrived,
@@ -512,7 +512,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   and `status --excuse-full-disks` did not excuse that. Test: `a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back`, and planted 210.
 - **BUG-161, critical** (data loss, never released, was T1). **One region's trim could take entries from another.** A bundle that was shipped after a split could begin among records that its
   source had trimmed, and replaced the receiver's own copies. Found by review. A copy now [leaves out such tombstones](114-trimmed-entries-leave-tombstones.md#a-wrong-guess).
-  Tests: the first two in `testing/sim/tests/trims.rs`, and planted 174 and 175.
+  Tests: the first two in `testing/sim/tests/sim/trims.rs`, and planted 174 and 175.
 - **BUG-162, low** (never released, was T2). **Just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
   had yet to hear of the trim. The search now fails by itself. Found by seed 5454.
   Test: the simulator, with its seed in `regressions.txt`.
@@ -568,7 +568,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-186, medium** (slow, was V2). **The console read all of the log, each second, if one shard was trimmed among the last entries.** Test: `the_console_reads_only_the_end_of_the_log_after_a_trim`.
 - **BUG-187, medium** (missing, was V3). **A group's member over HTTP neither took nor gave a context,** so its caller's other appends could precede their causes. Test: `contexts_carry_causality_into_and_out_of_a_member`.
 - **BUG-188, critical** (data loss, never released, was B1). **A restore applied a trim and left out the snapshot behind it.** Trims are now [dated](113-a-backup-dates-its-trims.md). The tests are in
-  `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
+  `testing/sim/tests/sim/buckets.rs`, and the mutants are 200 and 201.
 - **BUG-189, critical** (data loss, never released, was B2). **A folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
   Test: mutant 202.
 - **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, as it then was).
@@ -590,7 +590,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-201, critical** (data loss, never released). **Replaced disks copied nothing that had been uploaded, though the bucket had been emptied,** and `status` said healthy. Found by outside testing.
   Only a node that has evicted a record now counts in place of a copy. Test: `replaced_disks_copy_what_they_have_not_seen_in_the_bucket`, and mutant 302.
 - **BUG-202, critical** (data loss, never released). **What a bucket had lost was never uploaded again, and most losses went unnoticed.** Heads now scrub their objects, and commit replacements.
-  Tests: the rest of `testing/sim/tests/bucket_losses.rs`, and mutants 303 to 305 and 308.
+  Tests: the rest of `testing/sim/tests/sim/bucket_losses.rs`, and mutants 303 to 305 and 308.
 - **BUG-203, high** (outage, never released). **Small full disks stayed full after the bucket returned.** Eviction had met its target with parts of every segment, which compaction had no room to
   rewrite. A node without room for another segment now evicts all that it can. Found by outside testing. Test: `small_full_disks_take_appends_again_once_the_bucket_is_back`, and mutant 306.
 - **BUG-204, critical** (wrong answer, never released). **A restore brought trimmed entries back in silence if a file of cutoffs was lost.** Found by outside testing.
@@ -634,7 +634,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-237, high** (never released). **`--read 0-4294967295` granted every topic,** since that range stood for `all`. Test: `extreme_numbers_fail_only_their_own_request`, and mutant 368.
 - **BUG-238, critical** (wrong answer, never released). **A second commit of one batch with another result was reported as done, and dropped.** That was so over HTTP, and in the SDK if the first was not awaited.
   A repeat after an unknown outcome was told that nothing was stored, and leaving as a member of another node got 200. Tests: `a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet`,
-  two in `testing/sim/tests/group_edges.rs`, and mutants 369 to 371.
+  two in `testing/sim/tests/sim/group_edges.rs`, and mutants 369 to 371.
 - **BUG-239, critical** (loss, never released). **Retention could be set on `_snapshot.NAME`, and deleted the newest snapshot.** Nodes now refuse that, and under an hour for `_group.NAME`.
   Test: `the_node_refuses_a_retention_that_would_drop_a_snapshot`, and mutant 372.
 - **BUG-240, high** (stall, never released). **A member with 200 different places failed every commit,** since its bookmark exceeded the limit on headers. A commit now leaves out the places that
@@ -671,7 +671,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Test: `a_folder_of_release_0_2_is_refused_and_left_as_it_is`.
 - **BUG-250, high** (stall). **One entry of 1 MiB on links of 3 MB/s cost a healthy node its lanes,** and with a short `failure_timeout` stopped the lane. A follower that was still
   receiving the record counted as silent. A link now reports each part that arrives ([186](186-a-node-that-is-receiving-is-not-silent.md)).
-  Tests: `testing/sim/tests/large_entries.rs`, `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside`, and mutants 103 and 380 to 383.
+  Tests: `testing/sim/tests/sim/large_entries.rs`, `an_entry_that_takes_several_failure_timeouts_to_cross_sets_no_node_aside`, and mutants 103 and 380 to 383.
 - **BUG-251, medium** (slow, never released). **A new gateway asked for 4 MiB of each lane's backlog at once,** however thin the link, and a restart wasted all that was queued. Only a copy that is
   keeping up now takes over a wide window ([187](187-the-four-old-seeds.md#the-thin-link)). Test: `a_thin_link_is_not_filled_with_repeats`, and mutant 389.
 - **BUG-252, medium** (slow). **A reader waited behind all the large pages of its client's other readers** (seed 50102030). A client's reads now share its link by

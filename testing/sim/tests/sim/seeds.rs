@@ -24,7 +24,7 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn seeds_that_once_failed_pass() {
-    let words = include_str!("../regressions.txt").lines().flat_map(|line| line.split('#').next());
+    let words = include_str!("../../regressions.txt").lines().flat_map(|line| line.split('#').next());
     expect_clean(words.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number")));
 }
 
