@@ -304,7 +304,7 @@ async fn bad_requests_get_clear_errors_and_append_nothing() {
         seen: Default::default(),
         anchors: Default::default(),
     };
-    let mut future = Context { cluster: fixture.cluster.id, ..foreign };
+    let mut future = Context { cluster: fixture.cluster.id, ..foreign.clone() };
     future.seen[Origin(0)] = Stamp::new(Epoch(1 << 40), 1, Lane(0), Origin(0));
 
     for (request, status, error) in [
