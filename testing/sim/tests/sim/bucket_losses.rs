@@ -1835,8 +1835,7 @@ fn open_bug_a_damaged_group_can_be_deleted_in_any_region() {
 
 /// Every disk damages an entry while central is cut off and the bucket is down.
 #[test]
-#[ignore = "open bug: BUG-550"]
-fn open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged() {
+fn shipping_goes_on_past_an_entry_that_every_disk_has_damaged() {
     let mut shape = Shape::of(&[3, 3], 1, 2);
     (shape.storage.compact_after, shape.storage.cache_bytes) = (None, 0);
     let mut world = world_with(shape, None);
@@ -1866,8 +1865,7 @@ fn open_bug_shipping_goes_on_past_an_entry_that_every_disk_has_damaged() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-681"]
-fn open_bug_a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket() {
+fn a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket() {
     let mut world = world_with(Shape::of(&[4], 1, 1), None);
     append(&mut world, 20);
     await_uploads(&mut world);

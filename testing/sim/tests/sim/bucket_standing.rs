@@ -760,8 +760,7 @@ fn a_restore_does_not_mix_the_lanes_of_two_histories() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-493"]
-fn open_bug_a_restore_mixes_no_histories_before_an_upgrade_is_finalized() {
+fn a_restore_mixes_no_histories_before_an_upgrade_is_finalized() {
     assert_a_restore_mixes_no_histories(Shape { is_unfinalized: true, ..Shape::plain(1) }, 15 * SECOND);
 }
 
@@ -796,6 +795,44 @@ fn assert_a_restore_mixes_no_histories(shape: Shape, wait: Duration) {
     assert_eq!(lane_0, [early, world.replay(EAST, &[1])].concat(), "atomic entries were torn");
 }
 
+/// BUG-493. Both histories begin on a bucket that has no manifests.
+#[test]
+fn a_restore_mixes_no_histories_that_began_on_a_bucket_without_manifests() {
+    fn append_to_two_lanes(world: &mut World) {
+        let session = world.new_session(EAST);
+        for _ in 0..5 {
+            let append = world.append(session, &[0, 1]);
+            world.await_append(append).unwrap();
+        }
+        world.kill_client(world.client_of(session));
+        world.run_for(12 * SECOND);
+    }
+    let mut shape = Shape::plain(1);
+    shape.tuning.upload_after = SECOND / 10;
+    let mut world = World::healthy(shape);
+    world.refuse_writes(Some("/manifests/"));
+    world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
+    world.run_for(3 * SECOND);
+    let (disks, common) = (world.back_up_region(EAST), world.bucket().clone());
+    world.refuse_writes(None);
+    append_to_two_lanes(&mut world);
+    let of_the_region = world.bucket().clone();
+
+    world.roll_back(&disks);
+    replace_contents(&mut world, &common);
+    world.refuse_writes(Some("/0/manifests/"));
+    world.run_for(15 * SECOND);
+    append_to_two_lanes(&mut world);
+    world.refuse_writes(None);
+    let mixed = world.bucket().clone();
+    of_the_region.objects().retain(|path, _| path.split('/').nth(1) == Some("0"));
+    mixed.objects().extend(of_the_region.objects().clone());
+    if world.restore_cluster(&mixed, EAST).is_ok() {
+        await_uploads(&mut world);
+        assert_eq!(world.replay(EAST, &[0]), world.replay(EAST, &[1]), "atomic entries were torn");
+    }
+}
+
 /// BUG-332. Some nodes share an exact copy: the members of lane 0, or every node but one.
 #[test]
 fn nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original() {
@@ -824,19 +861,32 @@ fn nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_or
     }
 }
 
+/// BUG-332. A copy that every node sees is the bucket. So the original is an old copy when it comes back.
 #[test]
-#[ignore = "open bug: BUG-332"]
-fn open_bug_nothing_is_evicted_to_a_copy_of_the_bucket_that_lacks_nothing() {
+fn what_was_evicted_to_a_copy_is_never_skipped_and_can_be_put_back() {
     let mut world = world_with(Shape::plain(1), Some(0));
-    append(&mut world, 0, 20);
+    let mut appends = append(&mut world, 0, 20);
     await_uploads(&mut world);
     world.run_for(SECOND);
-    let (original, first) = (world.bucket().clone(), tip(&world) + 1);
-    // The simulator's bucket stands for the copy from here on. No node can see a difference.
-    append(&mut world, 0, 200);
-    world.run_for(5 * SECOND);
+    let original = world.bucket().clone();
+    appends.extend(append(&mut world, 0, 200));
+    world.run_for(60 * SECOND);
+    let copy = world.bucket().clone();
+    world.allow_losses();
     replace_contents(&mut world, &original);
-    assert!(holders(&world, first) > 0, "only the copy has those entries");
+    power_cut(&mut world);
+    world.run_for(15 * SECOND);
+    assert_problem(&world, OLD_COPY);
+
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], sennit::Start::Beginning, sennit::Until::End);
+    world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+    let reading = world.reading(reader);
+    assert!(matches!(reading.ending, Some(Err(_))) && appends.starts_with(&reading.delivered));
+
+    world.bucket().objects().extend(copy.objects().clone());
+    await_uploads(&mut world);
+    assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
 /// BUG-492, in the seconds before the good verdict lapses.

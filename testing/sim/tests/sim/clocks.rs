@@ -164,8 +164,7 @@ fn a_read_from_a_recent_time_works_once_a_year_fast_heads_entries_are_dropped() 
 
 /// Nothing in the region knew better.
 #[test]
-#[ignore = "open bug: BUG-631"]
-fn open_bug_a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast() {
+fn a_read_from_a_recent_time_works_after_all_clocks_were_a_year_fast() {
     assert_a_recent_time_is_read_after_year_fast_clocks(3);
 }
 

@@ -35,6 +35,7 @@ mod oldest;
 mod open_bugs;
 mod operations;
 mod overrule;
+mod overruled_keys;
 mod restored_regions;
 mod restores;
 mod retention_changes;

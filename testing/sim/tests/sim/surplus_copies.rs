@@ -61,8 +61,7 @@ fn a_surplus_copy_is_released_though_every_sync_outlasts_a_holders_word() {
 
 /// After a restart, each replica's log ends before the damage.
 #[test]
-#[ignore = "open bug: BUG-1500"]
-fn open_bug_a_recent_record_that_every_replica_has_damaged_is_fetched_from_another_region() {
+fn a_recent_record_that_every_replica_has_damaged_is_fetched_from_another_region() {
     let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
     let session = world.new_session(EAST);
     // The payload of a world's first append is all ones.

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use sennit::{Client, Start, Until};
-use sennit_sim::{Death, Shape, World};
-use sennit_storage::{MemoryBucket, MemoryDisk};
-use sennit_wire::{AdminCommand, Lane, Origin, Request};
+use sennit_sim::{Shape, World};
+use sennit_wire::{Origin, Request};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -39,10 +38,6 @@ fn await_uploads(world: &mut World) {
         let is_done = status.regions.iter().all(|it| it.bucket.as_ref().is_some_and(|it| it.lag_ms == 0));
         (!status.healthy || !is_done).then(|| status.to_string())
     });
-}
-
-fn replace_contents(world: &mut World, contents: &MemoryBucket) {
-    *world.bucket().objects() = contents.objects().clone();
 }
 
 /// The recipe in the documentation of `Writer`, word for word.
@@ -93,100 +88,6 @@ fn new_a_named_writer_is_not_told_that_a_lost_append_was_committed() {
         assert_eq!(read(&client, 0).await.unwrap(), ["invoice 3"]);
         assert_ne!(client.writer("billing").await.unwrap().was_committed(1, [0]), Some(true));
     });
-}
-
-fn lose_and_overrule(world: &mut World, lane: Lane) {
-    let members = world.replicas(EAST, lane);
-    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
-    world.run_for(10 * SECOND);
-    for _ in 0..40 {
-        (0..4).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
-        world.run_for(SECOND / 5);
-    }
-}
-
-/// The entry's own lane loses nothing. The lane that its key hashes to loses its disks.
-#[test]
-fn new_a_retry_under_a_dated_key_is_not_appended_again_after_an_overrule() {
-    let mut world = World::healthy(Shape::of(&[9], 3, 3));
-    world.run_for(30 * SECOND);
-    let layout = world.shape().cluster.layout();
-    let key = run(&mut world, EAST, async move |client| {
-        let key = std::iter::repeat_with(|| client.new_key()).find(|it| it.lane(layout) == Lane(1)).unwrap();
-        client.session().append_keyed(&key, [0], "pay 100").await.unwrap();
-        key
-    });
-    lose_and_overrule(&mut world, Lane(1));
-    run(&mut world, EAST, async move |client| {
-        let retry = client.session().append_keyed(&key, [0], "pay 100").await;
-        assert_eq!(read(&client, 0).await.unwrap(), ["pay 100"], "the retry gave {retry:?}");
-    });
-    run(&mut world, EAST, async move |client| {
-        let key = std::iter::repeat_with(|| client.new_key()).find(|it| it.lane(layout) == Lane(1)).unwrap();
-        client.session().append_keyed(&key, [0], "a new key").await.unwrap();
-    });
-}
-
-/// BUG-493 with no old program. Both histories begin on a bucket that has no manifests.
-#[test]
-fn a_restore_mixes_no_histories_that_began_on_a_bucket_without_manifests() {
-    fn append_to_two_lanes(world: &mut World) {
-        let session = world.new_session(EAST);
-        for _ in 0..5 {
-            let append = world.append(session, &[0, 1]);
-            world.await_append(append).unwrap();
-        }
-        world.kill_client(world.client_of(session));
-        world.run_for(12 * SECOND);
-    }
-    let mut shape = Shape::plain(1);
-    shape.tuning.upload_after = SECOND / 10;
-    let mut world = World::healthy(shape);
-    world.refuse_writes(Some("/manifests/"));
-    world.change_settings(EAST, false, |it| it.bucket = Some("s3://new".into())).unwrap();
-    world.run_for(3 * SECOND);
-    let (disks, common) = (world.back_up_region(EAST), world.bucket().clone());
-    world.refuse_writes(None);
-    append_to_two_lanes(&mut world);
-    let of_the_region = world.bucket().clone();
-
-    world.roll_back(&disks);
-    replace_contents(&mut world, &common);
-    world.refuse_writes(Some("/0/manifests/"));
-    world.run_for(15 * SECOND);
-    append_to_two_lanes(&mut world);
-    world.refuse_writes(None);
-    let mixed = world.bucket().clone();
-    of_the_region.objects().retain(|path, _| path.split('/').nth(1) == Some("0"));
-    mixed.objects().extend(of_the_region.objects().clone());
-    if world.restore_cluster(&mixed, EAST).is_ok() {
-        await_uploads(&mut world);
-        assert_eq!(world.replay(EAST, &[0]), world.replay(EAST, &[1]), "atomic entries were torn");
-    }
-}
-
-/// BUG-332. A copy takes the bucket's place for a while, and then the original comes back.
-#[test]
-fn what_was_evicted_to_a_copy_is_never_skipped_and_can_be_put_back() {
-    let mut world = World::healthy(with_bucket(Shape::plain(1), Some(0)));
-    let session = world.new_session(EAST);
-    world.append_in_turn(session, 0, 20);
-    await_uploads(&mut world);
-    world.run_for(SECOND);
-    let original = world.bucket().clone();
-    world.append_in_turn(session, 0, 200);
-    world.run_for(60 * SECOND);
-    let copy = world.bucket().clone();
-    world.allow_losses();
-    world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
-    replace_contents(&mut world, &original);
-    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
-    world.run_for(15 * SECOND);
-    assert!(world.status().to_string().contains("is an old copy"), "{}", world.status());
-    assert!(run(&mut world, EAST, async |client| read(&client, 0).await).is_err());
-    world.bucket().objects().extend(copy.objects().clone());
-    await_uploads(&mut world);
-    assert_eq!(run(&mut world, EAST, async |client| read(&client, 0).await).unwrap().len(), 220);
 }
 
 /// BUG-349. So a barrier between epochs would not order them.

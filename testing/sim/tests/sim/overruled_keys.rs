@@ -1,0 +1,60 @@
+//! Idempotency keys whose lane has lost its disks and been overruled (D5).
+
+use std::time::Duration;
+
+use sennit::{AppendKey, Client, Start, Until};
+use sennit_sim::{Shape, World};
+use sennit_storage::MemoryDisk;
+use sennit_wire::{AdminCommand, Lane, Origin};
+
+const EAST: Origin = Origin(0);
+const KEYS_LANE: Lane = Lane(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn run<T: 'static>(world: &mut World, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let process = world.new_process(EAST);
+    world.run_for(SECOND / 10);
+    let client = process.client();
+    world.block_on(&process, async move { task(client).await })
+}
+
+/// Appends to shard 0 under a new key, which lives in another lane than the shard.
+fn pay(world: &mut World) -> AppendKey {
+    let layout = world.shape().cluster.layout();
+    run(world, async move |client| {
+        let key =
+            std::iter::repeat_with(|| client.new_key()).find(|it| it.lane(layout) == KEYS_LANE).unwrap();
+        client.session().append_keyed(&key, [0], "pay 100").await.unwrap();
+        key
+    })
+}
+
+fn lose_and_overrule(world: &mut World) {
+    let members = world.replicas(EAST, KEYS_LANE);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.run_for(10 * SECOND);
+    for _ in 0..40 {
+        (0..4).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
+        world.run_for(SECOND / 5);
+    }
+}
+
+fn assert_a_retry_appends_nothing(world: &mut World, key: AppendKey) {
+    run(world, async move |client| {
+        let retry = client.session().append_keyed(&key, [0], "pay 100").await;
+        let mut reader = client.session().read([0], Start::Beginning, Until::End).await.unwrap();
+        reader.next().await.unwrap().unwrap();
+        assert_eq!(reader.next().await, None, "the retry gave {retry:?}");
+    });
+    pay(world);
+}
+
+/// BUG-1603. The entry's own lane loses nothing.
+#[test]
+fn a_retry_under_a_dated_key_is_not_appended_again_after_an_overrule() {
+    let mut world = World::healthy(Shape::of(&[9], 3, 3));
+    world.run_for(30 * SECOND);
+    let key = pay(&mut world);
+    lose_and_overrule(&mut world);
+    assert_a_retry_appends_nothing(&mut world, key);
+}
