@@ -20,11 +20,12 @@
 //! | `context` | What do all of a node's roles share? |
 //! | `log` | How is a record built, committed, and handed to another replica? |
 //! | `atomic` | How do several lanes agree on one stamp? |
-//! | `epoch` | When does a region admit another's entries? |
-//! | `settings` | What does a region keep, and where, and how does each node learn that? |
-//! | `retention` | What may a lane drop? |
 //! | `head` | How does an append become a committed record? |
 //! | `replica` | Which role does this node have in a lane, and how does a new generation take over? |
+//! | `epoch` | When does a region admit another's entries? |
+//! | `settings` | What does a region keep, and where, and how does each node learn that? |
+//! | `region` | What does the epoch lane's head do for its whole region? |
+//! | `retention` | What may a lane drop? |
 //! | `controller` | Which processes hold which lane? |
 //! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
 //! | `shipping` | How do committed records reach those who lack them? |
@@ -57,6 +58,7 @@ mod log;
 #[doc(hidden)]
 pub mod messages;
 mod reads;
+mod region;
 mod replica;
 mod retention;
 mod rollback;

@@ -16,7 +16,7 @@
 use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsRefusal, Stream};
 
 use crate::context::{NodeContext, RangeMap};
-use crate::log::{Log, OnCommit, RecordBuilder};
+use crate::log::{Log, RecordBuilder, RegionAction, suspend_retention};
 use crate::messages::{Message, SettingsMessage};
 use crate::state::{Change, RetentionChange, SUSPENSION_AGE_MS};
 use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
@@ -53,7 +53,7 @@ pub(crate) fn set_settings(
                 builder.change(ctx, Change::BucketIsNew(!is_bucket_copied));
             }
             if is_longer {
-                builder.on_commit(OnCommit::OutwaitLeases(None));
+                builder.on_commit_for_region(RegionAction::OutwaitLeases(None));
             }
             builder.change(ctx, Change::Settings(Box::new(wanted)));
             resume_retention(ctx, builder);
@@ -86,29 +86,8 @@ pub(crate) fn recover_settings(ctx: &NodeContext, builder: &mut RecordBuilder) {
     if settings.revision > builder.state.settings.revision {
         tracing::warn!(?settings, "the epoch lane had lost a change of the region's settings");
         builder.change(ctx, Change::Settings(Box::new(settings.clone())));
-        record_suspension(ctx, builder);
+        suspend_retention(ctx, builder);
     }
-}
-
-/// For an epoch lane that may have lost a change of policy.
-pub(crate) fn suspend_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let settings = builder.state.settings.clone();
-    record_suspension(ctx, builder);
-    if ctx.version() < 5 && settings.has_retention() {
-        // A later head of 0.3.0 would forget the suspension. The revision stays, so that any newer copy still wins.
-        tracing::warn!(?settings, "the region's retention is removed; set it again with `sennit admin set`");
-        let settings = RegionSettings { retain_age_ms: None, retain_bytes: None, ..settings };
-        builder.change(ctx, Change::Settings(Box::new(settings)));
-    }
-}
-
-fn record_suspension(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
-    let change = match ctx.version() >= 5 {
-        true => RetentionChange::Suspend(true),
-        false => RetentionChange::suspend_at_version_4(true),
-    };
-    builder.change(ctx, Change::Retention(Box::new(change)));
 }
 
 fn resume_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {

@@ -19,7 +19,7 @@ use sennit_wire::{
 };
 
 use crate::context::{NodeContext, RemoteRegions};
-use crate::log::{OnCommit, RecordBuilder};
+use crate::log::{RecordBuilder, RegionAction};
 use crate::state::{Ages, Catalogue, CatalogueChange, CatalogueEntry, Change, RetentionChange, age_ms, bit};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
@@ -163,10 +163,10 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
     }
     let topic = definition.validate().expect("only valid definitions are logged");
-    builder.on_commit(OnCommit::SendShardCount(topic, definition.shards));
+    builder.on_commit_for_region(RegionAction::SendShardCount(topic, definition.shards));
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
-        builder.on_commit(OnCommit::SendHorizons);
+        builder.on_commit_for_region(RegionAction::SendHorizons);
         // Version 4 does not store when a retention changed, so this age begins again for every topic that has it.
         if let Retain::For(age) = definition.retain()
             && ctx.version() < 5
@@ -177,7 +177,7 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
         if matches!(before, Retain::For(_))
             || before == Retain::Default && builder.state.settings.has_retention()
         {
-            builder.on_commit(OnCommit::OutwaitLeases(Some(topic)));
+            builder.on_commit_for_region(RegionAction::OutwaitLeases(Some(topic)));
         }
     }
     builder.write_definition(ctx.now, &definition);

@@ -14,39 +14,23 @@ mod advancer;
 mod catalogue;
 mod copy_spans;
 mod cut;
+mod old_leases;
 mod provenance;
 mod remote_topics;
 
 use std::cmp::Ordering;
 
-use sennit_wire::{EpochVector, Lane, Stream};
+use sennit_wire::{EpochVector, Lane};
 
 pub(crate) use self::advancer::EpochAdvancer;
 pub(crate) use self::catalogue::{create_topic, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
+pub(crate) use self::old_leases::OldLeases;
 pub(crate) use self::remote_topics::{send_catalogued, send_retentions};
-use crate::context::NodeContext;
-use crate::log::Log;
 use crate::messages::LaneProgress;
 use crate::state::ClusterMap;
 
 impl LaneProgress {
-    pub fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {
-        let mut newest_entries = EpochVector::default();
-        for origin in ctx.cluster.origins() {
-            newest_entries[origin] = ctx.store.tip(Stream { lane: log.lane, origin }).newest_entry;
-        }
-        Self {
-            admissions: log.state.admissions.count,
-            epoch: ctx.tip(log.lane).clock.epoch(),
-            newest_entries,
-            copied,
-            spans: ctx.copy_spans(log.lane),
-            generation: ctx.tip(log.lane).position.generation,
-            index: ctx.tip(log.lane).position.index,
-        }
-    }
-
     fn merge(&mut self, other: &Self) {
         self.admissions = self.admissions.max(other.admissions);
         self.epoch = self.epoch.max(other.epoch);

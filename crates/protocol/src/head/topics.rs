@@ -12,14 +12,11 @@
 //! the append came. Otherwise it is told to retry. A trim always is, since its other lanes may have carried it out.
 //! See journal/192 and journal/bug-1082.
 
-use std::ops::RangeBounds;
-
 use sennit_wire::{Lane, Origin, Shard, Tagging, Time, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
-use crate::log::{Log, OnCommit};
 use crate::messages::{HeadMessage, HeadTime};
 use crate::state::{Change, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
@@ -44,7 +41,7 @@ impl ShardQuery {
 }
 
 impl Head {
-    pub(super) fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
+    pub fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
         ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
     }
 
@@ -72,24 +69,6 @@ impl Head {
                     send_to_region(ctx, to, ctx.layout.epoch_lane(), message);
                 }
             }
-        }
-    }
-
-    /// A deposed head may lack the newest topics, so a denial waits for a commit.
-    pub(super) fn handle_shard_query(
-        &mut self,
-        ctx: &NodeContext,
-        region: Origin,
-        lane: Lane,
-        shard: Shard,
-        asked: HeadTime,
-    ) {
-        let listing = shard.topic().and_then(|topic| self.builder.state.catalogue.topics.get(&topic));
-        if listing.is_none_or(|it| shard.number() >= it.definition.shards)
-            && ctx.version() >= 5
-            && self.has_room(ctx)
-        {
-            self.builder.on_commit(OnCommit::SendShardUnknown(region, lane, shard, asked));
         }
     }
 
@@ -141,35 +120,10 @@ fn living_regions(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
     ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).chain([ctx.origin])
 }
 
-pub(super) fn send_to_region(ctx: &mut NodeContext, region: Origin, lane: Lane, message: HeadMessage) {
+pub(crate) fn send_to_region(ctx: &mut NodeContext, region: Origin, lane: Lane, message: HeadMessage) {
     if region == ctx.origin {
         ctx.send_to_head(lane, message)
     } else {
         ctx.send_to_remote_head(region, lane, message)
-    }
-}
-
-/// Only the epoch lane's `log` has any to send. No append waits for this, so it is repeated in case it is lost.
-pub(super) fn send_rival_topics(ctx: &mut NodeContext, log: &Log, topics: impl RangeBounds<TopicId>) {
-    let rivals = log.state.catalogue.topics.range(topics).filter(|(_, it)| it.definition.key_stride != 0);
-    let rivals: Vec<_> = rivals.map(|(topic, _)| *topic).collect();
-    if !rivals.is_empty() && ctx.version() >= 5 {
-        for lane in (0..ctx.layout.lanes).map(Lane) {
-            ctx.send_to_head(lane, HeadMessage::RivalTopics(rivals.clone()));
-        }
-    }
-}
-
-/// Only the epoch lane's `log` has any to send.
-pub(super) fn send_shard_counts(
-    ctx: &mut NodeContext,
-    log: &Log,
-    to: Lane,
-    topics: impl RangeBounds<TopicId>,
-) {
-    let topics = log.state.catalogue.topics.range(topics);
-    let counts: Vec<_> = topics.map(|(topic, it)| (*topic, it.definition.shards)).collect();
-    if !counts.is_empty() {
-        ctx.send_to_head(to, HeadMessage::ShardCounts(counts));
     }
 }

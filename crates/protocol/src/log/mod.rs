@@ -7,6 +7,7 @@ mod clock;
 mod key_fetch;
 mod pending;
 mod record_builder;
+mod region_action;
 mod trims;
 
 use bytes::Bytes;
@@ -21,8 +22,9 @@ use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
 pub(crate) use self::record_builder::record_time;
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
+pub(crate) use self::region_action::RegionAction;
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
-pub(crate) use self::trims::{has_uncommitted_trim, undo_uncommitted_trim};
+pub(crate) use self::trims::{has_uncommitted_trim, suspend_retention, undo_uncommitted_trim};
 use crate::context::NodeContext;
 use crate::messages::{
     CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage, Subject,

@@ -7,14 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit_wire::{
     Anchor, AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout,
-    Origin, Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging,
-    Time, TimePeak, TopicDefinition, TopicId, Trailing, Wire, watermark,
+    Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
+    TimePeak, TopicDefinition, Trailing, Wire, watermark,
 };
 
 use super::Log;
+use super::RegionAction;
 use super::clock::Clock;
 use crate::context::NodeContext;
-use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, HeadTime, ToParticipant};
+use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
 use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
     TagLocks,
@@ -54,16 +55,8 @@ pub(crate) enum OnCommit {
     SendSteps(Lane, Bytes),
     /// Tell a lane that this one never issued the stamp.
     SendStampUnknown(Lane, Stamp),
-    /// Tell a region's lane that no topic here has the shard.
-    SendShardUnknown(Origin, Lane, Shard, HeadTime),
-    /// Tell every lane how many shards a topic has.
-    SendShardCount(TopicId, u32),
-    /// Tell every lane what a changed retention lets go of.
-    SendHorizons,
-    /// Lanes may go on deleting under the retention that this record replaces, until their leases end. None is the region's.
-    OutwaitLeases(Option<TopicId>),
-    /// Say that a retention is in force, once those leases have ended.
-    ConfirmRetention(Option<TopicId>, ConnectionId, Response),
+    /// Only the epoch lane has these. Its head hands them on without looking at them.
+    Region(RegionAction),
 }
 
 impl OnCommit {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use sennit_storage::{Archive, Store};
 use sennit_wire::{Cutoffs, Lane, Origin, Stream};
 
-use super::Log;
+use super::{Log, RecordBuilder};
 use crate::context::NodeContext;
-use crate::state::{Archives, TrimPoint};
+use crate::state::{Archives, Change, RetentionChange, TrimPoint};
 
 /// Lets the store drop what a lane has committed to trimming.
 pub(crate) fn apply_trims(store: &mut Store, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
@@ -67,4 +67,10 @@ pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archi
             ctx.store.set_archive(ctx.region_uuid(), stream, archive);
         }
     }
+}
+
+/// T9: for an epoch lane that may have lost a change of policy.
+pub(crate) fn suspend_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    tracing::warn!("retention is suspended until an operator confirms it with `sennit admin set`");
+    builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(true))));
 }

@@ -9,6 +9,7 @@
 
 mod follower;
 mod recovery;
+mod while_head;
 
 use sennit_storage::{OpenError, RecoveredLane};
 use sennit_wire::{
@@ -18,12 +19,12 @@ use sennit_wire::{
 
 use self::follower::Follower;
 use self::recovery::Recovery;
+pub(crate) use self::while_head::WhileHead;
 use crate::context::{NodeContext, RangeMap};
 use crate::diagnostics::{DIAGNOSTICS, QueueSize};
 use crate::head::Head;
-use crate::log::{Log, undo_uncommitted_trim};
-use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage, Subject};
-use crate::retention::measure;
+use crate::log::Log;
+use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage};
 use crate::state::{Comparison, ControllerEpoch, GenerationHistory, Placement};
 use crate::timeouts::COMMIT_QUERY_INTERVAL;
 
@@ -124,6 +125,23 @@ impl Replica {
         ![0, ctx.map.controller_name(ControllerEpoch::of(self.generation))].contains(&append.controller_epoch)
     }
 
+    /// The newest generation that it has heard of.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        &mut self.log
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.role, Role::Idle)
+    }
+
+    pub fn is_follower(&self) -> bool {
+        matches!(self.role, Role::Follower(_))
+    }
+
     pub fn take_deposed(&mut self) -> bool {
         std::mem::take(&mut self.deposed)
     }
@@ -179,14 +197,21 @@ impl Replica {
         }
     }
 
-    pub fn handle(&mut self, ctx: &mut NodeContext, from: NodeId, message: ReplicaMessage) {
+    /// Gives back a message for retention, unless that is from an old generation.
+    #[must_use]
+    pub fn handle(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: NodeId,
+        message: ReplicaMessage,
+    ) -> Option<RetentionMessage> {
         let ReplicaMessage { generation, body } = message;
         let before = (self.role.name(), self.role.generation());
         self.seal(generation);
         self.log_role_change(before, || format!("{} is in a newer generation", ctx.map.name_of(from)));
         if generation < self.generation {
             reached!("a message from an old generation was refused");
-            return;
+            return None;
         }
         let is_verified = matches!(body, ReplicationMessage::CommitQuery) && self.is_verified(ctx);
         assert!(self.role.generation().is_none_or(|it| it == generation), "R3: a sealed role got a message");
@@ -236,76 +261,15 @@ impl Replica {
                 Some(request @ ReplicationMessage::CatchUpPartRequest { .. }) => {
                     log.send(ctx, from, generation, request)
                 }
-                Some(body) => self.handle(ctx, from, ReplicaMessage { generation, body }),
+                Some(body) => return self.handle(ctx, from, ReplicaMessage { generation, body }),
                 None => {}
             },
             (ReplicationMessage::KeyRunRequest(name), _) => log.send_key_run(ctx, from, generation, name),
             (ReplicationMessage::KeyRun { name, body }, _) => log.handle_key_run(&mut ctx.store, name, body),
-            (ReplicationMessage::Retention(message), _) => self.handle_retention(ctx, from, message),
+            (ReplicationMessage::Retention(message), _) => return Some(message),
             _ => {}
         }
-    }
-
-    fn handle_retention(&mut self, ctx: &mut NodeContext, from: NodeId, message: RetentionMessage) {
-        let (is_verified, log, generation) = (self.is_verified(ctx), &mut self.log, self.generation);
-        let reply = match (message, &mut self.role) {
-            (RetentionMessage::TrimScan(request), Role::Idle)
-                if request.trimmed > log.trimmed_through(request.origin) =>
-            {
-                return log.send(ctx, from, generation, ReplicationMessage::CommitQuery);
-            }
-            // The head asks again and again, so each request is answered with the result of the one before.
-            (RetentionMessage::TrimScan(request), Role::Idle | Role::Follower(_)) if is_verified => {
-                request.begin(&mut ctx.store, log);
-                let subject = Subject::TrimScanned(request.origin);
-                if let Some(offer) = log.parts.repeat_offer(from, subject, generation) {
-                    return log.send(ctx, from, generation, offer);
-                }
-                let Some(trim) = ctx.store.take_trim_scan(Stream { lane: log.lane, origin: request.origin })
-                else {
-                    return;
-                };
-                reached!("a holder worked out a trim for a head that lacked history");
-                let reply = ReplicationMessage::Retention(RetentionMessage::TrimScanned(
-                    request.origin,
-                    Box::new(trim),
-                ));
-                let message = log.parts.begin(ctx, from, subject, generation, reply);
-                return log.send(ctx, from, generation, message);
-            }
-            (RetentionMessage::QuerySizes { origin, first, last }, _) if is_verified => {
-                RetentionMessage::Sizes(
-                    origin,
-                    measure(&ctx.store, Stream { lane: log.lane, origin }, first..=last),
-                )
-            }
-            // A former member may have records that the lane was overruled to go on without.
-            (RetentionMessage::TrimScanned(origin, trim), _)
-                if origin == ctx.origin
-                    && Comparison::of(
-                        trim.through.position,
-                        &log.state.generation_history,
-                        ctx.tip(log.lane).position,
-                    ) != Comparison::Prefix =>
-            {
-                return;
-            }
-            (message, Role::Head(head)) => return head.handle_retention(ctx, message),
-            _ => return,
-        };
-        log.send(ctx, from, generation, ReplicationMessage::Retention(reply));
-    }
-
-    pub fn tick_retention(&mut self, ctx: &mut NodeContext) {
-        if self.is_active(ctx) {
-            for origin in ctx.cluster.origins() {
-                let committed = self.log.state.retention.trims.get(&origin);
-                undo_uncommitted_trim(&mut ctx.store, &self.log, origin, committed);
-            }
-        }
-        if let Role::Head(head) = &mut self.role {
-            head.tick_retention(ctx, &self.log);
-        }
+        None
     }
 
     /// Takes a member's word for what is committed, so that a former member can hand on the end of

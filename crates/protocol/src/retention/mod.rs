@@ -11,8 +11,8 @@
 //! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
 
 mod cutoffs;
-mod old_leases;
 mod policy;
+mod service;
 mod size;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,12 +25,11 @@ use sennit_wire::{
     Time,
 };
 
-pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
-use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages};
-pub(crate) use self::old_leases::OldLeases;
+pub(crate) use self::cutoffs::cutoffs_of;
+use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages, trim_shards};
 use self::policy::{Policy, is_in_doubt};
-pub(crate) use self::size::measure;
-use self::size::{SizeHorizon, SizesElsewhere, deps_before, place_at};
+pub(crate) use self::service::Retention;
+use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::epoch::EpochAdvancer;
 use crate::log::{Log, RecordBuilder, has_uncommitted_trim};

@@ -2,21 +2,21 @@
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
-    AdminCommand, Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
+    AdminCommand, Append, Body, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
     Response, Routes, Stamp,
 };
 
-use super::{Lifecycle, Server, led_epoch_lane};
+use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
 use crate::context::Sender;
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
 use crate::messages::{
-    Channel, ConnectionId, ControlMessage, Input, Message, Now, Output, ReplicaMessage, ReplicationMessage,
-    RetentionMessage, ShippingMessage,
+    Channel, ConnectionId, ControlMessage, HeadMessage, Input, Message, Now, Output, ReplicaMessage,
+    ReplicationMessage, RetentionMessage, ShippingMessage,
 };
 use crate::replica::Replica;
-use crate::retention::cutoffs_of;
+use crate::retention::{Retention, cutoffs_of};
 use crate::state::ControllerEpoch;
 
 impl Server {
@@ -117,22 +117,36 @@ impl Server {
             Message::Replica(_, message)
                 if ControllerEpoch::of(message.generation) > self.controller.promised => {}
             Message::Replica(lane, message) => {
-                if let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) {
-                    replica.handle(ctx, from, message);
-                }
-            }
-            Message::Head(lane, message) => {
-                if let Some((head, log)) = self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head)
+                if let Some(replica) = self.replicas.get_mut(usize::from(lane.0))
+                    && let Some(message) = replica.handle(ctx, from, message)
                 {
-                    head.handle(ctx, log, message);
+                    self.retention.handle(ctx, replica, from, message);
                 }
             }
+            Message::Head(lane, message) => self.handle_head_message(lane, message),
             Message::History(message) => self.history.handle(ctx, from, message),
             Message::Archive(message) => self.archiver.handle(ctx, &self.replicas, from, message),
             Message::Settings(message) => {
                 self.settings.handle(ctx, led_epoch_lane(ctx, &self.replicas), from, message)
             }
             Message::Shipping(message) => self.handle_shipping(from, message),
+        }
+    }
+
+    fn handle_head_message(&mut self, lane: Lane, message: HeadMessage) {
+        let ctx = &mut self.ctx;
+        let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) else { return };
+        if lane == ctx.layout.epoch_lane() {
+            self.region.handle(ctx, replica, &message);
+        }
+        match message {
+            HeadMessage::Usage(from, usage) => self.retention.handle_usage(ctx, replica, from, *usage),
+            HeadMessage::Horizons(horizons) => self.retention.handle_horizons(ctx, replica, *horizons),
+            message => {
+                if let Some((head, log)) = replica.head() {
+                    head.handle(ctx, log, message);
+                }
+            }
         }
     }
 
@@ -245,7 +259,6 @@ impl Server {
             Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
             | Request::AdvanceClock { lane, .. }
-            | Request::Trim { lane, .. }
             | Request::End { lane, .. } => {
                 match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
                     // A region that has lost entries can promise nothing, but its readers may finish.
@@ -253,6 +266,14 @@ impl Server {
                         if !ctx.is_rolled_back() || matches!(request, Request::AdvanceClock { .. }) =>
                     {
                         head.handle_request(ctx, from, principal, request)
+                    }
+                    _ => ctx.respond(from, Response::Retry { lane }),
+                }
+            }
+            Request::Trim { id, lane, cutoffs, .. } => {
+                match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
+                    Some((head, _)) if !ctx.is_rolled_back() => {
+                        Retention::handle_trim(ctx, head, from, id, &cutoffs)
                     }
                     _ => ctx.respond(from, Response::Retry { lane }),
                 }
@@ -292,12 +313,9 @@ impl Server {
             Request::CreateTopic { .. }
             | Request::SetRetention { .. }
             | Request::SetSettings { .. }
-            | Request::MarkBucket { .. } => match self.replicas.last_mut().and_then(Replica::head) {
-                Some((head, _)) if !ctx.is_rolled_back() => {
-                    head.handle_request(ctx, from, principal, request)
-                }
-                _ => ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() }),
-            },
+            | Request::MarkBucket { .. } => {
+                self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)
+            }
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.layout.epoch_lane();
                 let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {
@@ -378,9 +396,11 @@ impl Server {
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
             Some(ReadWaiter::Verifier(verification)) => verification.handle_answer(ctx, answer),
             Some(ReadWaiter::EpochAdvancer(origin)) => {
-                if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
-                    head.handle_answer(ctx, origin, ticket, answer);
+                let lane = epoch_lane_mut(&mut self.replicas);
+                if origin == ctx.origin {
+                    self.retention.handle_answer(ctx, lane, ticket, answer.clone());
                 }
+                self.region.handle_answer(ctx, lane, origin, ticket, answer);
             }
             None => {}
         }

@@ -23,7 +23,9 @@ use crate::history::HistoryKeeper;
 use crate::log::Log;
 use crate::messages::{ConnectionId, Now, Output};
 use crate::reads::ReadService;
+use crate::region::Region;
 use crate::replica::Replica;
+use crate::retention::Retention;
 use crate::scheduler::{Batching, Scheduler};
 use crate::settings::SettingsLearner;
 use crate::shipping::{MirrorSenders, Mirrors};
@@ -43,6 +45,8 @@ pub struct Server {
     controller: Controller,
     /// One for every lane, whether or not this node is a member.
     replicas: Vec<Replica>,
+    region: Region,
+    retention: Retention,
     mirrors: Mirrors,
     history: HistoryKeeper,
     archiver: Archiver,
@@ -149,6 +153,8 @@ impl Server {
             controller: Controller::new(&ctx, info, promised),
             history: HistoryKeeper::new(&mut ctx),
             replicas,
+            region: Region::default(),
+            retention: Retention::new(&ctx),
             // The addresses in this map are not followed, since the cluster file may be newer.
             followed: Arc::new(ClusterMap { nodes: ctx.map.nodes.clone(), ..ClusterMap::default() }),
             ctx,
@@ -208,6 +214,7 @@ impl Server {
             self.ctx.store.drop_tail(lane);
             *replica = Replica::new(lane, None, &mut self.ctx).expect("an empty log has no state to decode");
         }
+        (self.region, self.retention) = (Region::default(), Retention::new(&self.ctx));
         self.checkpoint();
         self.controller.forget_founding(&mut self.ctx);
         self.ctx.regions = RemoteRegions::default();
@@ -384,6 +391,10 @@ impl Server {
             replica.advance(&mut self.ctx, self.mirrors.closed(lane).unwrap_or(&EpochVector::default()));
             has_opened |= !was_active && replica.is_active(&self.ctx);
         }
+        self.region.advance(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+        if self.region.take_are_horizons_due() {
+            self.retention.send_horizons(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+        }
         let led = led_epoch_lane(&self.ctx, &self.replicas);
         self.settings.advance(&mut self.ctx, led);
         if has_opened {
@@ -455,7 +466,8 @@ impl Server {
         RemoteRegions::tick(ctx);
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
         self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
-        self.replicas.iter_mut().for_each(|replica| replica.tick_retention(ctx));
+        self.region.tick(ctx, epoch_lane_mut(&mut self.replicas));
+        self.retention.tick(ctx, &mut self.replicas, &mut self.region);
         self.archiver.tick(ctx, &mut self.replicas);
         self.history.tick(ctx, &self.replicas);
         self.mirrors.tick(ctx, &self.replicas, self.history.repairs());
@@ -506,8 +518,7 @@ impl Server {
         if self.lifecycle == Lifecycle::Halted {
             return Time::NEVER;
         }
-        let epoch =
-            self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
+        let epoch = self.region.wake_at(epoch_lane(&self.replicas));
         let batch_due = self.batch_due_at().unwrap_or(Time::NEVER);
         let paced = self.reads.wake_at(self.ctx.now).min(self.ctx.scheduler.wake_at());
         self.tick_at.min(batch_due).min(epoch).min(self.controller.heartbeat_at()).min(paced)
@@ -527,4 +538,12 @@ impl Server {
 /// The epoch lane's log, if this node is its head and has committed a record as such.
 fn led_epoch_lane<'a>(ctx: &NodeContext, replicas: &'a [Replica]) -> Option<&'a Log> {
     replicas.last().filter(|it| it.as_head().is_some() && it.is_active(ctx)).map(Replica::log)
+}
+
+fn epoch_lane(replicas: &[Replica]) -> &Replica {
+    replicas.last().expect("every region has an epoch lane")
+}
+
+fn epoch_lane_mut(replicas: &mut [Replica]) -> &mut Replica {
+    replicas.last_mut().expect("every region has an epoch lane")
 }

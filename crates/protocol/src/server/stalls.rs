@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Lane, Origin, Time};
 
-use super::Server;
+use super::{Server, epoch_lane};
 use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
-use crate::replica::Replica;
 use crate::timeouts::STALL_REPEAT_INTERVAL;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,13 +37,12 @@ impl Server {
             let lane = replica.log().lane;
             present.extend(replica.stall(ctx).map(|reason| (Subject::Lane(lane), (0, reason))));
         }
-        let epoch_lane = self.replicas.last().and_then(Replica::as_head);
         for origin in ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin)) {
             present.extend(
                 self.mirrors.stall(ctx, origin).map(|reason| (Subject::Copying(origin), (0, reason))),
             );
             let admitted = ctx.tip(ctx.layout.epoch_lane()).deps[origin].0;
-            let waiting = epoch_lane.and_then(|head| head.why_not_admitted(ctx, origin));
+            let waiting = self.region.why_not_admitted(ctx, epoch_lane(&self.replicas), origin);
             present.extend(waiting.map(|reason| (Subject::Admission(origin), (admitted, reason))));
         }
         self.stalls.update(ctx, present);
