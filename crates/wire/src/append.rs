@@ -29,8 +29,10 @@ pub struct WriterId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub enum Sequence {
     /// Batches are taken in order, and never past a gap.
+    #[wire(tag = 0)]
     Batches,
     /// Atomic appends are taken one by one, in any order.
+    #[wire(tag = 1)]
     Atomics,
 }
 
@@ -111,11 +113,14 @@ pub struct Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Receipt {
     /// Durable. The first entry has this stamp, and the others follow it tick by tick.
+    #[wire(tag = 0)]
     Stamped(Stamp),
     /// This append, by its [`AppendId`], is not appended and never will be. If it has a key, another
     /// append under that key may be.
+    #[wire(tag = 1)]
     Refused(Refusal),
     /// The lane no longer remembers whether this was appended, and will not append it now.
+    #[wire(tag = 2)]
     TooOld,
 }
 
@@ -123,44 +128,62 @@ pub enum Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Refusal {
     #[error("there is no shard {0}")]
+    #[wire(tag = 0)]
     UnknownShard(Shard),
     #[error("an entry is over the limit of {limit_bytes} bytes; split it, or raise max_entry_bytes")]
+    #[wire(tag = 1)]
     TooLarge { limit_bytes: u64 },
     #[error("an append must name 1 to 16 shards, each once")]
+    #[wire(tag = 2)]
     BadShardList,
     #[error("the request is malformed, or was sent to the wrong lane")]
+    #[wire(tag = 3)]
     Malformed,
     #[error("the context names a stamp that this region never issued")]
+    #[wire(tag = 4)]
     UnknownContext,
     #[error("a replica's disk is full; free some space, shorten retention or restore the lagging region")]
+    #[wire(tag = 5)]
     DiskFull,
     #[error("this writer has been opened again elsewhere, and may no longer append")]
+    #[wire(tag = 6)]
     Fenced,
     #[error("an earlier append of this writer failed; open the writer again to learn where it stands")]
+    #[wire(tag = 7)]
     Interrupted,
     #[error("the lane has too many named writers; reuse an existing name")]
+    #[wire(tag = 8)]
     TooManyWriters,
     #[error("the token does not grant this")]
+    #[wire(tag = 9)]
     Forbidden,
     #[error("the idempotency key was used for entry {0}, which has other shards or other data")]
+    #[wire(tag = 10)]
     KeyReused(Stamp),
     #[error("this token has its full share of idempotency keys; try again as they expire, or raise max_keys")]
+    #[wire(tag = 11)]
     TooManyKeys,
     #[error("entry {0} has a tag that this append guards; read on past it, and check again")]
+    #[wire(tag = 12)]
     Conflict(Stamp),
     #[error("the guard is older than the lane's memory of tags; read on past entry {0}, and check again")]
+    #[wire(tag = 13)]
     StaleGuard(Stamp),
     #[error("an append may have 256 tags and 256 guards, and a name counts once for each of its shards")]
+    #[wire(tag = 14)]
     TooManyTags,
     #[error("there is a tag or a guard on shard {0}, which the entry is not appended to")]
+    #[wire(tag = 15)]
     TagOnOtherShard(Shard),
     #[error(
         "the region has {} topics, or this token has created {} of them; those are the limits",
         crate::MAX_TOPICS,
         crate::MAX_TOPICS_PER_TOKEN
     )]
+    #[wire(tag = 16)]
     TooManyTopics,
     #[error("the trim goes beyond the end of this region's log")]
+    #[wire(tag = 17)]
     BeyondEnd,
 }
 

@@ -24,24 +24,19 @@ pub struct Hello {
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Caller {
-    Client {
-        token: Option<String>,
-    },
+    #[wire(tag = 0)]
+    Client { token: Option<String> },
+    #[wire(tag = 1)]
     Node(NodeId),
     /// A client that has only a URL, and asks for the cluster file. See [`Hello::discovery`].
-    Discovery {
-        token: Option<String>,
-    },
+    #[wire(tag = 2)]
+    Discovery { token: Option<String> },
     /// One more connection for a client's [stream](crate::stripe), with the token that opened it.
-    JoiningClient {
-        token: Option<String>,
-        ticket: JoinTicket,
-    },
+    #[wire(tag = 3)]
+    JoiningClient { token: Option<String>, ticket: JoinTicket },
     /// One more connection for a node's stream.
-    JoiningNode {
-        node: NodeId,
-        ticket: JoinTicket,
-    },
+    #[wire(tag = 4)]
+    JoiningNode { node: NodeId, ticket: JoinTicket },
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.
@@ -51,10 +46,13 @@ pub struct JoinTicket(pub u64, pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Greeting {
     /// With the highest version that both sides speak.
+    #[wire(tag = 0)]
     Welcome(u32),
     /// The connection is closed after this.
+    #[wire(tag = 1)]
     Rejected(Rejection),
     /// The answer to [`Caller::Discovery`], once its token has been accepted. The connection is closed after this.
+    #[wire(tag = 2)]
     Described(Description),
 }
 
@@ -86,19 +84,27 @@ pub enum Rejection {
     #[error(
         "the node speaks protocol version {0}, and this program's newest is {PROTOCOL_VERSION}; upgrade the older side"
     )]
+    #[wire(tag = 0)]
     Version(u32),
     #[error("the node belongs to another cluster; check the addresses in the cluster file")]
+    #[wire(tag = 1)]
     OtherCluster,
     #[error("the node disagrees about shards, lanes, stagger or the entry limit; use its cluster file")]
+    #[wire(tag = 2)]
     OtherLayout,
     #[error("that address belongs to node {0}; check the addresses in the cluster file")]
+    #[wire(tag = 3)]
     OtherNode(NodeId),
     #[error("the token or certificate is missing, unknown or revoked")]
+    #[wire(tag = 4)]
     Unauthenticated,
     #[error("the node has too many connections")]
+    #[wire(tag = 5)]
     Crowded,
     #[error("the node could not understand the greeting")]
+    #[wire(tag = 6)]
     Malformed,
     #[error("the stream that this connection would join has ended, or belongs to another caller")]
+    #[wire(tag = 7)]
     UnknownTicket,
 }

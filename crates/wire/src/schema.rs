@@ -1,7 +1,6 @@
 //! The structure of an encoding, as text, so that a test can tell when a released format changes.
 //!
-//! Samples cannot show that: a new variant or trailing field leaves every old sample as it was, and
-//! is still something that the older program cannot read.
+//! Samples cannot show that, since none has every variant and every field.
 
 use std::any::type_name;
 
@@ -16,6 +15,9 @@ pub struct Schema {
 impl Schema {
     /// The kind of the line above each field that was added after the base version.
     pub const LATER_FIELD: &str = "later field";
+
+    /// The kind of an enum whose variants are numbered by their order.
+    pub const UNTAGGED_ENUM: &str = "untagged enum";
 
     /// What `describe` lists, less all that came after `version`.
     pub fn text_at(version: u32, describe: impl FnOnce(&mut Self)) -> String {

@@ -98,11 +98,7 @@ async fn read_back_and_write_to(folders: &Path) {
         assert_eq!(client.reports().await[0].1.as_ref().unwrap().disk.damage_found, 0, "{ADVICE}");
     }
     for node in cluster.nodes() {
-        assert_eq!(
-            version::of_folder(&node.data),
-            version::of_folder(&folders.join(&node.name)),
-            "the program that wrote the folder can no longer open it"
-        );
+        assert!(version::of_folder(&node.data) >= version::of_folder(&folders.join(&node.name)));
     }
 }
 

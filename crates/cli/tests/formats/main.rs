@@ -1,6 +1,6 @@
-//! What a release wrote to disks and sockets is checked in here, and must still be understood.
+//! What a release stored is checked in here, and must still be understood.
 //!
-//! When one of these fails, the change has broken running clusters: undo it, or follow
+//! When one of these fails, the change would misread what users have stored: undo it, or follow
 //! "Changing a message" in CONTRIBUTING.md. Only while a version is unreleased, record it again with
 //!
 //! ```sh

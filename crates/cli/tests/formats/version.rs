@@ -1,31 +1,24 @@
-//! At the version that a release spoke, every message and stored value must have the structure that it had then.
-//! Otherwise an upgrade could not roll, and that release would open a newer folder and misread it.
+//! At the format that a release stored, every stored value must still have the structure that it had then.
+//! Otherwise this program would misread that release's folders and buckets.
 
 use std::fs;
 use std::path::Path;
 
-use sennit_protocol::{PeerMessage, stored};
-use sennit_wire::{
-    Bookmark, Context, Greeting, Header, Hello, PROTOCOL_VERSION, Record, Request, Response, Schema, Token,
-    TopicDefinition, Wire, take_number,
-};
+use sennit_protocol::stored;
+use sennit_wire::{Greeting, Header, Hello, Schema, Token, TopicDefinition, Wire, take_number};
 
-use crate::{recorded, releases, wire};
+use crate::{recorded, releases};
 
-/// Kept with each release's folders. Its first line is the newest version that the release spoke.
+/// Kept with each release's folders. Its first line is the format that the release wrote.
 pub const SCHEMA_FILE: &str = "schema.txt";
 
 #[test]
-fn what_a_release_spoke_is_still_spoken() {
+fn what_a_release_stored_has_the_same_structure() {
     for release in releases() {
-        let folders = recorded(&format!("disk-{release}"));
-        let released = fs::read_to_string(folders.join(SCHEMA_FILE)).unwrap();
-        let version = released.lines().next().unwrap().parse().unwrap();
-        if let Some(line) = first_difference(&released, &schema(version)) {
-            panic!(
-                "version {version} differs from that of {release}, at line {line} of its {SCHEMA_FILE}; \
-                     see \"Changing a message\" in CONTRIBUTING.md"
-            );
+        let released = fs::read_to_string(recorded(&format!("disk-{release}")).join(SCHEMA_FILE)).unwrap();
+        let format = released.lines().next().unwrap().parse().unwrap();
+        if let Some(path) = first_difference(&released, &schema(format)) {
+            panic!("format {format} differs from that of {release} at {path}; see CONTRIBUTING.md");
         }
     }
 }
@@ -37,35 +30,78 @@ fn what_is_encoded_with_no_version_has_gained_no_field() {
 }
 
 #[test]
-fn an_added_variant_is_a_difference_and_a_rename_is_not() {
-    #[derive(Wire)]
-    enum Released {
-        Open(Vec<u64>),
-    }
-    #[derive(Wire)]
-    enum Renamed {
-        Begin { stamps: Vec<u64> },
-    }
-    #[derive(Wire)]
-    enum Extended {
-        Open(Vec<u64>),
-        Close,
-    }
-    let released = text_of(Released::describe);
-    assert_eq!(first_difference(&released, &text_of(Renamed::describe)), None);
-    assert_eq!(first_difference(&released, &text_of(Extended::describe)), Some(5));
+fn every_stored_enum_has_explicit_tags() {
+    let text = schema(u32::MAX);
+    assert_eq!(text.lines().find(|line| line.contains(Schema::UNTAGGED_ENUM)), None);
 }
 
-/// The structure of all that is derived, and a sample of the records that are encoded by hand.
-pub fn schema(version: u32) -> String {
-    let hex = |record: &Record| record.bytes().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let text = Schema::text_at(version, |schema| {
+#[test]
+fn a_variant_may_be_added_renamed_or_moved_but_not_changed_or_deleted() {
+    macro_rules! schema_of {
+        ($($variants:tt)*) => {{
+            #[derive(Wire)]
+            enum Door { $($variants)* }
+            Schema::text_at(5, Door::describe)
+        }};
+    }
+    let released = schema_of!(
+        #[wire(tag = 0)]
+        Open(u64),
+        #[wire(tag = 1)]
+        Close
+    );
+    let difference = |now: String| first_difference(&released, &now);
+
+    let grown = schema_of!(
+        #[wire(tag = 2)]
+        Lock,
+        #[wire(tag = 1)]
+        Shut,
+        #[wire(tag = 0)]
+        Open(
+            #[wire(since = 6)]
+            bool,
+            u64
+        )
+    );
+    assert_eq!(difference(grown), None);
+    assert_eq!(
+        difference(schema_of!(
+            #[wire(tag = 1)]
+            Close
+        ))
+        .unwrap(),
+        "/Door/Open"
+    );
+    assert_eq!(
+        difference(schema_of!(
+            #[wire(tag = 0)]
+            Open(bool),
+            #[wire(tag = 1)]
+            Close
+        ))
+        .unwrap(),
+        "/Door/Open"
+    );
+    assert_eq!(
+        difference(schema_of!(
+            #[wire(tag = 0)]
+            Open(u64),
+            #[wire(tag = 1)]
+            Close(u8)
+        ))
+        .unwrap(),
+        "/Door/Close"
+    );
+}
+
+/// The structure of all that a node stores, of a token, and of the handshake.
+pub fn schema(format: u32) -> String {
+    let text = Schema::text_at(format, |schema| {
         describe_unversioned(schema);
         stored::describe(schema);
-        <(PeerMessage, (Request, Response))>::describe(schema);
-        schema.group(&hex(&wire::record()), "a record", |_| {});
     });
-    format!("{version}\n{text}")
+    format!("{format}\n{text}")
 }
 
 fn describe_unversioned(schema: &mut Schema) {
@@ -73,7 +109,7 @@ fn describe_unversioned(schema: &mut Schema) {
     stored::describe_unversioned(schema);
     <(Header, TopicDefinition)>::describe(schema);
     <(Hello, Greeting)>::describe(schema);
-    <(Token, (Context, Bookmark))>::describe(schema);
+    Token::describe(schema);
 }
 
 pub fn of_folder(data: &Path) -> u32 {
@@ -81,13 +117,43 @@ pub fn of_folder(data: &Path) -> u32 {
     take_number(&mut &fs::read(data.join("identity")).unwrap()[8..]).unwrap()
 }
 
-fn text_of(describe: impl FnOnce(&mut Schema)) -> String {
-    Schema::text_at(PROTOCOL_VERSION, describe)
+/// The names that lead to the first part of a released schema that would now be misread.
+fn first_difference(released: &str, now: &str) -> Option<String> {
+    let [released, now] = [released, now].map(|text| Vec::from_iter(text.lines()));
+    let whole = |lines| Part { kind: "", name: "", lines };
+    whole(&released).first_difference(&whole(&now))
 }
 
-/// The number of the first line that differs in more than its name.
-fn first_difference(old: &str, new: &str) -> Option<usize> {
-    let [old, new] =
-        [old, new].map(|text| text.lines().map(|line| line.split(" #").next()).collect::<Vec<_>>());
-    (0..old.len().max(new.len())).find(|line| old.get(*line) != new.get(*line)).map(|line| line + 1)
+/// A line of a schema, and those that are indented under it.
+struct Part<'a> {
+    kind: &'a str,
+    name: &'a str,
+    lines: &'a [&'a str],
+}
+
+impl Part<'_> {
+    fn parts(&self) -> Vec<Part<'_>> {
+        let depth = |line: &str| line.len() - line.trim_start().len();
+        let groups = self.lines.chunk_by(|_, next| depth(next) > depth(self.lines[0]));
+        Vec::from_iter(groups.map(|lines| {
+            let first = lines[0].trim_start();
+            let (kind, name) = first.split_once(" # ").unwrap_or((first, first));
+            Part { kind, name, lines: &lines[1..] }
+        }))
+    }
+
+    fn first_difference(&self, now: &Part) -> Option<String> {
+        let (released, mut now) = (self.parts(), now.parts());
+        if self.kind == "enum" {
+            if let Some(gone) = released.iter().find(|old| now.iter().all(|new| new.kind != old.kind)) {
+                return Some(format!("{}/{}", self.name, gone.name));
+            }
+            now.retain(|new| released.iter().any(|old| old.kind == new.kind));
+        }
+        if released.iter().map(|part| part.kind).ne(now.iter().map(|part| part.kind)) {
+            return Some(self.name.into());
+        }
+        let path = released.iter().zip(&now).find_map(|(old, new)| old.first_difference(new))?;
+        Some(format!("{}/{path}", self.name))
+    }
 }

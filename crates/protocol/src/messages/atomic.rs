@@ -12,7 +12,9 @@ use crate::state::{AtomicEntry, Attempt};
 
 #[derive(Clone, Debug, Wire)]
 pub enum AtomicMessage {
+    #[wire(tag = 0)]
     ToParticipant(ToParticipant),
+    #[wire(tag = 1)]
     ToCoordinator(ToCoordinator),
 }
 
@@ -36,41 +38,33 @@ pub struct Proposal {
 
 #[derive(Clone, Debug, Wire)]
 pub enum ToParticipant {
+    #[wire(tag = 0)]
     Propose(Proposal),
-    Commit {
-        attempt: Attempt,
-        reservation: Stamp,
-        entry: AtomicEntry,
-    },
-    Abort {
-        attempt: Attempt,
-        reservation: Stamp,
-    },
+    #[wire(tag = 1)]
+    Commit { attempt: Attempt, reservation: Stamp, entry: AtomicEntry },
+    #[wire(tag = 2)]
+    Abort { attempt: Attempt, reservation: Stamp },
     /// Asks a lane that seemed to be down whether it can commit again.
+    #[wire(tag = 3)]
     Probe,
 }
 
 #[derive(Clone, Debug, Wire)]
 pub enum ToCoordinator {
     /// Sent when the reservation is committed, and again for as long as it stays open.
-    Proposed {
-        attempt: Attempt,
-        reservation: Stamp,
-    },
-    Finished {
-        attempt: Attempt,
-    },
+    #[wire(tag = 0)]
+    Proposed { attempt: Attempt, reservation: Stamp },
+    #[wire(tag = 1)]
+    Finished { attempt: Attempt },
     /// Answers a probe, or a repeated proposal that is still waiting for a tag.
+    #[wire(tag = 2)]
     Alive,
     /// In place of a reservation, from a lane that has no room for the entry.
-    DiskFull {
-        attempt: Attempt,
-    },
+    #[wire(tag = 3)]
+    DiskFull { attempt: Attempt },
     /// In place of a reservation, from a lane in which a guard has failed.
-    GuardFailed {
-        attempt: Attempt,
-        refusal: Refusal,
-    },
+    #[wire(tag = 4)]
+    GuardFailed { attempt: Attempt, refusal: Refusal },
 }
 
 /// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands

@@ -39,23 +39,17 @@ pub(crate) struct OpenAgreements {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum AgreementChange {
-    OpenReservation {
-        coordinator: Lane,
-        attempt: Attempt,
-        reservation: Reservation,
-    },
-    CloseReservation {
-        coordinator: Lane,
-        attempt: Attempt,
-    },
+    #[wire(tag = 0)]
+    OpenReservation { coordinator: Lane, attempt: Attempt, reservation: Reservation },
+    #[wire(tag = 1)]
+    CloseReservation { coordinator: Lane, attempt: Attempt },
+    #[wire(tag = 2)]
     Decide(Attempt, Decision),
+    #[wire(tag = 3)]
     Finish(Attempt),
     /// A decision whose entry is in the same record, and is not written a second time.
-    DecideInPlace {
-        attempt: Attempt,
-        stamp: Stamp,
-        reservations: SmallVec<[(Lane, Stamp); 2]>,
-    },
+    #[wire(tag = 4)]
+    DecideInPlace { attempt: Attempt, stamp: Stamp, reservations: SmallVec<[(Lane, Stamp); 2]> },
 }
 
 /// One record's changes to the open agreements.

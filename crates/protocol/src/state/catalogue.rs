@@ -161,10 +161,13 @@ impl CatalogueEntry {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum CatalogueChange {
+    #[wire(tag = 0)]
     Logged(Origin, TopicDefinition),
+    #[wire(tag = 1)]
     LoggedFor(u8),
+    #[wire(tag = 2)]
     CreatedBy(Principal),
-    #[wire(since = 5)]
+    #[wire(tag = 3, since = 5)]
     KeyModuli(TopicId, BTreeMap<Origin, u32>),
 }
 

@@ -198,8 +198,11 @@ impl RegionUuids {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub(crate) enum NodeState {
+    #[wire(tag = 0)]
     Serving,
+    #[wire(tag = 1)]
     Draining,
+    #[wire(tag = 2)]
     Forgotten,
 }
 
@@ -242,8 +245,10 @@ pub(crate) struct ClusterMap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub(crate) enum Exclusion {
     /// An operator, with `sennit admin exclude`.
+    #[wire(tag = 0)]
     Manual,
     /// The controller, after `exclude_after`.
+    #[wire(tag = 1)]
     Automatic,
 }
 

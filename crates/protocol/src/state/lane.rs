@@ -62,47 +62,59 @@ pub(crate) struct LaneState {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Change {
+    #[wire(tag = 0)]
     RecordOutcome(AppendOutcome),
-    Fence {
-        name: WriterName,
-        incarnation: u64,
-    },
+    #[wire(tag = 1)]
+    Fence { name: WriterName, incarnation: u64 },
+    #[wire(tag = 2)]
     Admit(Box<Admission>),
+    #[wire(tag = 3)]
     SetRegionUuid(RegionUuid),
+    #[wire(tag = 4)]
     RememberKey(KeyClaim, Stamp),
+    #[wire(tag = 5)]
     AgeKeys(Aging),
+    #[wire(tag = 6)]
     Retention(Box<RetentionChange>),
+    #[wire(tag = 7)]
     Tags(TagChange),
+    #[wire(tag = 8)]
     Catalogue(Box<CatalogueChange>),
+    #[wire(tag = 9)]
     Agreements(AgreementBatch),
     /// The generation that opens here may have gone on without some committed records.
+    #[wire(tag = 10)]
     Fork(Position),
+    #[wire(tag = 11)]
     Succession(Succession),
     /// The next object of this origin's stream is in the bucket.
+    #[wire(tag = 12)]
     Archive(Origin, Box<Upload>),
+    #[wire(tag = 13)]
     Settings(Box<RegionSettings>),
     /// The topic has at least this many shards.
+    #[wire(tag = 14)]
     ShardCount(TopicId, u32),
-    #[wire(since = 5)]
+    #[wire(tag = 15, since = 5)]
     RivalTopic(TopicId),
     /// The restores that this origin's stream went through before this region joined.
-    #[wire(since = 5)]
+    #[wire(tag = 16, since = 5)]
     RestorePoints(Origin, Vec<RestorePoint>),
-    #[wire(since = 5)]
+    #[wire(tag = 17, since = 5)]
     LostInBucket(Origin, Vec<(Index, Index)>),
-    #[wire(since = 5)]
+    #[wire(tag = 18, since = 5)]
     BucketIsNew(bool),
     /// All the records of this origin's stream whose loss is accepted.
-    #[wire(since = 5)]
+    #[wire(tag = 19, since = 5)]
     AcceptedLosses(Origin, RangeSet),
     /// That record of another lane was committed before this one was written.
-    #[wire(since = 5)]
+    #[wire(tag = 20, since = 5)]
     Follows(Anchor),
     /// The same in fewer bytes, for a record that is so many after the last one named, in its generation.
-    #[wire(since = 5)]
+    #[wire(tag = 21, since = 5)]
     FollowsFurther(Lane, u64),
     /// The lane was overruled, and may have lost any key that was used up to this stamp.
-    #[wire(since = 6)]
+    #[wire(tag = 22, since = 6)]
     ForgetKeys(Stamp),
 }
 

@@ -105,17 +105,21 @@ pub(crate) fn age_ms(age: Duration) -> u64 {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum RetentionChange {
+    #[wire(tag = 0)]
     Trim(Origin, TrimPoint),
+    #[wire(tag = 1)]
     Age(Ages),
+    #[wire(tag = 2)]
     Cutoffs(Origin, Cutoffs),
     /// The default stops the counting of that age.
+    #[wire(tag = 3)]
     TopicAge(u64, Ages),
-    #[wire(since = 5)]
+    #[wire(tag = 4, since = 5)]
     Suspend(bool),
     /// A trim with only the shards that have lost entries since the last.
-    #[wire(since = 5)]
+    #[wire(tag = 5, since = 5)]
     ExtendTrim(Origin, TrimPoint),
-    #[wire(since = 5)]
+    #[wire(tag = 6, since = 5)]
     Checked(EpochVector),
 }
 

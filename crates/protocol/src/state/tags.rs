@@ -26,14 +26,13 @@ pub(crate) struct TagLog {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum TagChange {
+    #[wire(tag = 0)]
     Reserve(Lane, Attempt, Tagging),
+    #[wire(tag = 1)]
     Release(Lane, Attempt),
     /// The head gives the log's `capacity`, so that replicas consult no setting.
-    Write {
-        tags: Vec<Tag>,
-        stamp: Stamp,
-        capacity: u32,
-    },
+    #[wire(tag = 2)]
+    Write { tags: Vec<Tag>, stamp: Stamp, capacity: u32 },
 }
 
 impl TagChange {

@@ -41,17 +41,18 @@ pub enum Item {
 #[derive(Debug, Wire)]
 pub enum MetaRecord {
     /// Begins a checkpoint, with the folder's [label](crate::Identity::label).
+    #[wire(tag = 0)]
     Opening(Bytes),
     /// Ends a checkpoint.
+    #[wire(tag = 1)]
     Opened,
+    #[wire(tag = 2)]
     HardState(Bytes),
     /// A lane as of its tip, which leaves its tail alone.
-    Snapshot {
-        lane: Lane,
-        tip: Tip,
-        state: Rope,
-    },
+    #[wire(tag = 3)]
+    Snapshot { lane: Lane, tip: Tip, state: Rope },
     /// A jump of a lane's tip, which drops its tail.
+    #[wire(tag = 4)]
     Install {
         lane: Lane,
         /// The tip before. It is not a separate commit mark, which a torn write could lose.
@@ -59,28 +60,33 @@ pub enum MetaRecord {
         tip: StreamState,
         state: Bytes,
     },
+    #[wire(tag = 5)]
     RemoteTip(Stream, Tip),
     /// This record is committed, and so are all before it.
+    #[wire(tag = 6)]
     Commit(Lane, Position),
+    #[wire(tag = 7)]
     Trim(Stream, Trim),
     /// What has changed since the stream's trim of this index, which is earlier in the log.
-    #[wire(since = 5)]
+    #[wire(tag = 14, since = 5)]
     ExtendTrim(Stream, Index, Trim),
     /// In a checkpoint, an attachment whose own file was not yet durable.
-    Attachment {
-        lane: Lane,
-        name: u64,
-        body: Bytes,
-    },
+    #[wire(tag = 8)]
+    Attachment { lane: Lane, name: u64, body: Bytes },
     /// The records from the first index to the second are [released](crate::Store::release).
+    #[wire(tag = 9)]
     Release(Stream, Index, Index),
     /// They are wanted again.
+    #[wire(tag = 10)]
     Reclaim(Stream, Index, Index),
     /// What follows may be of this version. An older program refuses the folder.
+    #[wire(tag = 11)]
     Version(u32),
     /// See [`Store::set_settings`](crate::Store::set_settings).
+    #[wire(tag = 12)]
     Settings(RegionSettings),
     /// This node has [evicted](crate::Store::record_evicted) these records.
+    #[wire(tag = 13)]
     Evict(Stream, Index, Index),
 }
 
