@@ -61,7 +61,17 @@ class Entry:
     @property
     def key(self) -> bytes | None: ...
     @property
-    def headers(self) -> dict[str, str]: ...
+    def headers(self) -> dict[str, str]:
+        """The headers that are text. Of those that share a name, it has the last."""
+    @property
+    def raw_headers(self) -> list[tuple[bytes, bytes | None]]:
+        """Every header as it was sent. Names may repeat, and a value may be None."""
+    @property
+    def timestamp_ms(self) -> int | None:
+        """The time that its producer gave it, if any, in milliseconds since 1970."""
+    @property
+    def is_null(self) -> bool:
+        """Whether its data is null, and not just empty."""
     @property
     def data(self) -> bytes: ...
     @property

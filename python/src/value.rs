@@ -200,7 +200,15 @@ pub struct Entry {
     time: SystemTime,
     #[pyo3(get)]
     key: Option<Py<PyBytes>>,
-    headers: Vec<(String, String)>,
+    /// Every header as it was sent. Names may repeat, and a value may be None.
+    #[pyo3(get)]
+    raw_headers: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// The time that its producer gave it, if any, in milliseconds since 1970.
+    #[pyo3(get)]
+    timestamp_ms: Option<i64>,
+    /// Whether its data is null, and not just empty.
+    #[pyo3(get)]
+    is_null: bool,
     #[pyo3(get)]
     data: Py<PyBytes>,
     /// Whether this entry, and those after it, may be causes or repeats of earlier ones.
@@ -217,7 +225,12 @@ impl Entry {
             shards: entry.shards().iter().map(|shard| shard.0).collect(),
             time: entry.time(),
             key: entry.key().map(|key| PyBytes::new(py, key).unbind()),
-            headers: entry.headers().map(|(name, value)| (name.into(), value.into())).collect(),
+            raw_headers: entry
+                .raw_headers()
+                .map(|(name, value)| (name.into(), value.map(Into::into)))
+                .collect(),
+            timestamp_ms: entry.timestamp_ms(),
+            is_null: entry.is_null(),
             data: PyBytes::new(py, &entry.data).unbind(),
             starts_anew: entry.starts_anew(),
         }
@@ -245,7 +258,10 @@ impl Entry {
 
     #[getter]
     fn headers<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        self.headers.clone().into_py_dict(py)
+        let texts = self.raw_headers.iter().filter_map(|(name, value)| {
+            Some((str::from_utf8(name).ok()?, str::from_utf8(value.as_ref()?).ok()?))
+        });
+        texts.into_py_dict(py)
     }
 
     fn __repr__(&self, py: Python<'_>) -> PyResult<String> {

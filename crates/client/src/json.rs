@@ -23,6 +23,15 @@ pub struct EntryJson<'a> {
     pub key_base64: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub headers: BTreeMap<&'a str, &'a str>,
+    /// Every header in order, if some repeat, are null or are not UTF-8, so that `headers` cannot show them all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub raw_headers: Vec<HeaderJson<'a>>,
+    /// See [`Entry::timestamp_ms`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timestamp_ms: Option<i64>,
+    /// See [`Entry::is_null`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_null: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -30,6 +39,19 @@ pub struct EntryJson<'a> {
     /// See [`Entry::starts_anew`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub starts_anew: bool,
+}
+
+/// A header with neither kind of value is null.
+#[derive(Debug, Serialize)]
+pub struct HeaderJson<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value_base64: Option<String>,
 }
 
 /// Such as `3` or `"orders/2"`. The id of a topic's shard is too wide for many readers of JSON.
@@ -97,6 +119,13 @@ impl<'a> EntryJson<'a> {
         };
         let ((key, key_base64), (data, data_base64)) =
             (entry.key().map(spell).unwrap_or_default(), spell(&entry.data));
+        let headers = BTreeMap::from_iter(entry.headers());
+        let spell_header = |(name, value): (&'a [u8], Option<&'a [u8]>)| {
+            let ((name, name_base64), (value, value_base64)) =
+                (spell(name), value.map(spell).unwrap_or_default());
+            HeaderJson { name, name_base64, value, value_base64 }
+        };
+        let shows_all = headers.len() == entry.raw_headers().count();
         Self {
             origin: client.region_name(entry.origin()),
             stamp: entry.stamp.to_string(),
@@ -104,7 +133,10 @@ impl<'a> EntryJson<'a> {
             time: humantime::format_rfc3339_millis(entry.time()).to_string(),
             key,
             key_base64,
-            headers: entry.headers().collect(),
+            headers,
+            raw_headers: if shows_all { Vec::new() } else { entry.raw_headers().map(spell_header).collect() },
+            timestamp_ms: entry.timestamp_ms(),
+            is_null: entry.is_null(),
             data,
             data_base64,
             starts_anew: entry.starts_anew(),

@@ -43,6 +43,7 @@ pub mod machine;
 mod metadata;
 mod options;
 mod reader;
+mod rich_entry;
 mod session;
 mod shared;
 #[doc(hidden)]
@@ -70,6 +71,7 @@ pub use metadata::{
 };
 pub use options::ClientOptions;
 pub use reader::Reader;
+pub use rich_entry::RichEntry;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,
     Malformed, NodeId, NodeInfo, Origin, Outage, Refusal, RegionSettings, Report, Retain, SettingsRefusal,

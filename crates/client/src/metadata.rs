@@ -5,13 +5,13 @@
 //! ```
 //!
 //! Every entry with a shard of a topic has this form, which costs one byte if it has no metadata. On numbered
-//! shards alone the payload is the data.
+//! shards alone the payload is the data. A [`RichEntry`] has a second form of metadata.
 
 use std::borrow::Cow;
 
 use sennit_wire::{Malformed, ShardSet, Shards, put_varint, take_number, take_slice};
 
-use crate::BadEntry;
+use crate::{BadEntry, RichEntry};
 
 pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_HEADERS: usize = 64;
@@ -52,11 +52,21 @@ impl<D: AsRef<[u8]>> NewEntry<D> {
     }
 }
 
-/// What can be appended: any bytes, a [`NewEntry`], or bytes [with](WithMetadata) metadata that entries share.
+/// What can be appended: any bytes, a [`NewEntry`], a [`RichEntry`], or bytes [with](WithMetadata) metadata that entries share.
 pub trait AsEntry {
     fn data(&self) -> &[u8];
 
     fn metadata(&self) -> Option<&Metadata> {
+        None
+    }
+
+    /// The key that chooses its shard.
+    fn routing_key(&self) -> Option<&[u8]> {
+        self.metadata()?.key.as_deref()
+    }
+
+    /// If this gives an entry, that is appended in place of the data and the metadata.
+    fn as_rich(&self) -> Option<RichEntry<&[u8]>> {
         None
     }
 }
@@ -155,6 +165,11 @@ impl<'a> Addressed<'a> {
             |set: &ShardSet| is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
         let shards = choose_shards(sets.into_iter().map(Into::into).inspect(note), entry);
         let has_topic = shards.iter().any(|shard| shard.topic().is_some());
+        if let Some(rich) = entry.as_rich() {
+            return has_topic
+                .then(|| Self { shards, payload: rich.encode().into(), is_by_id })
+                .ok_or(BadEntry::NeedsTopic);
+        }
         let payload = match entry.metadata().filter(|metadata| !metadata.is_empty()) {
             None if !has_topic => entry.data().into(),
             None => [&[0], entry.data()].concat().into(),
@@ -168,7 +183,7 @@ impl<'a> Addressed<'a> {
 /// The shards that an append of the entry goes to. Without a key its data stands in, so that a repeat agrees.
 #[inline]
 pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry: &impl AsEntry) -> Shards {
-    let key = entry.metadata().and_then(|metadata| metadata.key.as_deref()).unwrap_or(entry.data());
+    let key = entry.routing_key().unwrap_or(entry.data());
     let choose = |set| match set {
         ShardSet::One(shard) => shard,
         // It was not replaced, and no node takes an entry for this.
@@ -183,17 +198,6 @@ pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry:
 pub(crate) fn split_payload(mut payload: &[u8]) -> Result<(&[u8], &[u8]), Malformed> {
     let length = take_number(&mut payload)?;
     Ok((take_slice(&mut payload, length)?, payload))
-}
-
-/// The key in encoded metadata, and its headers as far as they are well formed.
-pub(crate) fn decode(mut encoded: &[u8]) -> (Option<&[u8]>, impl Iterator<Item = (&str, &str)>) {
-    let length = take_number::<usize>(&mut encoded).ok().and_then(|length| length.checked_sub(1));
-    let key = length.and_then(|length| take_slice(&mut encoded, length).ok());
-    let mut text = move || {
-        let length = take_number(&mut encoded).ok()?;
-        str::from_utf8(take_slice(&mut encoded, length).ok()?).ok()
-    };
-    (key, std::iter::from_fn(move || Some((text()?, text()?))))
 }
 
 #[cfg(test)]
@@ -225,9 +229,9 @@ mod tests {
             entry.metadata.key = key.map(|length| vec![0xff; length]);
             let payload = address(&entry).unwrap();
             let (encoded, data) = split_payload(&payload).unwrap();
-            let (key, headers) = decode(encoded);
-            assert_eq!((key, data), (entry.metadata.key.as_deref(), &b"data"[..]));
-            assert_eq!(headers.collect::<Vec<_>>(), [("n", &*"v".repeat(value))]);
+            let read = crate::rich_entry::Decoded::new(encoded);
+            assert_eq!((read.key, data), (entry.metadata.key.as_deref(), &b"data"[..]));
+            assert_eq!(Vec::from_iter(read.headers()), [(&b"n"[..], Some("v".repeat(value).as_bytes()))]);
         }
     }
 

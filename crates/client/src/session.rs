@@ -54,7 +54,7 @@ macro_rules! address {
 }
 
 fn key_of(entry: &impl AsEntry) -> Option<&[u8]> {
-    entry.metadata()?.key.as_deref()
+    entry.routing_key()
 }
 
 impl Session {

@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp};
 
-use crate::metadata;
+use crate::rich_entry::Decoded;
+use crate::{RichEntry, metadata};
 
 /// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,16 +112,41 @@ impl Entry {
     }
 
     pub fn key(&self) -> Option<&[u8]> {
-        metadata::decode(self.metadata()).0
+        Decoded::new(self.metadata()).key
     }
 
-    /// Each name and value, in the order that they were given.
+    /// Each name and value, in the order that they were given. It leaves out those of a [`RichEntry`] that are null or
+    /// not UTF-8, which [`Self::raw_headers`] gives.
     pub fn headers(&self) -> impl Iterator<Item = (&str, &str)> {
-        metadata::decode(self.metadata()).1
+        self.raw_headers()
+            .filter_map(|(name, value)| Some((str::from_utf8(name).ok()?, str::from_utf8(value?).ok()?)))
     }
 
+    /// The last of [`Self::headers`] with this name.
     pub fn header(&self, name: &str) -> Option<&str> {
-        self.headers().find(|(it, _)| *it == name).map(|(_, value)| value)
+        self.headers().filter(|(it, _)| *it == name).last().map(|(_, value)| value)
+    }
+
+    /// Every header as it was sent.
+    pub fn raw_headers(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        Decoded::new(self.metadata()).headers()
+    }
+
+    /// Whether its data is null, as in a Kafka record that deletes a key. `data` is then empty.
+    pub fn is_null(&self) -> bool {
+        Decoded::new(self.metadata()).is_null
+    }
+
+    /// The time that its producer gave it, if any, in milliseconds since 1970. [`Self::time`] is the log's.
+    pub fn timestamp_ms(&self) -> Option<i64> {
+        Decoded::new(self.metadata()).timestamp_ms
+    }
+
+    /// All that its producer sent. Append this to copy the entry to a topic.
+    pub fn to_rich(&self) -> RichEntry<&[u8]> {
+        let decoded @ Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
+        let data = (!is_null).then_some(&self.data[..]);
+        RichEntry { key, data, timestamp_ms, headers: decoded.headers().collect() }
     }
 
     /// The size of its data, key and headers.
