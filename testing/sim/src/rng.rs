@@ -1,8 +1,19 @@
 //! The few kinds of draw that the simulator makes.
 
+use std::env;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use fastrand::Rng;
+
+/// The number in `SENNIT_SIM_SALT`, or zero. It is mixed into the seed of every world, and so changes each delay and
+/// each server's own draws, as any change to the protocol would. A script must have the same verdict with every salt.
+pub fn salt() -> u64 {
+    static SALT: LazyLock<u64> = LazyLock::new(|| {
+        env::var("SENNIT_SIM_SALT").map_or(0, |salt| salt.parse().expect("SENNIT_SIM_SALT is a number"))
+    });
+    *SALT
+}
 
 pub trait RngExt {
     fn one_in(&mut self, times: u32) -> bool;

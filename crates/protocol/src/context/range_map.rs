@@ -218,11 +218,6 @@ impl RangeMap {
         })
     }
 
-    /// Whether some node outside the lane has room to take a seat in it.
-    pub fn has_spare_node(ctx: &NodeContext, lane: Lane) -> bool {
-        Self::spare_nodes(ctx, lane).next().is_some()
-    }
-
     /// The nodes outside the lane that are running, and have room.
     pub fn spare_nodes(ctx: &NodeContext, lane: Lane) -> impl Iterator<Item = NodeId> {
         let is_outside =

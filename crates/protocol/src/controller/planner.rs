@@ -267,7 +267,24 @@ impl Planner {
         map.node_state(node) == Some(NodeState::Serving)
             && view.heartbeat(node).is_some_and(|it| !it.health.leaving)
             && !view.lacks_bucket(node)
-            && self.full_at.get(&node).is_none_or(|at| view.ctx.now - *at >= FULL_DISK_HOLD_DOWN)
+            && !self.was_lately_full(view, node)
+    }
+
+    fn was_lately_full(&self, view: &ClusterView, node: NodeId) -> bool {
+        self.full_at.get(&node).is_some_and(|at| view.ctx.now - *at < FULL_DISK_HOLD_DOWN)
+    }
+
+    /// Whether some of these members are full, and the lane can go on without them.
+    ///
+    /// A full member stops the lane's appends and the region's admissions, so it leaves as a dead one does. It stays
+    /// while only it has the lane's keys. It also stays if too few nodes have room, since reads and trims need a lane.
+    fn can_drop_full_members(&self, view: &ClusterView, lane: Lane, members: &[Member], min_members: usize) -> bool {
+        let nodes = || members.iter().map(|it| it.node);
+        let with_room = || nodes().filter(|node| !self.was_lately_full(view, *node));
+        let spares = view.fit.iter().filter(|spare| nodes().all(|node| node != **spare));
+        nodes().any(|node| view.is_disk_full(node))
+            && with_room().any(|node| view.detector.status(node, lane).is_some_and(|it| it.whole))
+            && with_room().count() + spares.count() >= min_members
     }
 
     /// Sets aside the nodes that are slow, and takes back those that have served their probation.
@@ -349,6 +366,10 @@ impl Planner {
             !self.is_gone(view, map, *it) && !view.is_leaving(it.node) && !blamed.contains(&it.node)
         };
         let mut members: Vec<_> = present.iter().copied().filter(stays).collect();
+        if self.can_drop_full_members(view, lane, &members, min_members) {
+            reached!("a full member left its lane");
+            members.retain(|it| !view.is_disk_full(it.node));
+        }
         let is_hurt = members.len() < present.len();
 
         // A new member owes no history, so it is taken at once.
@@ -359,8 +380,8 @@ impl Planner {
         {
             members.push(recruit);
         }
-        // A member that is slow, full or draining goes as soon as another can take its seat. They go one at a
-        // time, so that some member always has the lane's keys.
+        // Any other member that is slow, full or draining goes as soon as another can take its seat. They go
+        // one at a time, so that some member always has the lane's keys.
         // If many have held up lanes, the region is overloaded, and to crowd the rest would make it worse.
         let is_overloaded = map.set_aside.len() > max_set_aside(map);
         let should_go = |it: &Member| match map.set_aside.contains(&it.node) && is_overloaded {
@@ -516,6 +537,7 @@ impl Planner {
                     true => "the nodes' loads or zones were uneven".into(),
                     false => self.why_placed(view, after, earlier, placement),
                 };
+                reached!("a lane was placed");
                 tracing::info!(%lane, generation = %placement.generation(), ?nodes, ?was, reason, "placing a lane");
                 self.changed.insert(lane, view.ctx.now);
             }

@@ -186,14 +186,20 @@ impl Pipeline {
         ctx.is_disk_full() || self.followers.iter().any(|peer| peer.ack.disk_full)
     }
 
-    /// Whether appends should wait, and not be refused, because a member that is full is about to be replaced.
+    /// Whether appends should wait, and not be refused, because the lane is about to go on without its full members.
     ///
     /// The controller may decide otherwise. The wait and two rounds of refusals must then fit in promise 8's half second.
     /// So a member that hovers at full is waited for once, and not each time that it fills.
     pub fn awaits_disk(&self, ctx: &NodeContext) -> bool {
         self.is_disk_full(ctx)
             && ctx.now - self.had_room_at < ctx.tuning.failure_timeout * 3 / 8
-            && RangeMap::has_spare_node(ctx, self.lane)
+            && self.nodes_with_room(ctx) >= usize::from(ctx.tuning.min_replicas)
+    }
+
+    /// How many nodes could be in the lane's next generation.
+    fn nodes_with_room(&self, ctx: &NodeContext) -> usize {
+        let followers = self.followers.iter().filter(|peer| !peer.ack.disk_full);
+        usize::from(!ctx.is_disk_full()) + followers.count() + RangeMap::spare_nodes(ctx, self.lane).count()
     }
 
     /// Gives each finished record to the store, and sends it to the followers.

@@ -43,7 +43,7 @@ pub use self::operations::{AppendId, ReaderId, Reading, SavedBookmark, SessionId
 pub use self::process::{Output, Process};
 use crate::check::Checks;
 use crate::check::status::StatusCheck;
-use crate::{Shape, transcript};
+use crate::{Shape, rng, transcript};
 
 /// No healthy run comes near this, so a world that passes it is spinning.
 const MAX_STEPS: u64 = 20_000_000;
@@ -149,7 +149,7 @@ impl World {
     pub fn with_regions(listed_regions: usize, shape: Shape, seed: u64) -> Self {
         transcript::listen();
         transcript::set_time(Time(0));
-        let mut random = Rng::with_seed(seed);
+        let mut random = Rng::with_seed(seed ^ rng::salt().rotate_left(32));
         let cluster = Arc::new(shape.cluster.clone());
         let is_listed = |origin: Origin| usize::from(origin.0) < listed_regions;
         let role = |origin| if is_listed(origin) { NodeRole::Member } else { NodeRole::Spare };

@@ -1,10 +1,11 @@
-//! Disks that hover at full.
+//! Disks that are full, or hover there.
 
 use std::time::Duration;
 
-use sennit_sim::{Shape, World};
+use sennit::{Start, Until};
+use sennit_sim::{AppendId, SessionId, Shape, World};
 use sennit_storage::Space;
-use sennit_wire::{Lane, NodeId, Origin};
+use sennit_wire::{Lane, NodeId, Origin, Refusal};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -14,10 +15,12 @@ fn is_full(world: &World, node: NodeId) -> bool {
     world.server(node).unwrap().store().space() != Space::Plenty
 }
 
-/// The longest that an atomic append waits for its answer, while a member is full for 100 ms in every 200. It is not
-/// replaced, since the only spare node was lately full too.
-fn longest_wait(place: usize, sync_delay: Duration) -> Duration {
-    let mut world = World::healthy(Shape::of(&[4], 2, 2));
+/// The longest that an atomic append waits for its answer, while a member is full for 100 ms in every 200. The only
+/// spare node was lately full too, so the member leaves only if two replicas are enough.
+fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration) -> Duration {
+    let mut shape = Shape::of(&[4], 2, 2);
+    shape.tuning.min_replicas = min_replicas;
+    let mut world = World::healthy(shape);
     let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
     let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
     let (hovering, too_little) = (members[place], Some(world.shape().storage.reserve_bytes * 3 / 4));
@@ -39,30 +42,137 @@ fn longest_wait(place: usize, sync_delay: Duration) -> Duration {
         longest = longest.max(waiting.first().map_or(Duration::ZERO, |(_, began)| world.now() - *began));
         fillings += u32::from(!was_full && is_full(&world, hovering));
     }
-    assert!(fillings >= 5 && world.replicas(EAST, Lane(0)) == members, "it filled {fillings} times");
+    assert!(fillings >= 5, "it filled {fillings} times");
+    assert_eq!(world.replicas(EAST, Lane(0)) == members, min_replicas == 3);
     world.fill_disk(hovering, None);
     world.finish();
     longest
 }
 
-/// Seed 80000087.
-#[test]
-fn a_member_that_hovers_at_full_holds_no_append_for_half_a_second() {
-    for place in 0..3 {
-        for sync_delay in [Duration::ZERO, STEP, 2 * STEP] {
-            let longest = longest_wait(place, sync_delay);
-            assert!(longest < SECOND / 2, "{longest:?}, with member {place} and syncs of {sync_delay:?}");
+fn assert_no_long_wait(min_replicas: u8, syncs_ms: impl IntoIterator<Item = u64>) {
+    for sync_ms in syncs_ms {
+        for place in 0..3 {
+            let longest = longest_wait(min_replicas, place, Duration::from_millis(sync_ms));
+            assert!(
+                longest < SECOND / 2,
+                "an append waited {longest:?}, with member {place} and syncs of {sync_ms} ms"
+            );
         }
     }
 }
 
+/// Seed 80000087.
+#[test]
+fn a_member_that_hovers_at_full_holds_no_append_for_half_a_second() {
+    assert_no_long_wait(2, [0, 10, 20]);
+    assert_no_long_wait(3, [0, 10, 20]);
+}
+
+/// BUG-1020.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow() {
+    assert_no_long_wait(2, 40..60);
+}
+
 #[test]
 #[ignore = "open bug: BUG-1020"]
-fn open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow() {
-    for (place, sync_ms) in (40..60).flat_map(|sync_ms| (0..3).map(move |place| (place, sync_ms))) {
-        let longest = longest_wait(place, Duration::from_millis(sync_ms));
-        assert!(longest < SECOND / 2, "{longest:?}, with member {place} and syncs of {sync_ms} ms");
+#[should_panic(expected = "an append waited")]
+fn open_bug_a_hovering_member_that_must_stay_holds_no_append_for_half_a_second() {
+    assert_no_long_wait(3, 40..60);
+}
+
+/// Keeps the disks inside their reserves for so long, whatever their nodes free.
+fn keep_full(world: &mut World, nodes: &[NodeId], duration: Duration) {
+    let (end, free_bytes) = (world.now() + duration, world.shape().storage.reserve_bytes * 3 / 4);
+    while world.now() < end {
+        nodes.iter().for_each(|node| world.fill_disk(*node, Some(free_bytes)));
+        world.run_for(STEP);
     }
+}
+
+/// BUG-686.
+#[test]
+fn a_full_member_leaves_with_no_spare_node_and_returns_when_it_has_room() {
+    for full in (0..3).map(NodeId) {
+        let mut world = World::healthy(Shape::plain(1));
+        world.watch_status();
+        let session = world.new_session(EAST);
+        let mut appends = world.append_in_turn(session, 0, 5);
+        keep_full(&mut world, &[full], 2 * SECOND);
+        appends.extend(world.append_in_turn(session, 0, 5));
+        assert!((0..4).all(|lane| !world.replicas(EAST, Lane(lane)).contains(&full)));
+        let mut status = world.status();
+        assert!(!status.healthy, "{status}");
+        status.excuse_full_disks();
+        assert!(status.healthy, "{status}");
+
+        world.fill_disk(full, None);
+        world.await_health();
+        assert_eq!(world.replay(EAST, &[0]), appends);
+        world.finish();
+    }
+}
+
+#[test]
+fn full_members_stay_if_too_few_nodes_have_room() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let appends = world.append_in_turn(session, 0, 5);
+    keep_full(&mut world, &members[1..], 5 * SECOND);
+    let refused = world.append(session, &[0]);
+    assert_eq!(world.await_append(refused), Err(Refusal::DiskFull.into()));
+    assert_eq!(world.replay(EAST, &[0]), appends);
+
+    // Whichever of them gets room, there are then enough.
+    for (freed, full) in [(members[1], members[2]), (members[2], members[1])] {
+        keep_full(&mut world, &members[1..], 5 * SECOND);
+        world.fill_disk(freed, None);
+        keep_full(&mut world, &[full], 5 * SECOND);
+        world.append_in_turn(session, 0, 5);
+    }
+    world.finish();
+}
+
+/// Appends until it has been refused for ten seconds, and returns what was taken.
+fn fill_region(world: &mut World, session: SessionId) -> Vec<AppendId> {
+    let (mut appends, mut taken_at) = (Vec::new(), world.now());
+    while world.now() - taken_at < 10 * SECOND {
+        let append = world.append_sized(session, &[0], 16 << 10);
+        match world.await_append(append) {
+            Ok(_) => {
+                appends.push(append);
+                taken_at = world.now();
+            }
+            Err(error) => {
+                assert_eq!(error, Refusal::DiskFull.into());
+                world.run_for(SECOND);
+            }
+        }
+    }
+    appends
+}
+
+/// The node that fills first has left its lanes by the time of the trim.
+#[test]
+fn a_region_that_filled_a_node_at_a_time_serves_reads_takes_a_trim_and_resumes() {
+    let mut shape = Shape { trims_shards: true, ..Shape::plain(1) };
+    shape.storage.segment_bytes = 64 << 10;
+    let mut world = World::healthy(shape);
+    for (node, free_bytes) in world.nodes_of(EAST).into_iter().zip([1 << 20, 2 << 20, 3 << 20]) {
+        world.fill_disk(node, Some(free_bytes));
+    }
+    let session = world.new_session(EAST);
+    for _ in 0..2 {
+        let appends = fill_region(&mut world, session);
+        assert!(appends.len() > 64, "only {} were taken, which the smallest disk holds", appends.len());
+        let reader = world.read(session, &[0], Start::Oldest, Until::End);
+        world.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).delivered, appends);
+        world.trim(session, vec![0.into()], world.reading(reader).bookmark.clone().unwrap());
+        world.await_health();
+    }
+    world.finish();
 }
 
 /// BUG-299.

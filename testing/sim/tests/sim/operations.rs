@@ -77,7 +77,10 @@ fn a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back() {
 
 #[test]
 fn a_lane_still_answers_while_a_full_follower_copies_nothing() {
-    let mut world = World::healthy(Shape::plain(2));
+    let mut shape = Shape::plain(2);
+    // Otherwise the follower would leave.
+    shape.tuning.min_replicas = 3;
+    let mut world = World::healthy(shape);
     let follower = world.replicas(EAST, Lane(0))[1];
     fill(&mut world, follower);
     let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));

@@ -569,7 +569,9 @@ fn region_that_copies_nothing() -> (World, ShardSet, Vec<AppendId>) {
     region_that_copies_nothing_in(shape(&[3, 3]))
 }
 
-fn region_that_copies_nothing_in(shape: Shape) -> (World, ShardSet, Vec<AppendId>) {
+fn region_that_copies_nothing_in(mut shape: Shape) -> (World, ShardSet, Vec<AppendId>) {
+    // Otherwise the first node to fill would leave its lanes, and fill no further.
+    shape.tuning.min_replicas = 3;
     let mut world = World::healthy(shape);
     let session = world.new_session(EAST);
     let orders = create(&mut world, session, "orders", Retain::Default);

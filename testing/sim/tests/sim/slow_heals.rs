@@ -559,10 +559,9 @@ fn open_bug_an_entry_behind_a_backlog_on_one_thin_link_comes_within_a_second_of_
     assert!(took < Duration::from_secs(1), "the entry took {took:?}");
 }
 
-/// Central has no spare node, and an epoch is admitted only once every member has copied it.
+/// BUG-686. Central has no spare node, and an epoch is admitted only once every member has copied it.
 #[test]
-#[ignore = "open bug: BUG-686"]
-fn open_bug_a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node() {
+fn a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node() {
     let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
     let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
     world.isolate(CENTRAL);
