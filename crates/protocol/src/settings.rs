@@ -226,6 +226,7 @@ fn send(ctx: &mut NodeContext, log: &Log, to: NodeId) {
 
 fn adopt(ctx: &mut NodeContext, settings: &RegionSettings) {
     if settings != ctx.store.settings() {
+        reached!("a node took up new settings");
         tracing::info!(?settings, "following the region's settings");
         ctx.store.set_settings(settings);
         ctx.update_disk_quota();

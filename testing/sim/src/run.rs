@@ -192,8 +192,8 @@ fn run_faults(
         let operator_at = operator.as_ref().map_or(Time::NEVER, |operator| operator.next_at);
         world.step(end.min(workload.next_at()).min(burst_at).min(operator_at).min(faults.next_at()));
         while let Some(notice) = world.take_notice() {
-            workload.react(world, notice);
-            faults.react(world, notice);
+            workload.react(world, &notice);
+            faults.react(world, &notice);
         }
         if world.now() >= workload.next_at() {
             workload.act(world);

@@ -3,7 +3,7 @@
 //! A world lives on one thread, so each thread keeps its own transcript.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::ops::Range;
 use std::sync::Once;
@@ -30,7 +30,7 @@ thread_local! {
     static TRACING: Cell<bool> = const { Cell::new(false) };
     static TRACED_NS: Cell<(u64, u64)> = const { Cell::new((0, u64::MAX)) };
     static NOW: Cell<Time> = const { Cell::new(Time(0)) };
-    static MOMENTS: Cell<u32> = const { Cell::new(0) };
+    static NEW_MARKS: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 /// All that this thread's worlds have said since [`Transcript::begin`].
@@ -61,7 +61,7 @@ impl Transcript {
     /// that rewording one cannot leave a test counting nothing.
     #[track_caller]
     pub fn times_reached(mark: &str) -> u64 {
-        assert!(MARKS.contains(&mark), "no `reached!` mark says {mark:?}");
+        assert_is_mark(mark);
         TRANSCRIPT.with_borrow(|transcript| transcript.marks.get(mark).copied().unwrap_or(0))
     }
 }
@@ -88,21 +88,14 @@ pub fn write_line(words: fmt::Arguments) {
     TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
 }
 
-/// A bit for each thing said since the last call, chosen by its words. A server
-/// speaks only when it is recovering from something, which is a good moment for another fault. Its
-/// [diagnostics](sennit_protocol::DIAGNOSTICS) do not count.
-pub fn take_moments() -> u32 {
-    MOMENTS.take()
+/// The marks that were reached since the last call. Faults are aimed by these alone, and never by what is logged.
+pub fn take_new_marks() -> BTreeSet<&'static str> {
+    NEW_MARKS.take()
 }
 
-fn moment_of(words: &dyn fmt::Debug) -> u32 {
-    1 << (format!("{words:?}").bytes().map(u32::from).sum::<u32>() % u32::BITS)
-}
-
-/// The bit that [`take_moments`] has for the mark.
-pub fn moment_of_mark(mark: &str) -> u32 {
+#[track_caller]
+pub fn assert_is_mark(mark: &str) {
     assert!(MARKS.contains(&mark), "no `reached!` mark says {mark:?}");
-    moment_of(&mark)
 }
 
 struct Listener;
@@ -113,8 +106,7 @@ impl Subscriber for Listener {
     }
 
     fn event(&self, event: &Event) {
-        let is_moment = event.metadata().target() != sennit_protocol::DIAGNOSTICS;
-        let mut words = Words { text: String::new(), is_moment };
+        let mut words = Words { text: String::new() };
         event.record(&mut words);
         trace!("    {}{}", event.metadata().level(), words.text);
     }
@@ -131,21 +123,18 @@ impl Subscriber for Listener {
 
 struct Words {
     text: String,
-    is_moment: bool,
 }
 
 impl Visit for Words {
     fn record_str(&mut self, field: &Field, value: &str) {
         if let Some(mark) = MARKS.iter().find(|mark| field.name() == "mark" && **mark == value) {
             TRANSCRIPT.with_borrow_mut(|transcript| *transcript.marks.entry(mark).or_default() += 1);
+            NEW_MARKS.with_borrow_mut(|marks| marks.insert(mark));
         }
         self.record_debug(field, &value);
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
-        if self.is_moment && matches!(field.name(), "mark" | "message") {
-            MOMENTS.set(MOMENTS.get() | moment_of(&value));
-        }
         if is_tracing() {
             write!(self.text, " {field}={value:?}").expect("a string takes anything");
         }

@@ -142,8 +142,8 @@ impl Workload {
         self.sessions.iter().copied().filter(is_here).collect()
     }
 
-    pub fn react(&mut self, world: &mut World, notice: Notice) {
-        match notice {
+    pub fn react(&mut self, world: &mut World, notice: &Notice) {
+        match *notice {
             Notice::Learned(session) if self.replies_left > 0 && self.random.one_in(4) => {
                 self.replies_left -= 1;
                 let work = self.random.pick(&[

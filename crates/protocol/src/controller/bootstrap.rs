@@ -200,6 +200,7 @@ impl Controller {
             if !self.pending.found {
                 return;
             }
+            reached!("a region was founded");
             tracing::info!("founding the region");
             map.region_uuids.0[ctx.origin] = RegionUuid(ctx.random.u64(1..));
             // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.

@@ -387,6 +387,7 @@ impl Controller {
             return;
         };
         let planner = self.planner.get_or_insert_with(|| {
+            reached!("a node became the controller's leader");
             tracing::info!("leading the controller");
             Planner::new(ctx.now)
         });

@@ -278,7 +278,13 @@ impl Planner {
     ///
     /// A full member stops the lane's appends and the region's admissions, so it leaves as a dead one does. It stays
     /// while only it has the lane's keys. It also stays if too few nodes have room, since reads and trims need a lane.
-    fn can_drop_full_members(&self, view: &ClusterView, lane: Lane, members: &[Member], min_members: usize) -> bool {
+    fn can_drop_full_members(
+        &self,
+        view: &ClusterView,
+        lane: Lane,
+        members: &[Member],
+        min_members: usize,
+    ) -> bool {
         let nodes = || members.iter().map(|it| it.node);
         let with_room = || nodes().filter(|node| !self.was_lately_full(view, *node));
         let spares = view.fit.iter().filter(|spare| nodes().all(|node| node != **spare));

@@ -43,6 +43,7 @@ pub(crate) fn create_topic(
         } else if is_disk_full {
             return Err(Refusal::DiskFull);
         }
+        reached!("a head began to create a topic");
         tracing::info!(name = new.name, shards = new.shards, retain = %new.retain, "creating a topic");
         log(ctx, builder, definition);
         if is_counted {
@@ -73,6 +74,7 @@ pub(crate) fn set_retention(
     let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
     retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
     if let Some(known) = known.filter(|it| it.retention.revision() + 1 == revision) {
+        reached!("a head began to change a topic's retention");
         tracing::info!(name = known.name, %retain, "changing a topic's retention");
         let retention = known.retention.changed(ctx.origin, retain);
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });

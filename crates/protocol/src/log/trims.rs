@@ -30,6 +30,7 @@ pub(crate) fn undo_uncommitted_trim(
     committed: Option<&TrimPoint>,
 ) {
     if has_uncommitted_trim(store, log, origin) {
+        reached!("a disk had trimmed more than its lane");
         tracing::warn!(lane = %log.lane, %origin, "this disk trimmed more than its lane; refilling it");
         let trim = committed.map(|point| point.trim.clone()).unwrap_or_default();
         store.lower_trim(Stream { lane: log.lane, origin }, &trim);

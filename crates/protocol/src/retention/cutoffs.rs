@@ -133,6 +133,7 @@ pub(super) fn raise_shards(
     let shards: ShardStamps =
         shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
     if !shards.is_empty() {
+        reached!("a head began to trim shards");
         tracing::debug!(lane = %builder.stream.lane, %origin, shards = shards.len(), "trimming shards");
         raise(ctx, builder, origin, Cutoffs { shards, ..Cutoffs::default() });
     }

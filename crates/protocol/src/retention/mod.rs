@@ -274,6 +274,7 @@ impl Trimmer {
         let before = builder.state.retention.trims.get(&origin);
         if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
             let StreamState { position, clock, entries, .. } = point.trim.through;
+            reached!("a head began to trim a stream");
             tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
             assert!(
                 position.index >= builder.state.retention.trimmed_through(origin),

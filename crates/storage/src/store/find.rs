@@ -325,6 +325,7 @@ impl Store {
             // A failing disk can have millions.
             if self.totals.damage_found.is_power_of_two() {
                 let (lane, origin, so_far) = (stream.lane, stream.origin, self.totals.damage_found);
+                reached!("a read found a damaged record");
                 tracing::warn!(%lane, %origin, index = first, last, so_far, "a record is damaged, and will be fetched again");
             }
         }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time, checksum};
 
 pub use self::bucket::BucketFaults;
 pub use self::kinds::Fault;
@@ -34,8 +34,8 @@ pub use self::operator::Operator;
 pub use self::recipes::Recipe;
 pub use self::roaming::Roaming;
 use crate::rng::{RngExt, ms};
-use crate::world::Agenda;
-use crate::{ClientId, Notice, Party, Scope, SessionId, Shape, World};
+use crate::world::{Agenda, START_MARK};
+use crate::{ClientId, MARKS, Notice, Party, Scope, SessionId, Shape, World};
 
 const REPEAT_ORDERS_EVERY: Duration = ms(200);
 /// How long before a fault the workload may be stirred.
@@ -49,8 +49,8 @@ pub struct Faults {
     mean_gap: Duration,
     /// How many more faults may be aimed at a moment of recovery.
     aimed_faults: u32,
-    /// The kinds of moment that they wait for.
-    moments: u32,
+    /// The marks that they wait for.
+    ambushed_marks: BTreeSet<&'static str>,
     /// Each fault lasts up to one of these. Where all are brief, many can follow each other.
     lifetimes: Vec<Duration>,
     agenda: Agenda<FaultAction>,
@@ -88,6 +88,12 @@ enum FaultAction {
     Enlist(NodeId),
 }
 
+/// Draws a quarter of the marks. Each has a draw of its own, so a new mark changes only the seeds that reach it.
+fn draw_marks(seed: u64) -> BTreeSet<&'static str> {
+    let is_drawn = |mark: &&str| Rng::with_seed(seed ^ u64::from(checksum(mark.as_bytes()))).one_in(4);
+    MARKS.iter().copied().chain([START_MARK]).filter(is_drawn).collect()
+}
+
 impl Faults {
     pub fn new(world: &World, mut random: Rng, mix: Vec<Fault>, length: Duration) -> Self {
         let timeout = world.shape.tuning.failure_timeout;
@@ -97,7 +103,7 @@ impl Faults {
         let zeal = if world.regions().len() == 1 { 3 } else { 1 };
         let mut faults = Self {
             lifetimes,
-            moments: random.u32(..) & random.u32(..),
+            ambushed_marks: draw_marks(random.u64(..)),
             focus: random.pick(&world.regions()),
             mean_gap: length / random.pick(&[2, 4, 8, 16]) / zeal,
             aimed_faults: zeal * random.pick(&[0, 3, 10]),
@@ -166,11 +172,13 @@ impl Faults {
         region
     }
 
-    pub fn react(&mut self, world: &World, notice: Notice) {
-        match notice {
+    pub fn react(&mut self, world: &World, notice: &Notice) {
+        match *notice {
             Notice::Exited(node) => self.later(world, FaultAction::Start(node)),
-            Notice::Recovering { node, moments }
-                if self.aimed_faults > 0 && moments & self.moments != 0 && self.random.one_in(3) =>
+            Notice::Recovering { node, ref marks }
+                if self.aimed_faults > 0
+                    && !marks.is_disjoint(&self.ambushed_marks)
+                    && self.random.one_in(3) =>
             {
                 self.aimed_faults -= 1;
                 let neighbours = world.nodes_of(world.region_of(node));

@@ -48,7 +48,8 @@ impl Roaming {
 impl Faults {
     pub fn begin_roaming(&mut self, world: &mut World) {
         (self.focus, self.aimed_faults) = (REGION, self.random.pick(&[0, 5, 15]));
-        self.moments = AMBUSHED_MARKS.into_iter().map(transcript::moment_of_mark).fold(0, |all, it| all | it);
+        AMBUSHED_MARKS.into_iter().for_each(transcript::assert_is_mark);
+        self.ambushed_marks = AMBUSHED_MARKS.into();
         self.mean_gap = self.mean_gap.max(ms(self.random.pick(&[300, 1500])));
         self.lifetimes = vec![ms(200), ms(1500), ms(3000)];
         self.agenda.push(world.now(), FaultAction::Move);

@@ -36,7 +36,7 @@ use self::filter::{Script, Trigger};
 pub use self::inject::Death;
 use self::network::Network;
 pub use self::network::{Envelope, Message, NetworkFaults, Party, Scope};
-pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, NodeRole, SimNode};
+pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, NodeRole, START_MARK, SimNode};
 use self::operations::Operations;
 pub(crate) use self::operations::topics::MAX_SHARDS as MAX_TOPIC_SHARDS;
 pub use self::operations::{AppendId, ReaderId, Reading, SavedBookmark, SessionId, WriterId};
@@ -103,14 +103,14 @@ pub struct World {
 }
 
 /// Something that a workload or a source of faults may want to react to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
     /// The process ended by itself: it had left, or its disk failed.
     Exited(NodeId),
-    /// The node has started, or has taken a rare branch. Like moments set the same bits.
+    /// The node has started, or has taken rare branches: a good moment for another fault.
     Recovering {
         node: NodeId,
-        moments: u32,
+        marks: BTreeSet<&'static str>,
     },
     /// The session has had an entry acknowledged or delivered, or has taken on a context.
     Learned(SessionId),

@@ -1,6 +1,6 @@
 //! A machine: its disk, its clocks, and the server that may be running on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -21,6 +21,9 @@ use crate::transcript;
 pub const DAWN_MS: u64 = 1_800_000_000_000;
 /// Each machine's wall clock begins up to this far ahead.
 pub const MAX_WALL_LEAD_MS: u64 = 100;
+
+/// The one mark that the world reaches by itself.
+pub const START_MARK: &str = "a node started";
 
 /// How a [`MemoryDisk`] words the failure that it was told to have.
 const INJECTED_SYNC_FAILURE: &str = "the sync failed";
@@ -167,7 +170,7 @@ impl World {
         if self.node(id).role == NodeRole::Impostor || is_new {
             self.give_order(id, AdminCommand::Found);
         }
-        self.notify(Notice::Recovering { node: id, moments: 1 });
+        self.notify(Notice::Recovering { node: id, marks: BTreeSet::from([START_MARK]) });
     }
 
     /// Gives the order again wherever no lane has committed a record, since a controller that is lost takes it along.
@@ -252,7 +255,7 @@ impl World {
         let node = &mut self.nodes[usize::from(id.0)];
         let now = node.clocks(self.now);
         let Process { server, inbox, .. } = node.process.as_mut().expect("only a process sets an alarm");
-        transcript::take_moments();
+        transcript::take_new_marks();
         trace!("n{id} runs");
         let (cpu, mut events) = (self.shape.limits.cpu, inbox.len() as u32);
         inbox.drain(..).for_each(|input| server.handle(now, input));
@@ -266,8 +269,9 @@ impl World {
             }
             Holdings::observe(self, id);
         }
-        if let moments @ 1.. = transcript::take_moments() {
-            self.notify(Notice::Recovering { node: id, moments });
+        let marks = transcript::take_new_marks();
+        if !marks.is_empty() {
+            self.notify(Notice::Recovering { node: id, marks });
         }
         while let Some(output) =
             self.node_mut(id).process.as_mut().and_then(|process| process.server.poll_output())
