@@ -81,7 +81,7 @@ pub use archive::restore;
 pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use config::{Config, Tuning};
 pub use diagnostics::{DIAGNOSTICS, QueueSize};
-pub use messages::{Channel, ConnectionId, Input, Now, Output, PART_BYTES, PeerMessage};
+pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
 pub use server::Server;
 pub use shares::Shares;
 pub use shipping::NODE_CREDIT_BYTES;

@@ -21,12 +21,20 @@ use sennit_wire::{Anchor, Position, ReadAnswer, ReadId, Response, Seek, Stamp, S
 
 use crate::context::{NodeContext, ReadWaiter, Verification};
 use crate::replica::Replica;
+use crate::shares::Shares;
 
 /// How many disk reads for clients' verifications a node [shares](crate::Shares) among principals.
 const MAX_LOOKUPS: usize = 16;
 
 impl Verification {
-    pub fn begin(self, ctx: &mut NodeContext, replicas: &[Replica], stamp: Stamp, place: Option<Stamp>) {
+    pub fn begin(
+        self,
+        ctx: &mut NodeContext,
+        lookups: &mut Shares,
+        replicas: &[Replica],
+        stamp: Stamp,
+        place: Option<Stamp>,
+    ) {
         let Anchor { lane, position } = self.anchor;
         let stream = Stream { lane, origin: stamp.origin() };
         let Some(replica) = replicas.get(usize::from(lane.0)) else { return self.respond(ctx, None) };
@@ -49,8 +57,8 @@ impl Verification {
         } else if tip.position.index < position.index {
             // Generations rise along a log. A later one may yet come, or may be of another history.
             (tip.position.generation > position.generation).then_some(true)
-        } else if ctx.lookups.admits(self.principal, MAX_LOOKUPS) {
-            ctx.lookups.add(self.principal, 1);
+        } else if lookups.admits(self.principal, MAX_LOOKUPS) {
+            lookups.add(self.principal, 1);
             let seek = Seek { from: position.index, ..Seek::default() };
             let query = Query {
                 stream,
@@ -60,7 +68,7 @@ impl Verification {
                 last_epoch: None,
             };
             if let Ok(answer) = ctx.find(query, ReadWaiter::Verifier(self)) {
-                self.handle_answer(ctx, answer);
+                self.handle_answer(ctx, lookups, answer);
             }
             return;
         } else {
@@ -69,8 +77,8 @@ impl Verification {
         self.respond(ctx, has_diverged);
     }
 
-    pub fn handle_answer(self, ctx: &mut NodeContext, answer: Answer) {
-        ctx.lookups.remove(self.principal, 1);
+    pub fn handle_answer(self, ctx: &mut NodeContext, lookups: &mut Shares, answer: Answer) {
+        lookups.remove(self.principal, 1);
         let Position { generation, index } = self.anchor.position;
         let has_diverged = match answer {
             Answer::Records(records) => {

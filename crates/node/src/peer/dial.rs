@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit::transport::{Socket, StripedStream};
-use sennit_protocol::{Channel, Input};
+use sennit_protocol::{Channel, Input, LinkEvent};
 use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, Wire};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -339,14 +339,14 @@ impl Dialler {
 
     fn report_up(&self) {
         if self.link.channel == Channel::Control {
-            self.link.worker.shared.inbox.send(Input::PeerUp(self.link.to));
+            self.link.worker.shared.inbox.send(Input::Link(self.link.to, LinkEvent::Opened));
         }
     }
 
     fn report_down(&self) {
         if self.link.channel == Channel::Control && !self.link.is_up() {
             self.may_send_early.set(true);
-            self.link.worker.shared.inbox.send(Input::PeerDown(self.link.to));
+            self.link.worker.shared.inbox.send(Input::Link(self.link.to, LinkEvent::Closed));
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit::transport::StripedStream;
-use sennit_protocol::{Channel, Input, PART_BYTES};
+use sennit_protocol::{Channel, Input, LinkEvent, PART_BYTES};
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
 use tokio::task::{AbortHandle, spawn_local, yield_now};
@@ -132,9 +132,9 @@ async fn receive(
         let parts = if channel == Channel::Control { 0 } else { receiver.arrived_bytes() / PART_BYTES };
         let has_new_part = std::mem::replace(&mut reported_parts, parts) < parts;
         if has_new_part && channel == Channel::Bulk {
-            inputs.push(Input::BulkPart(from));
+            inputs.push(Input::Link(from, LinkEvent::Progress(Channel::Bulk)));
         } else if has_new_part {
-            inputs.push(Input::PeerPart(from));
+            inputs.push(Input::Link(from, LinkEvent::Progress(Channel::Data)));
         }
         if !inputs.is_empty() {
             worker.shared.inbox.push_from_peer(inputs, byte_limit.take(held_bytes).await);

@@ -90,8 +90,9 @@ fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
 /// finishes, and the record that logs the finish [follows](crate::state::Change::Follows) it, so a later head knows it too.
 fn anchors(ctx: &NodeContext, builder: &RecordBuilder, lanes: impl Iterator<Item = Lane>) -> Vec<Anchor> {
     let others = lanes.filter(|lane| *lane != builder.stream.lane);
-    let mut anchors =
-        Vec::from_iter(others.filter_map(|lane| Some(Anchor { lane, position: *ctx.commits.get(&lane)? })));
+    let mut anchors = Vec::from_iter(
+        others.filter_map(|lane| Some(Anchor { lane, position: *ctx.remembered.commits.get(&lane)? })),
+    );
     anchors.sort_unstable();
     anchors.dedup();
     anchors
@@ -503,8 +504,8 @@ impl Undecided {
     /// Promise 7: its client may be dead. Nothing else bounds an attempt's age, since each lane with a tag, and each new
     /// head, is given the whole timeout.
     fn is_abandoned(&self, ctx: &NodeContext) -> bool {
-        let heard = ctx.clients_heard.get(&self.pending.from).unwrap_or(&self.pending.arrived);
-        ctx.now - *heard >= CLIENT_SILENCE_TIMEOUT
+        let heard = ctx.links.last_heard(self.pending.from).unwrap_or(self.pending.arrived);
+        ctx.now - heard >= CLIENT_SILENCE_TIMEOUT
     }
 
     fn silent(&self) -> impl Iterator<Item = Lane> {

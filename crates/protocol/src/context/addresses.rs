@@ -11,11 +11,6 @@ use super::NodeContext;
 use crate::messages::Output;
 use crate::state::{LearnedAddress, LearnedAddresses};
 
-#[derive(Default)]
-pub(crate) struct AddressBook {
-    pub learned: LearnedAddresses,
-}
-
 fn listed(cluster: &Cluster, node: NodeId) -> Option<&NodeInfo> {
     cluster.nodes().map(|(_, info)| info).find(|info| info.id == node)
 }
@@ -30,11 +25,11 @@ impl NodeContext {
         }
         let map = self.map.clone();
         map.nodes.values().for_each(|(info, _)| self.learn_address_if_unknown(self.origin, info));
-        self.is_hard_state_stale = false;
+        self.remembered.is_stale = false;
     }
 
     pub fn address_of(&self, node: NodeId) -> Option<&NodeInfo> {
-        self.addresses.learned.get(&node).map(|it| &it.info).or_else(|| listed(&self.cluster, node))
+        self.remembered.addresses.get(&node).map(|it| &it.info).or_else(|| listed(&self.cluster, node))
     }
 
     /// For the log. The node may be of any region.
@@ -48,7 +43,7 @@ impl NodeContext {
 
     /// Every node of the region whose address is known.
     pub fn known_nodes(&self, origin: Origin) -> impl Iterator<Item = &NodeInfo> {
-        let learned = &self.addresses.learned;
+        let learned = &self.remembered.addresses;
         let listed = self.cluster.region(origin).into_iter().flat_map(|region| &region.nodes);
         let of_origin = learned.values().filter(move |it| it.origin == origin).map(|it| &it.info);
         of_origin.chain(listed.filter(|info| !learned.contains_key(&info.id)))
@@ -66,11 +61,11 @@ impl NodeContext {
         tracing::info!(node = info.name, address = info.address, "learned an address");
         let listed = listed(&self.cluster, info.id).cloned();
         if listed.as_ref() == Some(info) {
-            self.addresses.learned.remove(&info.id);
+            self.remembered.addresses.remove(&info.id);
         } else {
-            self.addresses.learned.insert(info.id, LearnedAddress { origin, info: info.clone(), listed });
+            self.remembered.addresses.insert(info.id, LearnedAddress { origin, info: info.clone(), listed });
         }
-        self.is_hard_state_stale = true;
+        self.remembered.is_stale = true;
         self.outputs.push_back(Output::Meet(origin, info.clone()));
     }
 
@@ -83,10 +78,10 @@ impl NodeContext {
 
     /// Records all of a region's nodes, and drops those that it no longer has.
     pub fn learn_region(&mut self, origin: Origin, nodes: &[NodeInfo]) {
-        let learned = &mut self.addresses.learned;
+        let learned = &mut self.remembered.addresses;
         let before = learned.len();
         learned.retain(|id, it| it.origin != origin || nodes.iter().any(|node| node.id == *id));
-        self.is_hard_state_stale |= learned.len() < before;
+        self.remembered.is_stale |= learned.len() < before;
         nodes.iter().for_each(|info| self.learn_address(origin, info));
     }
 }

@@ -201,8 +201,13 @@ impl Controller {
                     assert_eq!(controller_epoch, self.promised, "C1: the promise that a node gives");
                     let (boot_id, map, timeline) =
                         (ctx.me.boot_id, ClusterMap::clone(&ctx.map), ctx.timeline());
-                    let promise =
-                        Promise { controller_epoch, boot_id, map, timeline, commits: ctx.commits.clone() };
+                    let promise = Promise {
+                        controller_epoch,
+                        boot_id,
+                        map,
+                        timeline,
+                        commits: ctx.remembered.commits.clone(),
+                    };
                     send(ctx, from, ControlMessage::Promise(Box::new(promise)));
                 }
             }
@@ -215,7 +220,7 @@ impl Controller {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
             ControlMessage::Committed(record) => ctx.hear_of_commit(record),
-            ControlMessage::Receiving => ctx.transfers.record_progress(ctx.now, from),
+            ControlMessage::Receiving => ctx.links.transfers.record_progress(ctx.now, from),
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
     }
@@ -249,7 +254,7 @@ impl Controller {
         if self.promise_lsn == Lsn::default() {
             self.promised = ControllerEpoch::default();
         }
-        (ctx.map, ctx.commits) = Default::default();
+        (ctx.map, ctx.remembered.commits) = Default::default();
         HardState::save(ctx, self.promised, ClusterMap::default());
         (self.consensus, self.bootstrap, self.detector) = (None, None, FailureDetector::new(ctx.now));
     }
@@ -291,7 +296,7 @@ impl Controller {
                 self.send_heartbeat_by(ctx.now);
             }
             let is_aside = |node| map.set_aside.contains(&node) || ctx.map.set_aside.contains(&node);
-            ctx.commit_delays.forget(|node| is_aside(node) || is_aside(ctx.me.node));
+            ctx.health.commit_delays.forget(|node| is_aside(node) || is_aside(ctx.me.node));
             ctx.map = Arc::new(map);
         }
     }
@@ -345,7 +350,7 @@ impl Controller {
     }
 
     pub fn save_if_stale(&self, ctx: &mut NodeContext) {
-        if ctx.is_hard_state_stale {
+        if ctx.remembered.is_stale {
             HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
         }
     }
@@ -447,13 +452,15 @@ fn note_commits(ctx: &mut NodeContext) {
     if ctx.version() < 5 || ctx.is_disk_full() {
         return;
     }
-    ctx.is_hard_state_stale |= std::mem::take(&mut ctx.has_unsaved_commits);
+    ctx.remembered.is_stale |= std::mem::take(&mut ctx.remembered.has_unsaved_commits);
     for lane in ctx.layout.all_lanes() {
         let ranges = RangeMap::holdings(ctx, ctx.local(lane)).flat_map(|(_, holding)| &holding.ranges);
         let ends = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.end.position);
-        if let Some(end) = ends.max().filter(|end| end.index > 0 && Some(end) > ctx.commits.get(&lane)) {
-            ctx.commits.insert(lane, end);
-            ctx.is_hard_state_stale = true;
+        if let Some(end) =
+            ends.max().filter(|end| end.index > 0 && Some(end) > ctx.remembered.commits.get(&lane))
+        {
+            ctx.remembered.commits.insert(lane, end);
+            ctx.remembered.is_stale = true;
         }
     }
 }
@@ -464,11 +471,18 @@ fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
 
 impl HardState {
     pub(super) fn save(ctx: &mut NodeContext, promised: ControllerEpoch, map: ClusterMap) {
-        let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.addresses.learned.clone());
-        let (boots, successions) = (ctx.boots.clone(), ctx.successions.clone());
-        let state =
-            Self { promised, map, baseline, addresses, boots, successions, commits: ctx.commits.clone() };
+        let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.remembered.addresses.clone());
+        let (boots, successions) = (ctx.remembered.boots.clone(), ctx.remembered.successions.clone());
+        let state = Self {
+            promised,
+            map,
+            baseline,
+            addresses,
+            boots,
+            successions,
+            commits: ctx.remembered.commits.clone(),
+        };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));
-        ctx.is_hard_state_stale = false;
+        ctx.remembered.is_stale = false;
     }
 }

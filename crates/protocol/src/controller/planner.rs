@@ -132,7 +132,7 @@ impl Planner {
                 self.repair(&mut view, &mut map, lane, &placement, is_overruled || is_inherited)
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
-                if let Some(heard) = ctx.commits.get(&lane).filter(|_| ctx.version() >= 5) {
+                if let Some(heard) = ctx.remembered.commits.get(&lane).filter(|_| ctx.version() >= 5) {
                     placement.require(*heard, &map.ancestry, |node| !map.is_loss_accepted(node));
                 }
                 placement.reconfigure(map.base(), members);

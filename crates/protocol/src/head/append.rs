@@ -234,9 +234,9 @@ impl Head {
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         self.builder.on_commit(
-            pending.reply_to().on_commit_with_timing(receipt, ctx.batching.timing(pending.arrived)),
+            pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived)),
         );
-        ctx.batching.record_batch(count);
+        ctx.interval.record_batch(count);
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
     }

@@ -168,7 +168,8 @@ impl Pipeline {
     }
 
     pub fn has_room(&self, ctx: &NodeContext, unsent_bytes: usize) -> bool {
-        let share = if ctx.uncommitted_bytes < MAX_NODE_BYTES { MAX_WINDOW_BYTES } else { ASSURED_BYTES };
+        let share =
+            if ctx.scheduler.uncommitted_bytes < MAX_NODE_BYTES { MAX_WINDOW_BYTES } else { ASSURED_BYTES };
         let window_bytes = (self.window.bytes() as usize).clamp(MIN_WINDOW_BYTES, share);
         // A record that is larger than the window must not leave the link idle while it is synced.
         let counted_bytes =
@@ -227,7 +228,7 @@ impl Pipeline {
             self.bytes += bytes;
             self.last_record = ctx.now;
             if Transfers::is_large(bytes) && bytes > self.quick_bytes && !self.followers.is_empty() {
-                ctx.transfers.record_large_record();
+                ctx.links.transfers.record_large_record();
             }
             self.replicate(ctx, Some(record));
         }
@@ -308,14 +309,14 @@ impl Pipeline {
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
         // Nor does a small record's wait behind a large message at either end, which might be as long on any link.
         let is_own_delay = |it: &&InFlight| {
-            (Transfers::is_large(it.bytes) && !ctx.transfers.has_moved_state(from, it.began))
-                || !(ack.is_link_busy || ctx.transfers.was_link_busy(ctx.now, it.began))
+            (Transfers::is_large(it.bytes) && !ctx.links.transfers.has_moved_state(from, it.began))
+                || !(ack.is_link_busy || ctx.links.transfers.was_link_busy(ctx.now, it.began))
         };
         let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
             *heard = ctx.now;
             if let Some(began) = began.filter(|_| ack.index > known.index) {
-                ctx.commit_delays.record(ctx.now, from, ctx.now - began);
+                ctx.health.commit_delays.record(ctx.now, from, ctx.now - began);
             }
             *known =
                 Ack { index: ack.index.max(known.index), barrier: ack.barrier.max(known.barrier), ..ack };
@@ -468,7 +469,8 @@ impl Pipeline {
     pub fn is_sending_large_record(&self, ctx: &NodeContext) -> bool {
         let is_receiving = |peer: &FollowerProgress, record: &InFlight| {
             peer.ack.index < record.index
-                && ctx.now - ctx.transfers.silent_since(peer.node, record.began) < ctx.tuning.failure_timeout
+                && ctx.now - ctx.links.transfers.silent_since(peer.node, record.began)
+                    < ctx.tuning.failure_timeout
         };
         let mut large = self.in_flight.iter().filter(|it| Transfers::is_large(it.bytes));
         large.any(|record| {
@@ -481,8 +483,8 @@ impl Pipeline {
     fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
         !self.is_active(ctx)
             && log.parts.is_sending(node, self.generation)
-            && ctx.transfers.has_moved_state(node, ctx.now)
-            && (ctx.now - ctx.transfers.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
+            && ctx.links.transfers.has_moved_state(node, ctx.now)
+            && (ctx.now - ctx.links.transfers.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
                 || RangeMap::spare_nodes(ctx, self.lane).all(|spare| ctx.map.set_aside.contains(&spare)))
     }
 
@@ -496,22 +498,23 @@ impl Pipeline {
     /// Whether a follower's records or acks may have waited behind anyone's large message, at either end of the link.
     fn may_have_queued(&self, ctx: &NodeContext, node: NodeId, since: Time) -> bool {
         let follower = self.followers.iter().find(|peer| peer.node == node);
-        follower.is_some_and(|it| it.ack.is_link_busy || ctx.transfers.was_link_busy(ctx.now, since))
+        follower.is_some_and(|it| it.ack.is_link_busy || ctx.links.transfers.was_link_busy(ctx.now, since))
     }
 
     fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
-        let max_silence = ctx.transfers.max_silence(ctx.now, timeout);
+        let max_silence = ctx.links.transfers.max_silence(ctx.now, timeout);
         let is_silent = |node, since| {
             let queued = Transfers::timeout(timeout, self.may_have_queued(ctx, node, since));
-            ctx.now - ctx.transfers.silent_since(node, since) >= max_silence.max(queued)
+            ctx.now - ctx.links.transfers.silent_since(node, since) >= max_silence.max(queued)
         };
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)
         {
             let is_late = |node: &NodeId| {
-                (self.should_have_crossed(ctx, oldest) && !ctx.transfers.has_moved_state(*node, oldest.began))
+                (self.should_have_crossed(ctx, oldest)
+                    && !ctx.links.transfers.has_moved_state(*node, oldest.began))
                     || is_silent(*node, synced)
             };
             return self.awaited(ctx, oldest).filter(is_late).collect();

@@ -147,7 +147,7 @@ impl HistoryKeeper {
 
     fn handle_inventory(&mut self, ctx: &mut NodeContext, from: NodeId, update: InventoryUpdate) {
         let InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms } = update;
-        ctx.wall_clocks.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
+        ctx.clocks.others.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
         match acknowledged {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
             None => self.is_send_due |= self.acknowledged.remove(&from).is_some(),

@@ -100,7 +100,7 @@ impl Log {
         let changes = ctx.store.tail(self.lane).flat_map(Change::all_in).flatten();
         changes.for_each(|change| change.apply_to_commits(&mut commits));
         for (lane, position) in commits {
-            raise_commit(&mut ctx.commits, Anchor { lane, position });
+            raise_commit(&mut ctx.remembered.commits, Anchor { lane, position });
         }
     }
 
@@ -137,7 +137,7 @@ impl Log {
         ctx.remote_origins().any(|origin| {
             let (stream, end) = (Stream { lane: self.lane, origin }, ctx.copy_end(self.lane, origin));
             end.index > self.trimmed_through(origin)
-                && admitted.contradict(stream, end, &self.state.successions, &ctx.successions)
+                && admitted.contradict(stream, end, &self.state.successions, &ctx.remembered.successions)
         })
     }
 
@@ -323,7 +323,7 @@ impl Log {
 
         LogStatus {
             boot_id: ctx.me.boot_id,
-            boots: ctx.boots.clone(),
+            boots: ctx.remembered.boots.clone(),
             last: ctx.store.last(self.lane),
             committed,
             commit_seen,
@@ -405,7 +405,7 @@ impl Log {
             ctx.ranges.is_stale = true;
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
             self.apply_trims(ctx);
-            ctx.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
+            ctx.health.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);
         }
         for record in tail {
             ctx.store.stage(record);

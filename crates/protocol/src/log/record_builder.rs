@@ -318,7 +318,7 @@ impl RecordBuilder {
 
     /// C10: a disk that has the draft then knows what the other lanes must have.
     fn log_commits(&mut self, ctx: &NodeContext) {
-        for (&lane, &position) in &ctx.commits {
+        for (&lane, &position) in &ctx.remembered.commits {
             let logged = self.state.commits.get(&lane).copied();
             if lane != self.stream.lane && Some(position) > logged {
                 let change = match logged.filter(|logged| logged.generation == position.generation) {

@@ -73,7 +73,7 @@ pub(crate) struct NodeHealth {
     /// The other regions that answer it.
     #[wire(since = 5)]
     pub reaches: Vec<Origin>,
-    /// Its disk is busy with [large states](crate::context::StateWrites), or just was, and is fast enough.
+    /// Its disk is busy with large states, or just was, and is fast enough.
     #[wire(since = 5)]
     pub is_writing_state: bool,
     /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.

@@ -3,7 +3,7 @@
 use sennit_storage::{BucketDone, BucketJob, Done, Failure, Job};
 use sennit_wire::{NodeId, NodeInfo, Origin, Principal, Request, Response, Time};
 
-use super::PeerMessage;
+use super::{Channel, PeerMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -16,23 +16,26 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// How much of an unfinished message makes an [`Input::PeerPart`] or an [`Input::RequestPart`].
+/// How much of an unfinished message makes a [`LinkEvent::Progress`] or an [`Input::RequestPart`].
 pub const PART_BYTES: usize = 32 << 10;
+
+/// What a driver says of its link to another node, besides the messages themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// A connection to the node has just been made.
+    Opened,
+    /// At least [`PART_BYTES`] more of an unfinished message have arrived on this channel.
+    Progress(Channel),
+    /// The node closed or refused a connection, so its process is gone. Silence is not reported.
+    Closed,
+}
 
 pub enum Input {
     Peer {
         from: NodeId,
         message: PeerMessage,
     },
-    /// At least [`PART_BYTES`] more of an unfinished message have arrived from the node, on its
-    /// [data channel](super::Channel::Data).
-    PeerPart(NodeId),
-    /// The same, on its [bulk channel](super::Channel::Bulk).
-    BulkPart(NodeId),
-    /// A connection to the node has just been made.
-    PeerUp(NodeId),
-    /// The node closed or refused a connection, so its process is gone. Silence is not reported.
-    PeerDown(NodeId),
+    Link(NodeId, LinkEvent),
     Connected(ConnectionId),
     Request {
         from: ConnectionId,

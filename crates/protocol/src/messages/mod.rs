@@ -27,7 +27,7 @@ pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
-pub use self::io::{ConnectionId, Input, Now, Output, PART_BYTES};
+pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};
 pub(crate) use self::replication::{
     Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate, Subject,
 };

@@ -14,6 +14,7 @@
 
 mod pace;
 mod queue;
+mod slots;
 mod subscription;
 mod turns;
 
@@ -24,9 +25,10 @@ use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Lane, Principal, Read, ReadAnswer, ReadId, Response, Stream, Time};
 
 use self::queue::SubscriptionIndex;
+use self::slots::{ReadClass, ReadSlots};
 use self::subscription::{Subscription, Wait};
 use self::turns::{Turn, Turns};
-use crate::context::{NodeContext, ReadClass, ReadKey};
+use crate::context::{NodeContext, ReadKey};
 use crate::diagnostics::QueueSize;
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
@@ -38,6 +40,7 @@ const MAX_WAITING_PER_STREAM: usize = 1 << 14;
 pub(crate) struct ReadService {
     queues: BTreeMap<Stream, SubscriptionIndex>,
     turns: Turns,
+    slots: ReadSlots,
 }
 
 impl ReadService {
@@ -62,7 +65,7 @@ impl ReadService {
             Some(held) if held.is_newer_than(&read) => {}
             Some(held) if held.is_renewed_by(&read) => {
                 let is_crowded = queue.count_renewal(key);
-                queue.update(ctx, &mut self.turns, key, |held, ctx| {
+                queue.update(ctx, &mut self.turns, &mut self.slots, key, |held, ctx, _| {
                     held.renew(ctx, &read, is_crowded);
                     true
                 });
@@ -73,7 +76,9 @@ impl ReadService {
                     return answer(ctx, from, read.id, ReadAnswer::Elsewhere);
                 }
                 queue.insert(ctx, key, Subscription::new(ctx, from, principal, read));
-                queue.update(ctx, &mut self.turns, key, |read, ctx| read.take_turn(ctx, Duration::ZERO));
+                queue.update(ctx, &mut self.turns, &mut self.slots, key, |read, ctx, slots| {
+                    read.take_turn(ctx, slots, Duration::ZERO)
+                });
             }
         }
     }
@@ -90,8 +95,8 @@ impl ReadService {
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, key: ReadKey, ticket: Ticket, answer: Answer) {
-        ctx.scheduler.refund(Background::Replay, ctx.read_slots.release(ticket));
-        self.resume(ctx, key, Wait::Disk(ticket), |read, ctx| read.handle_answer(ctx, answer));
+        ctx.scheduler.refund(Background::Replay, self.slots.release(ticket));
+        self.resume(ctx, key, Wait::Disk(ticket), |read, ctx, slots| read.handle_answer(ctx, slots, answer));
     }
 
     /// Lets `step` work on a read, unless it has been cancelled or replaced since it began to wait.
@@ -100,48 +105,44 @@ impl ReadService {
         ctx: &mut NodeContext,
         (stream, from, cursor): ReadKey,
         wait: Wait,
-        step: impl FnOnce(&mut Subscription, &mut NodeContext) -> bool,
+        step: impl FnOnce(&mut Subscription, &mut NodeContext, &mut ReadSlots) -> bool,
     ) {
-        if self.wait_of((stream, from, cursor)) == Some(wait)
+        if wait_of(&self.queues, (stream, from, cursor)) == Some(wait)
             && let Some(queue) = self.queues.get_mut(&stream)
         {
-            queue.update(ctx, &mut self.turns, (from, cursor), step);
+            queue.update(ctx, &mut self.turns, &mut self.slots, (from, cursor), step);
         }
-    }
-
-    fn wait_of(&self, (stream, from, cursor): ReadKey) -> Option<Wait> {
-        Some(self.queues.get(&stream)?.get((from, cursor))?.wait)
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext) {
-        ctx.read_slots.begin_round();
-        while let Some((place, key)) = ctx.read_slots.dequeue(ReadClass::Memory) {
+        self.slots.begin_round();
+        while let Some((place, key)) = self.slots.dequeue(ReadClass::Memory) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
         }
-        self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns));
+        self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns, &mut self.slots));
         for turn in self.turns.take_due(ctx.now) {
             self.take_turn(ctx, turn);
         }
-        while let Some((place, key)) = ctx.read_slots.dequeue(ReadClass::Tail) {
+        while let Some((place, key)) = self.slots.dequeue(ReadClass::Tail) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::find);
         }
         self.advance_replays(ctx, ReadClass::Bucket);
         self.advance_replays(ctx, ReadClass::Replay);
-        if ctx.read_slots.has_queue(ReadClass::Memory) {
+        if self.slots.has_queue(ReadClass::Memory) {
             ctx.scheduler.wake_by(ctx.now);
         }
     }
 
     /// A page from memory takes this thread's time, so a round has one at most.
     fn advance_replays(&mut self, ctx: &mut NodeContext, class: ReadClass) {
-        while ctx.read_slots.can_dequeue(class) {
+        while self.slots.can_dequeue(class) {
             if !ctx.scheduler.may_send(ctx.now, Background::Replay) {
                 reached!("a replay waited for the scheduler");
                 return;
             }
-            let (place, key) = ctx.read_slots.dequeue(class).expect("there is a read and a slot");
+            let (place, key) = self.slots.dequeue(class).expect("there is a read and a slot");
             self.resume(ctx, key, Wait::Slot(place), Subscription::find);
-            if !matches!(self.wait_of(key), Some(Wait::Disk(_))) {
+            if !matches!(wait_of(&self.queues, key), Some(Wait::Disk(_))) {
                 return ctx.scheduler.wake_by(ctx.now);
             }
         }
@@ -150,8 +151,8 @@ impl ReadService {
     fn take_turn(&mut self, ctx: &mut NodeContext, Turn { connection, reads, lingered }: Turn) {
         let (outputs, bytes) = (ctx.outputs.len(), ctx.totals.read_bytes);
         for (stream, cursor) in reads {
-            self.resume(ctx, (stream, connection, cursor), Wait::Turn, |read, ctx| {
-                read.take_turn(ctx, lingered)
+            self.resume(ctx, (stream, connection, cursor), Wait::Turn, |read, ctx, slots| {
+                read.take_turn(ctx, slots, lingered)
             });
         }
         if ctx.outputs.len() > outputs {
@@ -159,9 +160,13 @@ impl ReadService {
         }
     }
 
-    pub fn queues(&self) -> [QueueSize; 2] {
+    pub fn queues(&self) -> [QueueSize; 6] {
         let subscriptions = self.queues.values().map(SubscriptionIndex::len).sum();
         [
+            QueueSize::items("memory_reads", self.slots.queued(ReadClass::Memory)),
+            QueueSize::items("tail_reads", self.slots.queued(ReadClass::Tail)),
+            QueueSize::items("replay_reads", self.slots.queued(ReadClass::Replay)),
+            QueueSize::items("bucket_reads", self.slots.queued(ReadClass::Bucket)),
             QueueSize::items("subscriptions", subscriptions),
             QueueSize::items("reader_turns", self.turns.waiting()),
         ]
@@ -173,18 +178,24 @@ impl ReadService {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: impl Fn(Lane) -> bool) {
         // Otherwise a client could grow the queue for ever, by asking and cancelling.
-        ctx.read_slots.retain_queued(|place, key| self.wait_of(key) == Some(Wait::Slot(place)));
-        ctx.tailed_lanes.clear();
+        self.slots.retain_queued(|place, key| wait_of(&self.queues, key) == Some(Wait::Slot(place)));
+        ctx.stream_users.tailed_lanes.clear();
         for (stream, queue) in &mut self.queues {
             let is_serving = is_serving(stream.lane);
             for cursor in queue.cursors(|read| read.is_tick_due(ctx.now, is_serving)) {
-                queue.update(ctx, &mut self.turns, cursor, |read, ctx| read.tick(ctx, is_serving));
+                queue.update(ctx, &mut self.turns, &mut self.slots, cursor, |read, ctx, slots| {
+                    read.tick(ctx, slots, is_serving)
+                });
             }
             if stream.origin == ctx.origin && !queue.is_empty() {
-                ctx.tailed_lanes.push(stream.lane);
+                ctx.stream_users.tailed_lanes.push(stream.lane);
             }
         }
     }
+}
+
+fn wait_of(queues: &BTreeMap<Stream, SubscriptionIndex>, (stream, from, cursor): ReadKey) -> Option<Wait> {
+    Some(queues.get(&stream)?.get((from, cursor))?.wait)
 }
 
 fn answer(ctx: &mut NodeContext, to: ConnectionId, id: ReadId, answer: ReadAnswer) {

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Epoch, Index, Read, Selection, Shard, Stamp, Stream};
 
-use super::subscription::{Subscription, Wait, admitted, lacks_admitted};
+use super::slots::ReadSlots;
+use super::subscription::{Subscription, Wait};
 use super::turns::Turns;
 use crate::context::NodeContext;
 use crate::messages::ConnectionId;
@@ -120,19 +121,20 @@ impl SubscriptionIndex {
         &mut self,
         ctx: &mut NodeContext,
         turns: &mut Turns,
+        slots: &mut ReadSlots,
         cursor: CursorKey,
-        step: impl FnOnce(&mut Subscription, &mut NodeContext) -> bool,
+        step: impl FnOnce(&mut Subscription, &mut NodeContext, &mut ReadSlots) -> bool,
     ) {
         self.stop_waiting(cursor);
         let Some(read) = self.reads.get_mut(&cursor) else { return };
-        if !step(read, ctx) {
+        if !step(read, ctx, slots) {
             return self.remove(cursor);
         }
         if read.wait != Wait::Window || !read.has_room() {
             return;
         }
         if read.wants_page(ctx) {
-            return read.await_page(ctx, turns);
+            return read.await_page(ctx, slots, turns);
         }
         let quiet =
             read.quiet_through.filter(|(index, _)| self.parked.is_empty() || *index >= self.scanned.0);
@@ -170,17 +172,18 @@ impl SubscriptionIndex {
     }
 
     /// Wakes the reads that the stream's growth may have something for.
-    pub fn wake(&mut self, ctx: &mut NodeContext, turns: &mut Turns) {
-        let (tip, admitted) = (ctx.store.tip(self.stream).position.index, admitted(ctx, self.stream));
+    pub fn wake(&mut self, ctx: &mut NodeContext, turns: &mut Turns, slots: &mut ReadSlots) {
+        let stream = ctx.committed(self.stream);
+        let (tip, admitted) = (stream.tip().position.index, stream.admitted());
         if std::mem::replace(&mut self.woken_at, (tip, admitted)) == (tip, admitted) {
             return;
         }
         let mut woken = Vec::from_iter(self.watching.iter().copied());
         while !self.parked.is_empty() && self.scanned.0 < tip {
             // A read that this replica cannot follow in memory finds out for itself what to do.
-            let next = ctx.store.cached(self.stream, self.scanned.0 + 1);
+            let next = stream.recent(self.scanned.0 + 1);
             let before = woken.len();
-            let scanned = match next.filter(|_| !lacks_admitted(ctx, self.stream)) {
+            let scanned = match next.filter(|_| !stream.lacks_admitted()) {
                 Some(_) if admitted.is_some_and(|admitted| self.scanned.1 >= admitted) => break,
                 Some(record) => {
                     woken.extend(record.shards().filter_map(|shard| self.parked.get(&shard)).flatten());
@@ -195,7 +198,7 @@ impl SubscriptionIndex {
             self.scanned = scanned;
         }
         for cursor in woken {
-            self.update(ctx, turns, cursor, |read, _| {
+            self.update(ctx, turns, slots, cursor, |read, _, _| {
                 read.quiet_through = None;
                 true
             });

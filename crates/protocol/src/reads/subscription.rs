@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{
-    Anchor, Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream,
-    StreamState, Time, chunks, chunks_with_tombstones,
+    Anchor, Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, StreamState,
+    Time, chunks, chunks_with_tombstones,
 };
 
 use super::answer;
 use super::pace::Pace;
 use super::queue::{SearchKey, Searches};
+use super::slots::{QueuePlace, ReadClass, ReadSlots};
 use super::turns::Turns;
-use crate::context::{NodeContext, QueuePlace, RangeMap, ReadClass, ReadKey, ReadWaiter};
+use crate::context::{NodeContext, RangeMap, ReadKey, ReadWaiter};
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
 use crate::timeouts::{QUEUED_READ_INTERVAL, READ_LEASE, READ_REMINDER_INTERVAL};
@@ -54,7 +55,7 @@ pub(super) enum Wait {
     Entry,
     /// Its connection's turn.
     Turn,
-    /// One of the [read slots](crate::context::NodeContext::read_slots).
+    /// One of the [read slots](ReadSlots).
     Slot(QueuePlace),
     Disk(Ticket),
 }
@@ -139,7 +140,7 @@ impl Subscription {
     pub fn resume_search(&mut self, ctx: &NodeContext, searches: &Searches) {
         let (stream, mut next) =
             (self.read.stream, self.search.as_ref().map_or(0, |it| searches.resume_at(it)));
-        if ctx.is_outside(stream.lane) || next <= ctx.store.tip(stream).position.index {
+        if ctx.is_outside(stream.lane) || next <= ctx.committed(stream).tip().position.index {
             let earlier = ctx.store.held(stream).take_while(|range| *range.start() <= next).last();
             next = earlier.map_or(0, |range| next.min(*range.end()));
         }
@@ -225,11 +226,11 @@ impl Subscription {
     }
 
     pub fn wants_page(&self, ctx: &NodeContext) -> bool {
-        (self.is_untried || !self.is_at_tip(&ctx.store)) && !self.awaits_admission(ctx)
+        (self.is_untried || !self.is_at_tip(ctx)) && !self.awaits_admission(ctx)
     }
 
-    fn is_at_tip(&self, store: &Store) -> bool {
-        self.read.seek.from > store.tip(self.read.stream).position.index
+    fn is_at_tip(&self, ctx: &NodeContext) -> bool {
+        self.read.seek.from > ctx.committed(self.read.stream).tip().position.index
     }
 
     /// Whether it has had all that is admitted, and is owed no word of the watermark.
@@ -240,40 +241,40 @@ impl Subscription {
     /// How far it may read a remote stream. A reader may hear of an admission before this replica does.
     fn last_epoch(&self, ctx: &NodeContext) -> Option<Epoch> {
         let needed = if self.read.need == Stamp::MAX { Epoch(0) } else { self.read.need.epoch() };
-        admitted(ctx, self.read.stream).map(|admitted| admitted.max(needed))
+        ctx.committed(self.read.stream).admitted().map(|admitted| admitted.max(needed))
     }
 
     /// Queues for its next page.
-    pub fn await_page(&mut self, ctx: &mut NodeContext, turns: &mut Turns) {
+    pub fn await_page(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, turns: &mut Turns) {
         if self.is_replay {
-            self.await_slot(ctx);
+            self.await_slot(ctx, slots);
         } else {
             turns.add(ctx.now, self.from, self.read.stream, self.read.id.cursor);
             self.wait = Wait::Turn;
         }
     }
 
-    fn await_slot(&mut self, ctx: &mut NodeContext) {
-        if ctx.read_slots.has_queue(self.class(ctx)) {
+    fn await_slot(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) {
+        if slots.has_queue(self.class(ctx)) {
             self.warn(ctx, ReadAnswer::Queued);
         }
-        self.enqueue(ctx, self.class(ctx));
+        self.enqueue(ctx, slots, self.class(ctx));
     }
 
-    fn enqueue(&mut self, ctx: &mut NodeContext, class: ReadClass) {
-        self.stay = Stay { class, reminded: ctx.now, served: ctx.read_slots.served(class) };
-        self.wait = Wait::Slot(ctx.read_slots.enqueue(class, self.principal, self.key()));
+    fn enqueue(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, class: ReadClass) {
+        self.stay = Stay { class, reminded: ctx.now, served: slots.served(class) };
+        self.wait = Wait::Slot(slots.enqueue(class, self.principal, self.key()));
     }
 
     /// Its reader would otherwise join the back of the next replica's queue too, and each would send the same page.
     /// If the queue has not moved, as on a disk that hangs, the reader had better do that.
-    fn remind(&mut self, ctx: &mut NodeContext) {
+    fn remind(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) {
         // It was not warned as it joined this queue, which mostly takes a round or two.
         if self.stay.class == ReadClass::Memory && ctx.now - self.stay.reminded >= QUEUED_READ_INTERVAL {
             self.warn(ctx, ReadAnswer::Delayed);
         }
         if ctx.now - self.stay.reminded >= READ_REMINDER_INTERVAL {
-            let served = ctx.read_slots.served(self.stay.class);
+            let served = slots.served(self.stay.class);
             if served > self.stay.served {
                 answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
             }
@@ -282,13 +283,13 @@ impl Subscription {
     }
 
     /// Returns whether the read goes on.
-    fn tick_in_queue(&mut self, ctx: &mut NodeContext) -> bool {
+    fn tick_in_queue(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
         self.checked = ctx.now;
         if self.stay.class == ReadClass::Replay && self.pace.is_too_slow(&ctx.store, self.read.stream) {
             (self.is_hurried, self.is_replay, self.wait) = (true, false, Wait::Window);
-            return self.attempt(ctx);
+            return self.attempt(ctx, slots);
         }
-        self.remind(ctx);
+        self.remind(ctx, slots);
         true
     }
 
@@ -320,43 +321,44 @@ impl Subscription {
     }
 
     /// Returns whether the read goes on.
-    pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: bool) -> bool {
+    pub fn tick(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, is_serving: bool) -> bool {
         if matches!(self.wait, Wait::Slot(_)) {
-            return self.tick_in_queue(ctx);
+            return self.tick_in_queue(ctx, slots);
         }
         // A replica that is not up to date finishes what it has, and then sends the reader on.
-        if !is_serving && (self.is_at_tip(&ctx.store) || self.awaits_admission(ctx)) {
+        if !is_serving && (self.is_at_tip(ctx) || self.awaits_admission(ctx)) {
             let redirect = RangeMap::redirect(ctx, self.read.stream, self.read.seek);
             answer(ctx, self.from, self.read.id, redirect);
             return false;
         }
-        ctx.now - self.renewed < READ_LEASE || !self.is_answered && self.has_room() && self.attempt(ctx)
+        ctx.now - self.renewed < READ_LEASE
+            || !self.is_answered && self.has_room() && self.attempt(ctx, slots)
     }
 
     /// Looks for a page, if it wants one. Returns whether the read goes on.
-    pub fn take_turn(&mut self, ctx: &mut NodeContext, lingered: Duration) -> bool {
+    pub fn take_turn(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, lingered: Duration) -> bool {
         (self.wait, self.lingered) = (Wait::Window, lingered);
-        !(self.has_room() && self.wants_page(ctx)) || self.attempt(ctx)
+        !(self.has_room() && self.wants_page(ctx)) || self.attempt(ctx, slots)
     }
 
-    fn attempt(&mut self, ctx: &mut NodeContext) -> bool {
-        if ctx.read_slots.has_time_for(self.principal) {
-            return self.attempt_now(ctx);
+    fn attempt(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
+        if slots.has_time_for(self.principal) {
+            return self.attempt_now(ctx, slots);
         }
-        self.enqueue(ctx, ReadClass::Memory);
+        self.enqueue(ctx, slots, ReadClass::Memory);
         true
     }
 
     /// Looks for a page, with leave to use this round's time. Returns whether the read goes on.
-    pub fn attempt_now(&mut self, ctx: &mut NodeContext) -> bool {
-        ctx.read_slots.charge(self.principal, ATTEMPT_COST * self.weight());
+    pub fn attempt_now(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
+        slots.charge(self.principal, ATTEMPT_COST * self.weight());
         let is_tail = self.is_tail(&ctx.store, self.read.seek.from);
-        let may_use_disk = is_tail && ctx.read_slots.is_free_for(self.principal);
+        let may_use_disk = is_tail && slots.is_free_for(self.principal);
         if !self.needs_bucket(ctx) && (may_use_disk || !ctx.store.needs_disk(&self.query(ctx, 0))) {
-            return self.find(ctx);
+            return self.find(ctx, slots);
         }
         self.is_replay = !is_tail;
-        self.await_slot(ctx);
+        self.await_slot(ctx, slots);
         true
     }
 
@@ -377,20 +379,20 @@ impl Subscription {
     }
 
     /// Looks for a page, with leave to use the disk. Returns whether the read goes on.
-    pub fn find(&mut self, ctx: &mut NodeContext) -> bool {
+    pub fn find(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
         (self.wait, self.is_untried) = (Wait::Window, false);
         let paced_bytes = (REPLAY_PAGE_QUANTA * ctx.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
         let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
         let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
         let (query, cost_before) = (self.query(ctx, max_bytes), ctx.store.scan_cost());
         let found = ctx.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
-        ctx.read_slots.charge(self.principal, (ctx.store.scan_cost() - cost_before) as usize);
+        slots.charge(self.principal, (ctx.store.scan_cost() - cost_before) as usize);
         match ctx.await_found(found, ReadWaiter::Reader(self.key())) {
-            Ok(answer) => self.handle_answer(ctx, answer),
+            Ok(answer) => self.handle_answer(ctx, slots, answer),
             Err(ticket) => {
                 let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
                 ctx.scheduler.reserve(Background::Replay, reserved_bytes);
-                ctx.read_slots.acquire(self.class(ctx), self.principal, ticket, reserved_bytes);
+                slots.acquire(self.class(ctx), self.principal, ticket, reserved_bytes);
                 self.wait = Wait::Disk(ticket);
                 true
             }
@@ -398,7 +400,7 @@ impl Subscription {
     }
 
     /// Returns whether the read goes on.
-    pub fn handle_answer(&mut self, ctx: &mut NodeContext, mut found: Answer) -> bool {
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, mut found: Answer) -> bool {
         let stream = self.read.stream;
         (self.wait, self.quiet_through) = (Wait::Window, None);
         if let Answer::Page(page) = &mut found {
@@ -424,10 +426,10 @@ impl Subscription {
         }
         let last_word = match found {
             Answer::Page(page) if self.is_worth_sending(ctx.now, &page) => {
-                self.send(ctx, page);
+                self.send(ctx, slots, page);
                 return self.read.window_bytes > 0;
             }
-            Answer::Page(page) if !lacks_admitted(ctx, stream) => {
+            Answer::Page(page) if !ctx.committed(stream).lacks_admitted() => {
                 self.read.seek.from = page.next_after(self.read.seek.from);
                 let through = (page.through.position.index, page.through.closed);
                 self.quiet_through = (self.read.need == Stamp::MAX).then_some(through);
@@ -454,7 +456,7 @@ impl Subscription {
             || !self.is_answered && now - self.renewed >= READ_LEASE
     }
 
-    fn send(&mut self, ctx: &mut NodeContext, mut page: Box<Page>) {
+    fn send(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, mut page: Box<Page>) {
         if page.bytes() > MAX_PROMPT_BYTES {
             answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
         }
@@ -475,23 +477,9 @@ impl Subscription {
         if stream.origin == ctx.origin && page.bytes() > 0 {
             page.signature = ctx.sign_commit(Anchor { lane: stream.lane, position: page.through.position });
         }
-        ctx.read_slots.charge(self.principal, page.bytes() / BYTES_PER_COST);
+        slots.charge(self.principal, page.bytes() / BYTES_PER_COST);
         ctx.totals.read_bytes += page.bytes() as u64;
-        ctx.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
+        ctx.health.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
         answer(ctx, self.from, *id, ReadAnswer::Page(page));
     }
-}
-
-/// The newest admitted epoch of a remote stream. A lane logs only admissions that the epoch lane has
-/// committed, so a follower need not wait for its own lane's commit. Its pages then reach a reader no later
-/// than the head's word of the admission does.
-pub(super) fn admitted(ctx: &NodeContext, stream: Stream) -> Option<Epoch> {
-    // A node outside the lane holds little that is not admitted, and does not hear of admissions.
-    (stream.origin != ctx.origin && !ctx.is_outside(stream.lane))
-        .then(|| ctx.store.last_deps(stream.lane)[stream.origin])
-}
-
-/// Whether this replica's copy ends before what the region has admitted.
-pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
-    ctx.store.tip(stream).closed < ctx.tip(stream.lane).deps[stream.origin]
 }

@@ -378,7 +378,7 @@ impl Replica {
         };
         let received_bytes =
             ctx.cluster.origins().map(|origin| ctx.store.grown_bytes(Stream { lane, origin })).sum();
-        let sent_bytes = ctx.sent_bytes[usize::from(lane.0)];
+        let sent_bytes = ctx.health.sent_bytes(lane);
         let (tip, remote_copies) = (ctx.tip(lane).position, self.compare_remote_copies(ctx).collect());
         let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(ctx.now));
         let is_moving_state = self.is_moving_state(ctx);

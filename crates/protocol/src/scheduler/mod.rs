@@ -10,7 +10,7 @@
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
 
-mod batching;
+mod interval;
 mod pacer;
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use sennit_wire::{NodeId, Time};
 
-pub(crate) use self::batching::Batching;
+pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
 use crate::messages::Timing;
@@ -50,6 +50,8 @@ pub(crate) struct Scheduler {
     wake_at: Option<Time>,
     /// What all of this node's copies have yet to receive from other regions.
     pub inbound_backlog_bytes: u64,
+    /// What this node's heads had in flight at the end of the last round.
+    pub uncommitted_bytes: usize,
 }
 
 /// The queues between this node and another of its region.
@@ -195,14 +197,14 @@ impl Scheduler {
         (u128::from(self.ingress.bytes_per_s) * own / all).max(1) as u64
     }
 
-    pub fn report(&self, batching: &Batching) -> sennit_wire::SchedulerReport {
+    pub fn report(&self, interval: &Interval) -> sennit_wire::SchedulerReport {
         sennit_wire::SchedulerReport {
             egress_bytes_per_s: self.egress.bytes_per_s,
             ingress_bytes_per_s: self.ingress.bytes_per_s,
             compaction_bytes_per_s: self.compaction.bytes_per_s,
             egress_delay_us: self.egress.delay.as_micros() as u64,
             ingress_delay_us: self.ingress.delay.as_micros() as u64,
-            batch_delay_us: batching.delay().as_micros() as u64,
+            batch_delay_us: interval.delay().as_micros() as u64,
         }
     }
 }

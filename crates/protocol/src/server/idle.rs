@@ -75,7 +75,7 @@ impl Server {
             reached!("an idle server skipped ticks");
             let [tick_ms, periods_ms @ ..] =
                 [TICK, IDLE_TICK, IDLE_PULL_INTERVAL].map(|it| it.as_millis() as u64);
-            let now_ms = self.ctx.ticked_ms.1;
+            let now_ms = self.ctx.clocks.ticked_ms.1;
             let due_ms = periods_ms
                 .map(|period_ms| (now_ms + 1).next_multiple_of(period_ms).next_multiple_of(tick_ms));
             let skipped_ms = due_ms[0].min(due_ms[1]) - (now_ms + 1).next_multiple_of(tick_ms);
@@ -88,7 +88,7 @@ impl Server {
         let mut lanes = ctx.map.lanes.iter().zip(&self.replicas);
         ctx.now - self.idle.worked_at >= IDLE_DELAY
             && self.lifecycle == Lifecycle::Serving
-            && ctx.uncommitted_bytes == 0
+            && ctx.scheduler.uncommitted_bytes == 0
             && !ctx.store.is_writing()
             && self.senders.is_drained()
             && self.history.repairs().is_empty()

@@ -7,13 +7,12 @@ use sennit_wire::{
 };
 
 use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
-use crate::context::Sender;
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::history::doubtful_end;
 use crate::log::has_uncommitted_trim;
 use crate::messages::{
-    Channel, ConnectionId, ControlMessage, HeadMessage, Input, Message, Now, Output, ReplicaMessage,
-    ReplicationMessage, RetentionMessage, ShippingMessage,
+    Channel, ConnectionId, ControlMessage, HeadMessage, Input, LinkEvent, Message, Now, Output,
+    ReplicaMessage, ReplicationMessage, RetentionMessage, ShippingMessage,
 };
 use crate::replica::Replica;
 use crate::retention::{Retention, cutoffs_of};
@@ -33,7 +32,7 @@ impl Server {
                     self.ctx.scheduler.handle_timing(now.time, from, message.timing);
                 }
                 if message.channel() == Channel::Data {
-                    self.ctx.transfers.handle_whole(Sender::Node(from));
+                    self.ctx.links.handle_data_message(from);
                 }
                 let Some(message) = message.open(self.ctx.region_uuid()) else { return };
                 if self.controller.is_founding_superseded(&self.ctx, &message) {
@@ -43,49 +42,23 @@ impl Server {
                     self.handle_message(from, message);
                 }
             }
-            Input::PeerPart(from) => {
-                if self.ctx.transfers.handle_part(
-                    now.time,
-                    Sender::Node(from),
-                    self.ctx.tuning.failure_timeout,
-                ) {
-                    self.ctx.transfers.record_progress(now.time, from);
-                    self.ctx.send(from, Message::Control(ControlMessage::Receiving));
-                }
-            }
-            Input::BulkPart(from) => self.mirrors.handle_part(&self.ctx, from),
-            Input::PeerUp(node) => {
-                self.ctx.scheduler.forget(node);
-                self.ctx.regions.handle_up(self.ctx.now, node);
-            }
-            Input::PeerDown(node) => {
-                self.controller.handle_down(node);
-                self.mirrors.handle_down(node);
-                self.history.handle_down(&mut self.ctx, node);
-            }
+            Input::Link(node, event) => self.handle_link(node, event),
             Input::Connected(client) => {
                 self.clients.insert(client);
-                self.ctx.clients_heard.insert(client, now.time);
+                self.ctx.links.handle_connected(now.time, client);
                 self.send_routes(client);
                 self.send_pong(client);
             }
             Input::Request { from, principal, request } => {
-                self.ctx.transfers.handle_whole(Sender::Client(from));
-                self.ctx.clients_heard.entry(from).and_modify(|heard| *heard = now.time);
+                self.ctx.links.handle_request(now.time, from);
                 self.handle_request(from, principal, request);
             }
             Input::RequestPart(from) => {
-                self.ctx.clients_heard.entry(from).and_modify(|heard| *heard = now.time);
-                self.ctx.transfers.handle_part(
-                    now.time,
-                    Sender::Client(from),
-                    self.ctx.tuning.failure_timeout,
-                );
+                self.ctx.links.handle_request_part(now.time, from, self.ctx.tuning.failure_timeout)
             }
             Input::Disconnected(client) => {
-                self.ctx.transfers.handle_whole(Sender::Client(client));
+                self.ctx.links.handle_disconnected(client);
                 self.clients.remove(&client);
-                self.ctx.clients_heard.remove(&client);
                 self.reads.disconnect(client);
             }
             Input::Disk(done) => self.handle_disk(done),
@@ -99,6 +72,29 @@ impl Server {
                 self.controller.send_heartbeat_by(now.time);
             }
             Input::Leave => {}
+        }
+    }
+
+    fn handle_link(&mut self, node: NodeId, event: LinkEvent) {
+        let ctx = &mut self.ctx;
+        match event {
+            LinkEvent::Opened => {
+                ctx.scheduler.forget(node);
+                ctx.regions.handle_up(ctx.now, node);
+            }
+            LinkEvent::Progress(Channel::Control) => {}
+            LinkEvent::Progress(Channel::Data) => {
+                let is_slow = ctx.links.handle_data_part(ctx.now, node, ctx.tuning.failure_timeout);
+                if is_slow {
+                    ctx.send(node, Message::Control(ControlMessage::Receiving));
+                }
+            }
+            LinkEvent::Progress(Channel::Bulk) => self.mirrors.handle_part(ctx, node),
+            LinkEvent::Closed => {
+                self.controller.handle_down(node);
+                self.mirrors.handle_down(node);
+                self.history.handle_down(ctx, node);
+            }
         }
     }
 
@@ -222,7 +218,7 @@ impl Server {
             ctx.hear_from_client(std::mem::take(seen));
         }
         if let Request::Append(append) = &request {
-            ctx.batching.record_request(matches!(append.body, Body::Atomic { .. }));
+            ctx.interval.record_request(matches!(append.body, Body::Atomic { .. }));
         }
         match request {
             Request::Ping => self.send_pong(from),
@@ -251,6 +247,7 @@ impl Server {
             Request::Verify { id, stamp, anchor, place } => {
                 Verification { from, principal, id, origin: stamp.origin(), anchor }.begin(
                     ctx,
+                    &mut self.lookups,
                     &self.replicas,
                     stamp,
                     place,
@@ -376,10 +373,8 @@ impl Server {
             None
         });
         let has_synced = ctx.store.durable() > durable;
-        ctx.state_writes.handle_synced(ctx.now, ctx.store.durable());
-        if let Some(since) = self.writing_since.take_if(|_| has_synced || !ctx.store.is_writing()) {
-            ctx.scheduler.record_sync(ctx.now - since);
-            ctx.commit_delays.record(ctx.now, ctx.me.node, ctx.now - since);
+        if let Some(took) = ctx.health.handle_disk_job(ctx.now, ctx.me.node, &ctx.store, has_synced) {
+            ctx.scheduler.record_sync(took);
         }
         if let Some((ticket, answer)) = answered {
             self.handle_answer(ticket, answer);
@@ -388,13 +383,15 @@ impl Server {
 
     fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
         let ctx = &mut self.ctx;
-        match ctx.read_waiters.remove(&ticket) {
+        match ctx.stream_users.waiters.remove(&ticket) {
             Some(ReadWaiter::Reader(key)) => self.reads.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Sender(key)) => self.senders.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Bundler(lane)) => self.mirrors.handle_bundled(ctx, lane, ticket, answer),
             Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
-            Some(ReadWaiter::Verifier(verification)) => verification.handle_answer(ctx, answer),
+            Some(ReadWaiter::Verifier(verification)) => {
+                verification.handle_answer(ctx, &mut self.lookups, answer)
+            }
             Some(ReadWaiter::EpochAdvancer(origin)) => {
                 let lane = epoch_lane_mut(&mut self.replicas);
                 if origin == ctx.origin {

@@ -6,17 +6,13 @@ use sennit_storage::Store;
 use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server};
-use crate::context::{RangeMap, ReadClass, RemoteRegions};
+use crate::context::{RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::messages::NodeHealth;
 use crate::replica::Replica;
 use crate::shipping::Mirrors;
 
 impl Server {
-    fn disk_busy_ms(&self) -> u64 {
-        self.writing_since.map_or(0, |since| (self.ctx.now - since).as_millis() as u64)
-    }
-
     pub(super) fn health(&self) -> NodeHealth {
         let ctx = &self.ctx;
         let known = self.replicas.iter().filter(|it| {
@@ -27,12 +23,12 @@ impl Server {
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
-            disk_busy_ms: self.disk_busy_ms(),
+            disk_busy_ms: ctx.health.disk_busy_ms(ctx.now),
             disk_full: ctx.is_disk_full(),
-            is_transferring: ctx.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
-            delays_us: ctx.commit_delays.report(ctx.now),
-            is_writing_state: ctx.state_writes.is_excused(ctx.now),
-            is_sending_large_record: ctx.transfers.is_sending_large_record,
+            is_transferring: ctx.links.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
+            delays_us: ctx.health.commit_delays.report(ctx.now),
+            is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
+            is_sending_large_record: ctx.links.transfers.is_sending_large_record,
             lacks_bucket: self.archiver.lacks_bucket(ctx),
             has_bucket: self.archiver.has_bucket(ctx),
             passing_ms: Vec::new(),
@@ -71,11 +67,7 @@ impl Server {
         let ctx = &self.ctx;
         let mut queues = vec![
             QueueSize::bytes("unsynced", ctx.store.unsynced_bytes()),
-            QueueSize::items("running_reads", ctx.read_waiters.len()),
-            QueueSize::items("memory_reads", ctx.read_slots.queued(ReadClass::Memory)),
-            QueueSize::items("tail_reads", ctx.read_slots.queued(ReadClass::Tail)),
-            QueueSize::items("replay_reads", ctx.read_slots.queued(ReadClass::Replay)),
-            QueueSize::items("bucket_reads", ctx.read_slots.queued(ReadClass::Bucket)),
+            QueueSize::items("running_reads", ctx.stream_users.waiters.len()),
             QueueSize::bytes("inbound_backlog", ctx.scheduler.inbound_backlog_bytes),
             self.senders.queue(),
         ];
@@ -127,7 +119,7 @@ impl Server {
             routes: self.routes(),
             controller: self.controller.report(ctx),
             disk: DiskReport {
-                busy_ms: self.disk_busy_ms(),
+                busy_ms: ctx.health.disk_busy_ms(ctx.now),
                 full: ctx.is_disk_full() || ctx.now < self.full_until,
                 ..ctx.store.report()
             },
@@ -135,7 +127,7 @@ impl Server {
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
             history: self.history.report(ctx.now, &self.replicas),
-            scheduler: ctx.scheduler.report(&ctx.batching),
+            scheduler: ctx.scheduler.report(&ctx.interval),
             totals: ctx.totals.clone(),
             ..Report::default()
         }

@@ -105,8 +105,8 @@ impl Mirror {
                 "M3: {stream:?} mixes two histories"
             );
             let admitted = ctx.tip(stream.lane).deps[stream.origin];
-            ctx.is_hard_state_stale |=
-                ctx.successions.handle_record(ctx.store.tip(stream), &record, admitted);
+            ctx.remembered.is_stale |=
+                ctx.remembered.successions.handle_record(ctx.store.tip(stream), &record, admitted);
             ctx.store.add(record);
         }
         bytes

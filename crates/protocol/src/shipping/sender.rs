@@ -204,7 +204,7 @@ struct Drained {
 
 impl Drained {
     fn new(ctx: &NodeContext, stream: Stream) -> Self {
-        let (tip, grown_bytes) = (ctx.store.tip(stream), ctx.store.grown_bytes(stream));
+        let (tip, grown_bytes) = (ctx.committed(stream).tip(), ctx.committed(stream).grown_bytes());
         Self { index: tip.position.index, closed: tip.closed, grown_bytes, at: ctx.now }
     }
 
@@ -275,7 +275,7 @@ impl MirrorSenders {
                 let message = ShippingMessage::RestorePoints(stream, points.to_vec());
                 ctx.send(pull.receiver, Message::Shipping(message));
             }
-            let tip = *ctx.store.tip(pull.feed.stream);
+            let tip = *ctx.committed(pull.feed.stream).tip();
             send_status(ctx, key, pull.region, feed_id, FeedStatus::Feeding { tip });
             if pull.from < sender.next {
                 let (next, bytes, serial) = (sender.next, sender.sent, ctx.totals.shipped_bytes);
@@ -411,7 +411,7 @@ impl MirrorSender {
         let is_over = match (head_start.since, self.fetched.front()) {
             (Some(since), _) if ctx.now - since >= HEAD_START => true,
             (_, Some(next)) => {
-                let age_ms = ctx.store.tip(stream).wall_ms.saturating_sub(next.stream_state().wall_ms);
+                let age_ms = ctx.committed(stream).tip().wall_ms.saturating_sub(next.stream_state().wall_ms);
                 u128::from(age_ms) < MAX_LIVE_COPY_AGE.as_millis()
             }
             (_, None) => false,
@@ -471,7 +471,7 @@ impl MirrorSender {
             }
             return true;
         }
-        if !self.is_member && !is_backfill && !self.seek.is_reached_by(ctx.store.tip(stream)) {
+        if !self.is_member && !is_backfill && !self.seek.is_reached_by(ctx.committed(stream).tip()) {
             return self.take(ctx, key, Answer::Missing);
         }
         let is_far_behind = !is_backfill && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
@@ -668,7 +668,7 @@ impl MirrorSender {
         }
         self.fetched_bytes -= bytes;
         assert!(!self.fetched.is_empty() || self.fetched_bytes == 0, "B1: a feed has bytes, and no record");
-        ctx.record_sent(feed.stream.lane, if is_live { bytes } else { 0 });
+        ctx.health.record_sent(feed.stream.lane, if is_live { bytes } else { 0 });
         let last = records.last().expect("the caller has seen a record");
         let next = last.index() + 1;
         self.live.record_sent(last, is_live);
@@ -676,10 +676,10 @@ impl MirrorSender {
         assert!(from < next, "M2: {feed:?} went back from {from} to {next}");
         // The bucket may have committed records that this replica has yet to hear of.
         if feed.stream.origin == ctx.origin && !ctx.store.options().has_bucket {
-            let (first, tip) = (records[0].first_index(), ctx.store.tip(feed.stream).position.index);
+            let (first, tip) = (records[0].first_index(), ctx.committed(feed.stream).tip().position.index);
             assert!(first <= tip, "M1: {feed:?} sent {first}, and is committed only through {tip}");
         }
-        let end = self.until.min(ctx.store.tip(feed.stream).position.index);
+        let end = self.until.min(ctx.committed(feed.stream).tip().position.index);
         let pacing = Pacing {
             is_live: is_live || self.head_start.is_some(),
             backlog_bytes: (end + 1).saturating_sub(next).saturating_mul(self.record_bytes),

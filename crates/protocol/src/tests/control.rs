@@ -77,7 +77,7 @@ fn the_time_that_a_member_takes_to_join_is_not_reported_as_a_commit_delay() {
     }
     let (ctx, replicas) = region.nodes[0].server.parts();
     assert!(replicas[0].as_head().is_some() && ctx.tip(Lane(0)).position.index >= 8);
-    assert!(ctx.commit_delays.report(ctx.now).iter().all(|delay| delay.member == NodeId(0)));
+    assert!(ctx.health.commit_delays.report(ctx.now).iter().all(|delay| delay.member == NodeId(0)));
 }
 
 /// BUG-300. The head cannot see what fills a follower's link, so the follower has to say.
@@ -97,7 +97,8 @@ fn a_small_record_is_no_commit_delay_while_a_client_fills_the_followers_link() {
             region.stamp(&batch(0, serial));
         }
         let (ctx, _) = region.nodes[0].server.parts();
-        let is_judged = ctx.commit_delays.report(ctx.now).iter().any(|delay| delay.member == NodeId(1));
+        let is_judged =
+            ctx.health.commit_delays.report(ctx.now).iter().any(|delay| delay.member == NodeId(1));
         assert_eq!(is_judged, !is_link_busy);
     }
 }

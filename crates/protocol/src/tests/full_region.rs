@@ -15,7 +15,7 @@ use super::full_state::Filler;
 use super::process::{cluster, member, open};
 use super::requests::batch;
 use crate::config::{Config, Tuning};
-use crate::messages::{Channel, ConnectionId, Input, Now, Output, PART_BYTES, PeerMessage};
+use crate::messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
 use crate::server::Server;
 use crate::state::{ClusterMap, LaneState};
 
@@ -173,7 +173,11 @@ impl FullRegion {
             at = began + time_for(length, rate);
             (*free_at, node.received_bytes) = (at, node.received_bytes + length);
             for arrived in (0..length).step_by(PART_BYTES).skip(1) {
-                self.give(began + time_for(arrived, rate), to, Input::PeerPart(from));
+                self.give(
+                    began + time_for(arrived, rate),
+                    to,
+                    Input::Link(from, LinkEvent::Progress(Channel::Data)),
+                );
             }
         }
         self.give(at, to, Input::Peer { from, message: PeerMessage::from_bytes(bytes).unwrap() });

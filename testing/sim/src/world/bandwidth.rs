@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit_protocol::{Channel, Input, PART_BYTES};
+use sennit_protocol::{Channel, Input, LinkEvent, PART_BYTES};
 use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
 use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
@@ -209,13 +209,13 @@ impl World {
         match (flow.from, message) {
             _ if self.is_cut(flow.from, flow.to) => {}
             (Party::Node(from), _) if flow.channel == Some(Channel::Data) => {
-                self.give(to, Input::PeerPart(from))
+                self.give(to, Input::Link(from, LinkEvent::Progress(Channel::Data)))
             }
             // A server has no use for those from its own region.
             (Party::Node(from), _)
                 if flow.channel == Some(Channel::Bulk) && self.region_of(from) != self.region_of(to) =>
             {
-                self.give(to, Input::BulkPart(from))
+                self.give(to, Input::Link(from, LinkEvent::Progress(Channel::Bulk)))
             }
             (_, &Message::Request(from, _)) if self.is_connected(to, from) => {
                 self.give(to, Input::RequestPart(from))

@@ -294,7 +294,9 @@ impl World {
             Event::MarkBucket(region) => self.mark_bucket_unless_marked(region),
             Event::Bucket(node, number, job) => self.finish_bucket_job(node, number, job),
             Event::Turn(flow) => self.end_turn(flow),
-            Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),
+            Event::PeerDown { hearer, gone } => {
+                self.give(hearer, sennit_protocol::Input::Link(gone, sennit_protocol::LinkEvent::Closed))
+            }
             Event::Dial(client, node) => self.dial(client, node),
             Event::Reset(client, node, connection) => self.reset(client, node, connection),
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server, SigningKey};
+use sennit_protocol::{Config, ConnectionId, Input, LinkEvent, Now, Output, Server, SigningKey};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{
     AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Response, Time,
@@ -165,7 +165,9 @@ impl World {
         });
         self.alarms[usize::from(id.0)] = self.now;
         self.checks.record_started(id);
-        self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
+        self.all_nodes()
+            .filter(|other| *other != id)
+            .for_each(|other| self.give(other, Input::Link(id, LinkEvent::Opened)));
         // An operator repeats the order until a lane has committed a record, and never after that.
         if self.node(id).role == NodeRole::Impostor || is_new {
             self.give_order(id, AdminCommand::Found);

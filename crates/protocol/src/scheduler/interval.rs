@@ -25,7 +25,7 @@ const INTERVAL_BYTES: u64 = 768 << 10;
 /// So does one with this many atomic or conditional appends, however small they are. See journal/146.
 const INTERVAL_ATOMICS: u64 = 40;
 
-pub(crate) struct Batching {
+pub(crate) struct Interval {
     /// Batch intervals fall on multiples of their length by the wall clock, as it was at this moment.
     origin: Now,
     longest: Duration,
@@ -41,7 +41,7 @@ pub(crate) struct Batching {
     atomics: u64,
 }
 
-impl Batching {
+impl Interval {
     pub fn new(now: Now, longest: Duration) -> Self {
         let (ends, measured) = (now.time, (now.time, 0));
         Self { origin: now, longest, length: longest, ends, measured, taken: 0, waiting: 0, atomics: 0 }
@@ -108,7 +108,7 @@ mod tests {
 
     /// Offers evenly spaced requests for a second. Returns how many turns took any, and the longest wait.
     fn offer(per_s: u64, bytes_each: u64, is_atomic: bool) -> (u64, Duration) {
-        let mut batching = Batching::new(Now { time: Time(0), wall_ms: 1 }, LONGEST);
+        let mut batching = Interval::new(Now { time: Time(0), wall_ms: 1 }, LONGEST);
         let (mut turns, mut longest_wait, mut oldest) = (0, Duration::ZERO, None);
         for number in 1..=per_s {
             let now = Time(number * 1_000_000_000 / per_s);
@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn nodes_that_start_at_different_times_commit_together() {
         for started_ms in 0..8 {
-            let mut batching = Batching::new(Now { time: Time(0), wall_ms: started_ms }, LONGEST);
+            let mut batching = Interval::new(Now { time: Time(0), wall_ms: started_ms }, LONGEST);
             let at_wall_ms = |ms: u64| Time((ms - started_ms) * 1_000_000);
             (0..PROMPT_REQUESTS).for_each(|_| batching.record_request(false));
             batching.record_turn(at_wall_ms(101));

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use sennit_storage::Ticket;
 use sennit_wire::Principal;
 
-use super::ReadKey;
+use crate::context::ReadKey;
 use crate::shares::Shares;
 
 /// Enough to keep the disk's threads busy from one round to the next.
@@ -28,11 +28,11 @@ const MAX_SWEPT_READS: usize = 1024;
 
 /// A place in a queue. It tells a queued read from a later one of the same cursor.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct QueuePlace(u64);
+pub(super) struct QueuePlace(u64);
 
 /// Each has slots and queues of its own.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ReadClass {
+pub(super) enum ReadClass {
     Tail,
     Replay,
     /// A replay of records that are only in the bucket. If that hangs, other replays go on.
@@ -42,7 +42,7 @@ pub(crate) enum ReadClass {
 }
 
 #[derive(Default)]
-pub(crate) struct ReadSlots {
+pub(super) struct ReadSlots {
     pools: [SlotPool; 4],
     /// Whose each read is, and what it has reserved with the scheduler.
     running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,

@@ -1,0 +1,40 @@
+//! The time of a tick, and a wall clock that is checked against those of the region's other nodes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::NodeId;
+
+use super::NodeContext;
+use crate::messages::Now;
+use crate::timeouts::MAX_CLOCK_SKEW;
+
+#[derive(Default)]
+pub(crate) struct Clocks {
+    /// What each other node's wall clock last read, and when this one heard that.
+    pub others: BTreeMap<NodeId, Now>,
+    /// The tick before this one, and this one, by a steady clock that began with the wall clock.
+    pub ticked_ms: (u64, u64),
+}
+
+impl NodeContext {
+    /// Whether this tick is the first of a period. Keep-alives wait for that, so that those of all
+    /// lanes share one write, and those of nodes whose clocks agree share one wake-up.
+    pub fn is_period_start(&self, period: Duration) -> bool {
+        let (period_ms, (before, now)) = (period.as_millis() as u64, self.clocks.ticked_ms);
+        before / period_ms != now / period_ms
+    }
+
+    /// The time to give a record: this node's, unless most of the region's clocks are far behind that. A time from next
+    /// year would stop reads from a time until then.
+    pub fn checked_wall_ms(&self) -> u64 {
+        let others = self.clocks.others.iter().filter(|(node, _)| !self.map.is_forgotten(**node));
+        let others =
+            others.map(|(_, read)| read.wall_ms.saturating_add((self.now - read.time).as_millis() as u64));
+        let is_far_behind =
+            |theirs: &u64| Duration::from_millis(self.wall_ms.saturating_sub(*theirs)) > MAX_CLOCK_SKEW;
+        let mut behind = Vec::from_iter(others.filter(is_far_behind));
+        behind.sort_unstable();
+        behind.get(self.map.present_nodes().count() / 2).copied().unwrap_or(self.wall_ms)
+    }
+}

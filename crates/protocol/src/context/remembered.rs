@@ -1,0 +1,59 @@
+//! What a node learns from others, and must still know after a restart. The controller saves it with the map, as the
+//! node's [hard state](crate::state::HardState).
+
+use sennit_wire::{Anchor, Lane, SignedCommit};
+
+use super::NodeContext;
+use crate::state::{
+    ControllerEpoch, LearnedAddresses, RecentBoots, SeenCommits, SeenSuccessions, raise_commit,
+};
+
+#[derive(Default)]
+pub(crate) struct Remembered {
+    pub boots: RecentBoots,
+    pub addresses: LearnedAddresses,
+    pub successions: SeenSuccessions,
+    pub commits: SeenCommits,
+    /// Some commits have been heard of since they were last saved. They are too frequent to be saved at once.
+    pub has_unsaved_commits: bool,
+    /// Something here must be saved with this round's write.
+    pub is_stale: bool,
+}
+
+impl NodeContext {
+    /// C10: a head has said that this record is committed. A straggler from another controller may be of a lost history.
+    pub fn hear_of_commit(&mut self, record: Anchor) {
+        if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch {
+            self.remembered.has_unsaved_commits |= raise_commit(&mut self.remembered.commits, record);
+        }
+    }
+
+    /// C10: vouches to a client that this local record is committed.
+    pub fn sign_commit(&self, record: Anchor) -> Option<u64> {
+        self.map.signing_key.map(|key| key.sign(self.map.base(), record))
+    }
+
+    /// C10: takes a client's word for what nodes have signed, which may have overtaken their own news. A forged record
+    /// would make its lane wait after the next power cut.
+    ///
+    /// A process that its map does not name takes no appends, and may have an old disk's map. If the whole region was
+    /// rolled back, it is the client that stops.
+    pub fn hear_from_client(&mut self, seen: Vec<SignedCommit>) {
+        for SignedCommit { record, signature } in seen {
+            if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch
+                && Some(&record.position) > self.remembered.commits.get(&record.lane)
+            {
+                let is_named = self.map.lanes.iter().any(|it| it.replica_set.members.contains(&self.me));
+                if !is_named || self.sign_commit(record) != Some(signature) {
+                    return;
+                }
+                self.hear_of_commit(record);
+            }
+        }
+    }
+
+    /// C10: this node saves it within half a second, and its other lanes log it. Other nodes hear from clients.
+    pub fn announce_commit(&mut self, lane: Lane) {
+        self.hear_of_commit(Anchor { lane, position: self.tip(lane).position });
+    }
+}

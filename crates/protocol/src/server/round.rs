@@ -1,0 +1,214 @@
+//! The interval: the order of a round, and when the driver must run the next.
+
+use std::time::Duration;
+
+use sennit_wire::{EpochVector, Lane, Response, Time};
+
+use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
+use crate::context::RemoteRegions;
+use crate::head::Head;
+use crate::messages::{Now, Output};
+use crate::replica::Replica;
+use crate::state::Placement;
+use crate::timeouts::{
+    COMMIT_MARK_INTERVAL, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL,
+    OPENING_HEARTBEAT_DELAY, STALL_CHECK_INTERVAL, TICK,
+};
+
+impl Server {
+    /// Runs one round: all that the last inputs, or the time, have made possible.
+    ///
+    /// | Step | Who | Does what |
+    /// |--:|---|---|
+    /// | 1 | Every role, if a tick is due | Checks its timeouts |
+    /// | 2 | The controller, mirrors, replicas and the region's head | Follow the map, store copies, ack, commit and open epochs. This repeats while they send to each other. |
+    /// | 3 | Heads, if the batch interval is over | Make their drafts into records, and replicate those |
+    /// | 4 | History, the archive, feeds and readers | Take what is committed |
+    /// | 5 | The store | Makes one write and one fsync of all that was staged |
+    ///
+    /// **No role wakes another.** None is told of an fsync or a commit, and each looks when its turn comes. Work for a later
+    /// step is done in this round. A role that needs another round gives a deadline, which [`Self::wake_at`] includes.
+    ///
+    /// **A round runs on one thread, and never blocks.** The driver's other threads only move bytes, and run the jobs
+    /// for the disk and the bucket. They reach the server as inputs, and share no state with it.
+    pub fn advance(&mut self, now: Now) {
+        if self.lifecycle == Lifecycle::Halted {
+            return;
+        }
+        (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
+        self.ctx.scheduler.begin_round();
+        self.count_skipped_ticks();
+        if now.time >= self.tick_at {
+            self.tick();
+            self.skip_ticks_if_idle();
+        }
+        loop {
+            self.advance_parts();
+            if !self.ctx.links.has_loopback() {
+                break;
+            }
+            while let Some(message) = self.ctx.links.take_loopback() {
+                self.handle_message(self.ctx.me.node, message);
+            }
+        }
+        self.make_records();
+        self.ctx.scheduler.uncommitted_bytes =
+            self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
+        self.history.advance(&mut self.ctx, &self.replicas);
+        self.archiver.advance(&mut self.ctx, &self.replicas);
+        self.senders.advance(&mut self.ctx);
+        self.reads.advance(&mut self.ctx);
+        let outage = self.outage();
+        if std::mem::replace(&mut self.announced_outage, outage) != outage {
+            self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
+        }
+        self.write();
+        self.detect_work();
+    }
+
+    /// Has every head make a record of its draft, unless the node is batching. They do so together, so that one
+    /// write to the disk and one to each peer carry all the records.
+    fn make_records(&mut self) {
+        let (is_due, ctx) = (!self.is_batching(), &mut self.ctx);
+        self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(ctx, is_due));
+        if is_due {
+            ctx.interval.record_turn(ctx.now);
+        }
+    }
+
+    fn advance_parts(&mut self) {
+        if self.ctx.remote_copies.take_has_new_region() {
+            self.detect_rollback();
+            self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
+        }
+        if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
+            self.controller.send_heartbeat_by(self.ctx.now);
+            self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
+        }
+        if self.controller.is_heartbeat_due(self.ctx.now) {
+            self.send_heartbeat();
+        }
+        self.controller.advance(&mut self.ctx);
+        self.follow_map();
+        self.mirrors.advance(&mut self.ctx, &self.replicas);
+        let mut has_opened = false;
+        for (lane, replica) in (0..).map(Lane).zip(&mut self.replicas) {
+            // A client that heard of the new generation elsewhere has already sent again, to no avail.
+            if replica.take_deposed() {
+                self.clients.iter().for_each(|client| self.ctx.respond(*client, Response::Retry { lane }));
+            }
+            let was_active = replica.is_active(&self.ctx);
+            replica.advance(&mut self.ctx, self.mirrors.closed(lane).unwrap_or(&EpochVector::default()));
+            has_opened |= !was_active && replica.is_active(&self.ctx);
+        }
+        self.region.advance(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+        if self.region.take_are_horizons_due() {
+            self.retention.send_horizons(&mut self.ctx, epoch_lane_mut(&mut self.replicas));
+        }
+        let led = led_epoch_lane(&self.ctx, &self.replicas);
+        self.settings.advance(&mut self.ctx, led);
+        if has_opened {
+            self.detect_rollback();
+            self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
+        }
+        // A later heartbeat would have more of the record ahead of it.
+        if self.ctx.links.transfers.take_unannounced_record() {
+            self.send_heartbeat();
+        }
+    }
+
+    /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.
+    fn write(&mut self) {
+        self.controller.save_if_stale(&mut self.ctx);
+        if self.ctx.store.wants_checkpoint() {
+            self.checkpoint();
+        }
+        let may_compact = self.ctx.scheduler.may_compact(self.ctx.now, self.ctx.store.compaction_bytes());
+        self.ctx.store.pause_compaction(!may_compact);
+        while let Some(job) = self.ctx.store.poll_job() {
+            self.ctx.outputs.push_back(Output::Disk(job));
+        }
+        while let Some(job) = self.ctx.store.poll_bucket_job() {
+            self.ctx.outputs.push_back(Output::Bucket(job));
+        }
+        if self.ctx.store.is_writing() {
+            self.ctx.health.record_writing(self.ctx.now);
+        }
+    }
+
+    fn tick(&mut self) {
+        self.detect_rollback();
+        if self.ctx.is_period_start(MEASURE_STATES_INTERVAL) && self.ctx.store.wants_state_bytes() {
+            let bytes = self.states().iter().map(|(_, state)| state.len() as u64).sum();
+            self.ctx.store.revise_state_bytes(bytes);
+        }
+        let ctx = &mut self.ctx;
+        // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
+        let steady = Duration::from_millis(self.began.wall_ms) + (ctx.now - self.began.time);
+        self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
+        ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
+        ctx.scheduler.tick(ctx.now);
+        ctx.interval.tick(ctx.now, ctx.store.given_bytes());
+        self.senders.tick();
+        self.controller.tick(ctx);
+        RemoteRegions::tick(ctx);
+        self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
+        self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
+        self.region.tick(ctx, epoch_lane_mut(&mut self.replicas));
+        self.retention.tick(ctx, &mut self.replicas, &mut self.region);
+        self.archiver.tick(ctx, &mut self.replicas);
+        self.history.tick(ctx, &self.replicas);
+        self.mirrors.tick(ctx, &self.replicas, self.history.repairs());
+        self.reads.tick(ctx, |lane| self.replicas[usize::from(lane.0)].serves_reads());
+        // Each record says that those before it are committed. After a power cut nothing would say so
+        // of the last, and readers could not have it until every node was back.
+        if ctx.is_period_start(COMMIT_MARK_INTERVAL)
+            && std::mem::replace(&mut self.given_bytes, ctx.store.given_bytes()) == self.given_bytes
+        {
+            ctx.store.record_commits();
+        }
+        if ctx.now >= self.maintain_at {
+            self.maintain_at = ctx.now + MAINTENANCE_INTERVAL;
+            let shipped = RemoteRegions::shipped(ctx);
+            ctx.store.maintain(ctx.wall_ms, &shipped);
+            ctx.update_disk_quota();
+        }
+        // Until the next generation has committed, this process may be its only intact member.
+        let is_needed = |placement: &Placement| {
+            placement.includes(ctx.me)
+                || placement.earlier.iter().any(|replica_set| replica_set.members.contains(&ctx.me))
+        };
+        if self.lifecycle == Lifecycle::Leaving && !ctx.map.lanes.iter().any(is_needed) {
+            self.lifecycle = Lifecycle::Left;
+            ctx.outputs.push_back(Output::Left);
+        }
+        if ctx.is_period_start(STALL_CHECK_INTERVAL) {
+            self.log_stalls();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.ctx.outputs.pop_front()
+    }
+
+    /// Whether the heads are gathering appends for their next batch interval. The driver should then let its
+    /// inputs gather a little too.
+    pub fn is_batching(&self) -> bool {
+        self.batch_due_at().is_some()
+    }
+
+    /// When that batch interval is. The driver should be punctual, since clients aim for it.
+    pub fn batch_due_at(&self) -> Option<Time> {
+        self.ctx.interval.until(self.ctx.now)
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.lifecycle == Lifecycle::Halted {
+            return Time::NEVER;
+        }
+        let epoch = self.region.wake_at(epoch_lane(&self.replicas));
+        let batch_due = self.batch_due_at().unwrap_or(Time::NEVER);
+        let paced = self.reads.wake_at(self.ctx.now).min(self.ctx.scheduler.wake_at());
+        self.tick_at.min(batch_due).min(epoch).min(self.controller.heartbeat_at()).min(paced)
+    }
+}
