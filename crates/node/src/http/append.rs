@@ -1,25 +1,24 @@
 //! `POST /v1/append`, and the keys that make it safe to repeat.
 
 use std::error::Error;
-use std::fmt;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Query;
-use axum::http::{HeaderMap, HeaderValue, Uri};
+use axum::http::{HeaderMap, Uri};
 use http_body_util::LengthLimitError;
-use sennit::{AppendKey, Conditions, Metadata, Refusal, WithMetadata};
-use serde::{Deserialize, Deserializer, de};
+use sennit::{Conditions, Refusal, WithMetadata};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::caller::HttpCaller;
+use super::fields::{parse_key, parse_metadata};
 use super::problem::Problem;
+use super::repeated::Repeated;
 use crate::shared::pool::Permit;
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
-
-const MAX_KEY_BYTES: usize = 1024;
 
 /// A body no longer than this is read without a permit. The limit on connections bounds those.
 const SMALL_BODY_BYTES: u64 = 32 << 10;
@@ -30,38 +29,20 @@ pub struct AppendQuery {
     topic: Option<String>,
     key: Option<String>,
     context: Option<String>,
-    #[serde(flatten, deserialize_with = "parse_conditions")]
-    conditions: Conditions,
+    unless_changed: Option<String>,
+    #[serde(flatten)]
+    repeated: Repeated,
 }
 
-/// Takes all the other parameters, since a derived parser would not let `tag` and `guard` be repeated.
-fn parse_conditions<'de, D: Deserializer<'de>>(parameters: D) -> Result<Conditions, D::Error> {
-    const NAMES: &[&str] = &["shards", "topic", "key", "context", "tag", "guard", "unless_changed"];
-    struct Visitor;
-    impl<'de> de::Visitor<'de> for Visitor {
-        type Value = Conditions;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("query parameters")
-        }
-
-        fn visit_map<M: de::MapAccess<'de>>(self, mut map: M) -> Result<Conditions, M::Error> {
-            let (mut conditions, mut has_bookmark) = (Conditions::new(), false);
-            while let Some((name, value)) = map.next_entry::<String, String>()? {
-                conditions = match name.as_str() {
-                    "tag" => conditions.tag(value),
-                    "guard" => conditions.guard(value),
-                    "unless_changed" if std::mem::replace(&mut has_bookmark, true) => {
-                        return Err(de::Error::duplicate_field("unless_changed"));
-                    }
-                    "unless_changed" => conditions.unless_changed(&value.parse().map_err(de::Error::custom)?),
-                    other => return Err(de::Error::unknown_field(other, NAMES)),
-                };
-            }
-            Ok(conditions)
-        }
-    }
-    parameters.deserialize_map(Visitor)
+fn parse_conditions(
+    tags: Vec<String>,
+    guards: Vec<String>,
+    unless_changed: Option<String>,
+) -> Result<Conditions, Problem> {
+    let tagged = tags.into_iter().fold(Conditions::new(), Conditions::tag);
+    let conditions = guards.into_iter().fold(tagged, Conditions::guard);
+    let Some(bookmark) = unless_changed else { return Ok(conditions) };
+    Ok(conditions.unless_changed(&bookmark.parse().map_err(Problem::bad_request)?))
 }
 
 pub async fn append(
@@ -73,9 +54,13 @@ pub async fn append(
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(AppendQuery { shards, topic, key: entry_key, context, conditions }) =
+        let Query(AppendQuery { shards, topic, key: entry_key, context, unless_changed, repeated }) =
             Query::try_from_uri(&uri)?;
-        let (key, metadata) = (key.map(parse_key).transpose()?, parse_metadata(entry_key, &headers)?);
+        let [tags, guards, entry_headers] =
+            repeated.sort(["tag", "guard", "header"], "shards, topic, key, context, unless_changed")?;
+        let conditions = parse_conditions(tags, guards, unless_changed)?;
+        let key = key.map(parse_key).transpose()?;
+        let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
         let shards = caller.shards(shards, topic, &caller.authorization.grants.append).await?;
         let (data, _permit) = read_body(&caller, body).await?;
         let data = WithMetadata(&data, &metadata);
@@ -120,28 +105,5 @@ async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
         }
         Ok(Err(error)) => Err(Problem::short_body(error)),
         Err(_) => Err(Problem::slow_body()),
-    }
-}
-
-/// HTTP folds the case of its own headers' names, so an entry's go in the values: `Sennit-Header: NAME=VALUE`.
-pub fn parse_metadata(key: Option<String>, headers: &HeaderMap) -> Result<Metadata, Problem> {
-    let parse = |header: &HeaderValue| {
-        let (name, value) = str::from_utf8(header.as_bytes()).ok()?.split_once('=')?;
-        Some((name.into(), value.into()))
-    };
-    let headers = headers.get_all("sennit-header").iter().map(parse).collect::<Option<_>>();
-    let headers =
-        headers.ok_or_else(|| Problem::bad_request("a Sennit-Header looks like NAME=VALUE, in UTF-8"))?;
-    Ok(Metadata { key: key.map(String::into_bytes), headers })
-}
-
-fn parse_key(header: &HeaderValue) -> Result<AppendKey, Problem> {
-    // The standard puts a key in quotes. Any other quote is part of the key.
-    let unquoted = header
-        .to_str()
-        .map(|text| text.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(text));
-    match unquoted {
-        Ok(text) if text.len() <= MAX_KEY_BYTES => Ok(AppendKey::from_text(text)?),
-        _ => Err(Problem::bad_request("an Idempotency-Key is 1 to 1024 ASCII characters")),
     }
 }

@@ -26,8 +26,10 @@ use tokio::time::timeout;
 
 use super::append;
 use super::caller::HttpCaller;
+use super::fields::parse_metadata;
 use super::problem::Problem;
 use super::read;
+use super::repeated::Repeated;
 use crate::security::authorization::Fingerprint;
 use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
@@ -93,13 +95,14 @@ pub struct GroupReadRequest {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct CommitRequest {
     batch: u64,
     shards: Option<String>,
     topic: Option<String>,
     key: Option<String>,
     context: Option<String>,
+    #[serde(flatten)]
+    repeated: Repeated,
 }
 
 pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
@@ -212,8 +215,9 @@ pub async fn commit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
-    let Query(CommitRequest { batch, shards, topic, key, context }) = parameters?;
-    let metadata = append::parse_metadata(key, &headers)?;
+    let Query(CommitRequest { batch, shards, topic, key, context, repeated }) = parameters?;
+    let [entry_headers] = repeated.sort(["header"], "batch, shards, topic, key, context")?;
+    let metadata = parse_metadata(key, &entry_headers, &headers)?;
     let shards = match (shards, topic) {
         (None, None) => None,
         (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization.grants.append).await?),

@@ -6,12 +6,14 @@ mod append;
 mod caller;
 mod console;
 mod cross_site;
+mod fields;
 mod group_metrics;
 mod groups;
 mod health;
 mod isolation;
 mod problem;
 mod read;
+mod repeated;
 mod snapshots;
 mod topics;
 
@@ -149,6 +151,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
     let permit = RefCell::new(None::<Permit>);
     let latest_token = Cell::new(None);
     let service = service_fn(|mut request: Request<_>| {
+        fields::join_repeated(request.headers_mut());
         let caller = HttpCaller::identify(&state, request.headers(), &abort).and_then(|caller| {
             if let Some(filter) = &state.cross_site {
                 filter.check(request.uri().path(), request.headers())?;

@@ -8,6 +8,7 @@ mod fairness;
 mod fixture;
 mod groups;
 mod http;
+mod http_fields;
 mod links;
 mod old_clients;
 mod raw;
