@@ -17,6 +17,9 @@ use crate::timeouts::BUCKET_RETRY_TIMEOUT;
 /// The protocol tries everything again, so these only ride out a lost connection or a throttled request.
 const RETRIES: usize = 2;
 
+/// The library has two settings for the endpoint, and this one outranks the other.
+const ENDPOINT: AmazonS3ConfigKey = AmazonS3ConfigKey::S3Endpoint;
+
 pub struct S3Bucket {
     store: PrefixStore<AmazonS3>,
     /// It is None only while this is being dropped.
@@ -27,6 +30,10 @@ impl S3Bucket {
     /// The URL is `s3://BUCKET/PREFIX?endpoint=URL&region=NAME`, where only the bucket is needed. Credentials, and
     /// whatever else it leaves out, come from the usual `AWS_` variables or the machine's role.
     pub fn open(url: &str) -> io::Result<Self> {
+        Self::open_with(url, AmazonS3Builder::from_env())
+    }
+
+    fn open_with(url: &str, environment: AmazonS3Builder) -> io::Result<Self> {
         let (location, query) =
             url.trim_start_matches("s3://").split_once('?').unwrap_or((&url["s3://".len()..], ""));
         let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
@@ -38,15 +45,15 @@ impl S3Bucket {
             retry_timeout: BUCKET_RETRY_TIMEOUT,
             ..RetryConfig::default()
         };
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry);
+        let mut builder = environment.with_bucket_name(name).with_retry(retry);
         for option in query.split('&').filter(|option| !option.is_empty()) {
             builder = match option.split_once('=') {
                 Some(("region", region)) => builder.with_region(region),
                 Some(("endpoint", endpoint)) if endpoint.starts_with("https://") => {
-                    builder.with_endpoint(endpoint)
+                    builder.with_config(ENDPOINT, endpoint)
                 }
                 Some(("endpoint", endpoint)) if endpoint.starts_with("http://") => builder
-                    .with_endpoint(endpoint)
+                    .with_config(ENDPOINT, endpoint)
                     .with_allow_http(true)
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true"),
                 _ => {
@@ -55,6 +62,12 @@ impl S3Bucket {
                     )));
                 }
             };
+        }
+        // In the virtual-hosted style, an endpoint's host chooses the bucket, and the library ignores the URL's.
+        let endpoint = builder.get_config_value(&ENDPOINT);
+        let endpoint = endpoint.or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+        if endpoint.is_some_and(|endpoint| !names_bucket(&endpoint, name)) {
+            builder = builder.with_virtual_hosted_style_request(false);
         }
         // The HTTP client takes its cryptography from the process. It is no error if that has been set already.
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
@@ -124,4 +137,60 @@ impl Bucket for S3Bucket {
 
 fn name_of(path: &Path) -> String {
     path.filename().unwrap_or_default().into()
+}
+
+/// Whether the endpoint is the bucket's own: its host begins with the name, or its path is the name.
+fn names_bucket(endpoint: &str, bucket: &str) -> bool {
+    let location = endpoint.split_once("://").map_or(endpoint, |(_, location)| location);
+    let (host, path) = location.split_once('/').unwrap_or((location, ""));
+    host.strip_prefix(bucket).is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', ':']))
+        || path.trim_end_matches('/') == bucket
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::thread;
+
+    use super::*;
+
+    /// Starts a server that answers one request with its own name and the request's head. Returns its URL.
+    fn echo(name: &'static str) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+            let body = format!("{name}: {}", String::from_iter(lines.take_while(|line| !line.is_empty())));
+            write!(socket, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        });
+        url
+    }
+
+    /// BUG-1607.
+    #[test]
+    fn all_that_a_buckets_url_names_beats_the_environment() {
+        let (named, other) = (echo("named"), echo("other"));
+        let variables = [
+            ("aws_access_key_id", "sennit"),
+            ("aws_secret_access_key", "not-a-secret"),
+            ("aws_endpoint_url", &other),
+            ("aws_endpoint_url_s3", &other),
+            ("aws_region", "other"),
+            ("aws_default_region", "other"),
+            ("aws_bucket", "other"),
+            ("aws_virtual_hosted_style_request", "true"),
+            ("aws_allow_http", "false"),
+        ];
+        let mut environment = AmazonS3Builder::new();
+        for (name, value) in variables {
+            environment = environment.with_config(name.parse().unwrap(), value);
+        }
+        let bucket =
+            S3Bucket::open_with(&format!("s3://log/prod?endpoint={named}&region=north"), environment);
+        let request = String::from_utf8(bucket.unwrap().get("object", None).unwrap().into()).unwrap();
+        assert!(request.starts_with("named: GET /log/prod/object "), "{request}");
+        assert!(request.contains("/north/s3/"), "{request}");
+    }
 }
