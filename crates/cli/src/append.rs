@@ -8,7 +8,7 @@
 //! A script may repeat the command after exit status 1 or 4, so those mean that nothing at all was appended.
 
 use std::ffi::OsString;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -25,13 +25,12 @@ use tokio::sync::mpsc;
 
 use crate::exit::{self, Exit};
 use crate::kept::{Kept, Seen};
+use crate::lines::{self, Line, Lines};
 use crate::shards::Shards;
 use crate::target::Target;
 
 /// The most lines that are submitted and not yet printed.
 const MAX_PENDING: usize = 1 << 16;
-
-const INPUT_BUFFER_BYTES: usize = 256 << 10;
 
 const OUTPUT_BUFFER_BYTES: usize = 256 << 10;
 
@@ -50,8 +49,11 @@ pub struct Append {
     /// A header for the entry, which must be in a topic. Repeat it for more
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_header)]
     header: Vec<(String, String)>,
-    /// The entry [default: each line of stdin]
+    /// The entry [default: each line of stdin that is not blank]
     data: Option<OsString>,
+    /// Split stdin at each LF and keep every other byte: blank lines, carriage returns and byte order marks too
+    #[arg(long, conflicts_with = "data")]
+    raw: bool,
     /// Append after all that this file has seen, and keep it up to date
     #[arg(long, value_name = "FILE")]
     context: Option<PathBuf>,
@@ -92,8 +94,6 @@ pub async fn new_key(target: &Target) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{key}")?)
 }
 
-type Lines = mpsc::Receiver<io::Result<Vec<Vec<u8>>>>;
-
 impl Append {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         if self.shards.width() > MAX_ATOMIC_SHARDS as u64 {
@@ -125,8 +125,10 @@ impl Append {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let source = || writer.as_ref().map_or_else(|| session.context(), Writer::context);
         let mut receipts = Receipts::new(seen, &source, self.json);
-        let data = self.data.map(OsString::into_vec);
-        let lines = read_lines(data, client.cluster().max_entry_bytes.into());
+        let lines = match self.data {
+            Some(data) => lines::only(data.into_vec()),
+            None => lines::of_stdin(self.raw, client.cluster().max_entry_bytes.into()),
+        };
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
         let (session, writer) = (&session, writer.as_ref());
         let submitting = async move {
@@ -170,9 +172,9 @@ impl Append {
             let mut receipts = Receipts::new(seen, &source, self.json);
             let data = self.data.expect("a key requires DATA").into_vec();
             let shards = self.shards.resolve(session.client()).await?;
-            receipts.note(Ok(session
-                .append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions)
-                .await?));
+            let stamp =
+                session.append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions).await?;
+            receipts.note(1, Ok(stamp));
             receipts.finish(Ok(()))
         };
         tokio::select! {
@@ -182,54 +184,28 @@ impl Append {
     }
 }
 
-/// Reads on a thread of its own, and hands over all the lines that are ready at once.
-fn read_lines(only: Option<Vec<u8>>, max_bytes: u64) -> Lines {
-    let (sender, lines) = mpsc::channel(4);
-    std::thread::spawn(move || {
-        if let Some(only) = only {
-            return sender.blocking_send(Ok(vec![only]));
-        }
-        let (mut input, mut ready) = (BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin()), Vec::new());
-        loop {
-            let mut line = Vec::new();
-            match input.by_ref().take(max_bytes + 1).read_until(b'\n', &mut line) {
-                Ok(0) => return Ok(()),
-                Ok(_) => line.pop_if(|last| *last == b'\n'),
-                Err(error) => return sender.blocking_send(Err(error)),
-            };
-            // The start of an overlong line is passed on to be refused. The rest must not pass for a line.
-            let overlong = line.len() as u64 > max_bytes;
-            ready.push(line);
-            if overlong || !input.buffer().contains(&b'\n') {
-                sender.blocking_send(Ok(std::mem::take(&mut ready)))?;
-            }
-            if overlong {
-                return Ok(());
-            }
-        }
-    });
-    lines
-}
-
 async fn submit(
     mut lines: Lines,
     session: &Session,
     writer: Option<&Writer>,
     shards: &[ShardSet],
     (conditions, metadata): (&Conditions, &Metadata),
-    submitted: &mpsc::Sender<Pending>,
+    submitted: &mpsc::Sender<(u64, Pending)>,
 ) -> anyhow::Result<()> {
     let mut numbers = writer.map_or(0, Writer::next_number)..;
     while let Some(ready) = lines.recv().await {
-        for (line, number) in ready.context("cannot read stdin")?.into_iter().zip(&mut numbers) {
+        for (Line { number: line_number, data }, number) in
+            ready.context("cannot read stdin")?.into_iter().zip(&mut numbers)
+        {
             // Room comes first, so that nothing is submitted whose outcome would go unreported.
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
-            let line = WithMetadata(&line, metadata);
-            room.send(match (writer, shards) {
+            let line = WithMetadata(&data, metadata);
+            let pending = match (writer, shards) {
                 (Some(writer), _) => writer.submit(number, shards.iter().copied(), line).await,
                 (None, [shard]) if conditions.is_empty() => session.submit(*shard, line).await,
                 (None, _) => session.submit_if(shards.iter().copied(), line, conditions).await,
-            });
+            };
+            room.send((line_number, pending));
         }
     }
     Ok(())
@@ -267,12 +243,12 @@ impl<'a> Receipts<'a> {
         }
     }
 
-    async fn collect(&mut self, mut appends: mpsc::Receiver<Pending>) {
-        while let Some(pending) = appends.recv().await {
+    async fn collect(&mut self, mut appends: mpsc::Receiver<(u64, Pending)>) {
+        while let Some((line, pending)) = appends.recv().await {
             if pending.try_result().is_none() {
                 self.flush();
             }
-            self.note(pending.await);
+            self.note(line, pending.await);
             if appends.is_empty() || self.out.len() >= OUTPUT_BUFFER_BYTES {
                 self.flush();
             }
@@ -282,9 +258,8 @@ impl<'a> Receipts<'a> {
         }
     }
 
-    fn note(&mut self, outcome: Result<Stamp, AppendError>) {
+    fn note(&mut self, line: u64, outcome: Result<Stamp, AppendError>) {
         self.lines += 1;
-        let line = self.lines;
         match outcome {
             Ok(stamp) => {
                 self.seen.note(stamp);

@@ -26,11 +26,11 @@ impl Kept {
     /// A missing or empty file holds nothing yet.
     pub fn load<T: FromStr<Err: Display>>(&self) -> anyhow::Result<Option<T>> {
         let Some(path) = &self.0 else { return Ok(None) };
-        match fs::read(path) {
+        match sennit::text::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
-            Ok(bytes) if bytes.is_empty() => Ok(None),
-            Ok(bytes) => match String::from_utf8_lossy(&bytes).parse() {
+            Ok(text) if text.is_empty() => Ok(None),
+            Ok(text) => match text.parse() {
                 Ok(value) => Ok(Some(value)),
                 Err(error) => anyhow::bail!("{}: {error}", path.display()),
             },

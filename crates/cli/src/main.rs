@@ -23,6 +23,7 @@ mod group;
 mod help;
 mod init;
 mod kept;
+mod lines;
 mod memory;
 mod progress;
 mod read;

@@ -138,7 +138,7 @@ impl Target {
 
 pub fn read_cluster(path: &Path) -> anyhow::Result<Cluster> {
     let file = path.display();
-    match std::fs::read_to_string(path) {
+    match sennit::text::read(path) {
         Ok(text) => Cluster::parse(&text).with_context(|| format!("{file} is not a good cluster file")),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             bail!(

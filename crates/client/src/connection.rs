@@ -72,7 +72,7 @@ pub struct Dialer {
 pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
     let build = || -> Result<_, Box<dyn std::error::Error>> {
         let mut roots = rustls::RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(authority)? {
+        for certificate in CertificateDer::pem_slice_iter(crate::text::read(authority)?.as_bytes()) {
             roots.add(certificate?)?;
         }
         if roots.is_empty() {

@@ -51,6 +51,8 @@ pub mod simulated;
 mod snapshot;
 mod state_machine;
 pub mod status;
+#[doc(hidden)]
+pub mod text;
 mod topics;
 #[doc(hidden)]
 pub mod transport;

@@ -45,7 +45,7 @@ impl ClientOptions {
     pub fn from_file(path: impl AsRef<Path>) -> Result<Self, ConnectError> {
         let path = path.as_ref();
         let unreadable = |reason: String| ConnectError::File { path: path.into(), reason };
-        let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {
+        let text = crate::text::read(path).map_err(|error| match error.kind() {
             std::io::ErrorKind::NotFound => unreadable(
                 "there is no such file; give the path of a cluster file, or a URL that `sennit dev` printed"
                     .into(),
@@ -100,7 +100,7 @@ impl ClientOptions {
     }
 
     pub fn token(self, token: impl Into<String>) -> Self {
-        Self { token: Some(token.into()), ..self }
+        Self { token: Some(crate::text::bare(&token.into()).into()), ..self }
     }
 
     /// How long an append, or any other request, may take. The default is 30 seconds.

@@ -45,5 +45,5 @@ impl NodeError {
 }
 
 pub fn read_text(path: &Path) -> Result<String, NodeError> {
-    std::fs::read_to_string(path).map_err(|cause| NodeError::Unreadable { path: path.into(), cause })
+    sennit::text::read(path).map_err(|cause| NodeError::Unreadable { path: path.into(), cause })
 }

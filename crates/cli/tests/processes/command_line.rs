@@ -22,7 +22,7 @@ async fn say(command: &mut Running, line: &str) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_is_appended_is_read_back_with_the_same_stamps() {
     let rig = Rig::one_region(|_| {}).await;
-    let acks = rig.shell.feed("append --shard 3 --json", b"one\n\n\xff\xfe\n\"last\"").await.json();
+    let acks = rig.shell.feed("append --shard 3 --json --raw", b"one\n\n\xff\xfe\n\"last\"").await.json();
     let atomic = rig.shell.run("append --shard 7,3 both --json").await.json().remove(0);
     assert_eq!(acks.iter().map(|ack| ack["line"].clone()).collect::<Vec<_>>(), [1, 2, 3, 4]);
     let mut entries = rig.shell.run("read --shard 0-23 --json").await.json();

@@ -23,3 +23,4 @@ mod settings;
 mod topics;
 mod trim;
 mod urls;
+mod windows_files;

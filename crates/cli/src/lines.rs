@@ -1,0 +1,69 @@
+//! The lines of stdin, for `sennit append`.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use sennit::text;
+use tokio::sync::mpsc;
+
+const INPUT_BUFFER_BYTES: usize = 256 << 10;
+
+/// The most that a line of text has besides its entry: a byte order mark, CR and LF.
+const WRAPPING_BYTES: u64 = 5;
+
+pub struct Line {
+    /// From 1, counting blank lines.
+    pub number: u64,
+    pub data: Vec<u8>,
+}
+
+/// Each item has all the lines that were ready at once.
+pub type Lines = mpsc::Receiver<io::Result<Vec<Line>>>;
+
+pub fn only(data: Vec<u8>) -> Lines {
+    let (sender, lines) = mpsc::channel(1);
+    sender.try_send(Ok(vec![Line { number: 1, data }])).expect("a new channel has room");
+    lines
+}
+
+/// Reads on a thread of its own. Unless `is_raw`, a file from Windows gives the same entries as a clean one.
+pub fn of_stdin(is_raw: bool, max_bytes: u64) -> Lines {
+    let (sender, lines) = mpsc::channel(4);
+    std::thread::spawn(move || {
+        let send = |ready| sender.blocking_send(Ok(ready)).map_err(|_| io::ErrorKind::BrokenPipe.into());
+        if let Err(error) = read(is_raw, max_bytes, send) {
+            sender.blocking_send(Err(error)).ok();
+        }
+    });
+    lines
+}
+
+fn read(is_raw: bool, max_bytes: u64, send: impl Fn(Vec<Line>) -> io::Result<()>) -> io::Result<()> {
+    let (mut input, mut ready) = (BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin()), Vec::new());
+    for number in 1.. {
+        let mut data = Vec::new();
+        if input.by_ref().take(max_bytes + WRAPPING_BYTES).read_until(b'\n', &mut data)? == 0 {
+            break;
+        }
+        data.pop_if(|last| *last == b'\n');
+        if !is_raw {
+            if number == 1 {
+                text::refuse_utf16(&data)?;
+            }
+            data.pop_if(|last| *last == b'\r');
+            // Any line may have a mark, since `cat` joins files.
+            data.drain(..data.len() - text::without_mark(&data).len());
+        }
+        // The start of an overlong line is passed on to be refused. The rest must not pass for a line.
+        let is_overlong = data.len() as u64 > max_bytes;
+        if is_raw || is_overlong || !data.trim_ascii().is_empty() {
+            ready.push(Line { number, data });
+        }
+        if is_overlong {
+            return send(ready);
+        }
+        if !input.buffer().contains(&b'\n') {
+            send(std::mem::take(&mut ready))?;
+        }
+    }
+    Ok(())
+}
