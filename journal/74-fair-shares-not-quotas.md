@@ -1,6 +1,6 @@
 # Tokens get max-min fair shares of a node, not quotas
 
-2027-01-01. Status: in force. Code: `crates/protocol/src/shares.rs`, `read_slots.rs`, and `crates/node/src/shared/pool.rs`.
+2027-01-01. Status: in force. Code: `crates/wire/src/shares.rs`, `read_slots.rs`, and `crates/gateway/src/pool.rs`.
 Repeat with `cargo test -p sennit-node -p sennit-protocol fairness`.
 
 ## The problem

@@ -18,6 +18,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit::transport::StripedStream;
 use sennit::{GroupError, GroupStatus};
+use sennit_gateway::PoolMetrics;
 use sennit_protocol::{Channel, QueueSize};
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
@@ -535,10 +536,4 @@ impl LatencySamples {
             _ => true,
         });
     }
-}
-
-#[derive(Clone, Default)]
-pub struct PoolMetrics {
-    pub used: Gauge,
-    pub evictions: Counter,
 }

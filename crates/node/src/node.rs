@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use sennit_gateway::Pool;
 use sennit_protocol::{Config, Input, Server, SigningKey};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
 use sennit_wire::BootId;
@@ -29,7 +30,6 @@ use crate::security::tokens::Tokens;
 use crate::shared::Shared;
 use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
-use crate::shared::pool::Pool;
 use crate::shared::rounds::Rounds;
 use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
 use crate::{clock, http};

@@ -7,6 +7,7 @@ use std::{fs, process};
 use ring::rand::{SecureRandom, SystemRandom};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use sennit_gateway::file_limit;
 use sennit_wire::Report;
 
 const USUAL_MAX_CLIENTS: u64 = 50_000;
@@ -30,10 +31,6 @@ pub fn grow_file_table() {
     let highest = file_limit().min(USUAL_MAX_FILES).saturating_sub(1);
     // The table never shrinks. Without this the process is only slower.
     drop(rustix::io::fcntl_dupfd_cloexec(stderr(), highest as _));
-}
-
-pub fn file_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Clients may not take the files that the disk and the peers need.

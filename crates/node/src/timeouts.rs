@@ -30,16 +30,6 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Rejected callers are logged at most this often.
 pub const REJECTION_WARNING_INTERVAL: Duration = Duration::from_millis(250);
-/// A pending handshake is not evicted sooner than this, except for an address that has fewer. It is time for a
-/// handshake from another continent, and yet lets a caller through a full backlog of idle ones before it gives up.
-pub const HANDSHAKE_GRACE: Duration = Duration::from_millis(400);
-/// Waiting for room holds up the whole listen queue. So if another address has called within this
-/// time, a newcomer from the address that has the most slots is closed instead.
-pub const HANDSHAKE_CONTENTION_WINDOW: Duration = Duration::from_secs(60);
-/// How often the acceptor looks again for a free slot among the pending handshakes.
-pub const HANDSHAKE_SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
-/// The wait after `accept` has failed, as it does when the process is out of files.
-pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How often a node looks for changes to the tokens file.
 pub const TOKENS_RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 

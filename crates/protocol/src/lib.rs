@@ -13,7 +13,6 @@
 //! | `signing_key` | How can a client pass on a node's word, and not forge it? |
 //! | `config`, `timeouts` | What can be set, and how long does anything wait? |
 //! | `diagnostics` | What is an operator told of changes, stalls and queues? |
-//! | `shares` | How is a bounded resource divided among tokens? |
 //! | `state` | What do a region and a lane remember? |
 //! | `messages` | What do servers say to each other? |
 //! | `scheduler` | Who goes first when the network or the disk is short? |
@@ -65,7 +64,6 @@ mod rollback;
 mod scheduler;
 mod server;
 mod settings;
-mod shares;
 mod shipping;
 mod signing_key;
 mod state;
@@ -83,6 +81,5 @@ pub use config::{Config, Tuning};
 pub use diagnostics::{DIAGNOSTICS, QueueSize};
 pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
 pub use server::Server;
-pub use shares::Shares;
 pub use shipping::NODE_CREDIT_BYTES;
 pub use signing_key::SigningKey;

@@ -17,13 +17,12 @@
 //! [`crate::epoch`]. The reasons are in journal/87.
 
 use sennit_storage::{Answer, Query, Want};
-use sennit_wire::{Anchor, Position, ReadAnswer, ReadId, Response, Seek, Stamp, Stream};
+use sennit_wire::{Anchor, Position, ReadAnswer, ReadId, Response, Seek, Shares, Stamp, Stream};
 
 use crate::context::{NodeContext, ReadWaiter, Verification};
 use crate::replica::Replica;
-use crate::shares::Shares;
 
-/// How many disk reads for clients' verifications a node [shares](crate::Shares) among principals.
+/// How many disk reads for clients' verifications a node [shares](sennit_wire::Shares) among principals.
 const MAX_LOOKUPS: usize = 16;
 
 impl Verification {

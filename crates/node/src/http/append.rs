@@ -9,6 +9,7 @@ use axum::extract::Query;
 use axum::http::{HeaderMap, Uri};
 use http_body_util::LengthLimitError;
 use sennit::{Conditions, Refusal, WithMetadata};
+use sennit_gateway::Permit;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -17,7 +18,6 @@ use super::caller::HttpCaller;
 use super::fields::{parse_key, parse_metadata};
 use super::problem::Problem;
 use super::repeated::Repeated;
-use crate::shared::pool::Permit;
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 /// A body no longer than this is read without a permit. The limit on connections bounds those.
@@ -61,7 +61,7 @@ pub async fn append(
         let conditions = parse_conditions(tags, guards, unless_changed)?;
         let key = key.map(parse_key).transpose()?;
         let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
-        let shards = caller.shards(shards, topic, &caller.authorization.grants.append).await?;
+        let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
         let (data, _permit) = read_body(&caller, body).await?;
         let data = WithMetadata(&data, &metadata);
         let session = caller.session(context.as_deref()).await?;

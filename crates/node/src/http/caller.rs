@@ -1,6 +1,5 @@
 //! Who is asking, and the SDK client that acts for them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -10,15 +9,12 @@ use axum::http::{HeaderMap, HeaderValue};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
-use sennit_wire::{MAX_TOPIC_SHARDS, Origin, ShardRanges};
-use tokio::sync::OnceCell;
+use sennit_gateway::{Authorization, Credentials, Holder, Host, Permit};
+use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
 use tokio::time::timeout;
 
 use super::HttpState;
 use super::problem::Problem;
-use crate::security::authorization::{Authorization, Fingerprint};
-use crate::shared::Shared;
-use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
 
 /// How far each reader fetches ahead.
@@ -36,25 +32,21 @@ const URL_EXPANSION: usize = 128;
 /// The memory that a request may take for each shard that it names, beyond those of one topic.
 const SHARD_BYTES: usize = 512;
 
-/// One client for each token in use, so that all of its requests share connections and batches.
-#[derive(Default)]
-pub struct Sdk {
-    clients: Mutex<BTreeMap<Fingerprint, Arc<OnceCell<Client>>>>,
-}
-
-impl Sdk {
-    pub fn forget_revoked(&self, shared: &Shared) {
-        self.clients.lock().retain(|fingerprint, _| shared.tokens.is_valid(fingerprint));
-    }
+/// Suits a client to serving HTTP.
+pub fn adjust(options: ClientOptions) -> ClientOptions {
+    options.timeout(HTTP_REQUEST_TIMEOUT).tune(|tuning| {
+        tuning.reader_bytes = READER_BYTES;
+        // Each request brings its own context, and nobody could tell this client to connect again.
+        tuning.stops_on_rollback = false;
+    })
 }
 
 /// A request with a token that is in force, or any request to a node that asks for none.
 #[derive(Clone)]
 pub struct HttpCaller {
     pub state: Arc<HttpState>,
-    pub authorization: Authorization,
+    pub credentials: Credentials,
     pub holder: Holder,
-    token: Option<String>,
     /// For the memory that the request's parameters expand to. They are held for as long as it is served.
     permits: Arc<Mutex<Vec<Permit>>>,
 }
@@ -68,29 +60,22 @@ impl HttpCaller {
     ) -> Result<Self, Problem> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        let token = bearer.map(|(_, token)| token.trim()).filter(|_| state.shared.tokens.are_required());
-        let authorization = state.shared.tokens.authenticate(token).ok_or_else(Problem::unauthenticated)?;
-        let holder = Holder { principal: authorization.principal(), abort: abort.clone() };
-        let token = token.map(Into::into);
-        Ok(Self { state: state.clone(), authorization, holder, token, permits: Arc::default() })
+        let token = bearer.map(|(_, token)| token.trim());
+        let credentials = state.shared.authenticate(token).ok_or_else(Problem::unauthenticated)?;
+        let holder = Holder { principal: credentials.authorization.principal(), abort: abort.clone() };
+        Ok(Self { state: state.clone(), credentials, holder, permits: Arc::default() })
+    }
+
+    pub fn authorization(&self) -> &Authorization {
+        &self.credentials.authorization
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
-        let cell = {
-            let mut clients = self.state.sdk.clients.lock();
-            let cell = clients.entry(self.authorization.fingerprint).or_default();
-            if cell.get().is_some_and(Client::has_panicked) {
-                *cell = Arc::default();
-            }
-            cell.clone()
-        };
-        let connect = || Client::connect(self.with_dial_overrides(self.options(self.state.shared.origin)));
-        cell.get_or_try_init(connect).await.cloned().map_err(Problem::unavailable)
+        self.state.clients.get(&self.credentials).await.map_err(Problem::unavailable)
     }
 
-    /// Has the token's next request connect anew, since a panic may have left its client in any state.
     pub fn forget_client(&self) {
-        self.state.sdk.clients.lock().remove(&self.authorization.fingerprint);
+        self.state.clients.forget(&self.authorization().fingerprint);
     }
 
     /// Counts the request as a reader, because it has a reader's buffers or as large an answer.
@@ -152,27 +137,6 @@ impl HttpCaller {
     pub async fn reserve(&self, bytes: usize) -> Result<Permit, Problem> {
         let permit = self.state.bodies.acquire(&self.holder, bytes);
         timeout(HTTP_CALLER_TIMEOUT, permit).await.map_err(|_| Problem::crowded())
-    }
-
-    /// Has a client reach other nodes as this node does, by its `[dial]` table.
-    pub fn with_dial_overrides(&self, options: ClientOptions) -> ClientOptions {
-        let dial_overrides = self.state.shared.directory.dial_overrides().iter();
-        dial_overrides.fold(options, |options, (node, address)| options.dial(node, address))
-    }
-
-    pub fn options(&self, origin: Origin) -> ClientOptions {
-        let shared = &self.state.shared;
-        let region = &shared.cluster.region(origin).expect("the region is in the cluster file").name;
-        let mut options =
-            ClientOptions::new(shared.cluster.clone()).region(region).timeout(HTTP_REQUEST_TIMEOUT);
-        if let Some(token) = &self.token {
-            options = options.token(token);
-        }
-        options.tune(|tuning| {
-            tuning.reader_bytes = READER_BYTES;
-            // Each request brings its own context, and nobody could tell this client to connect again.
-            tuning.stops_on_rollback = false;
-        })
     }
 }
 

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sennit::{GroupError, GroupStatus};
+use sennit_gateway::Fingerprint;
 use tokio::time::timeout;
 
 use super::caller::HttpCaller;
-use crate::security::authorization::Fingerprint;
 use crate::shared::Shared;
 use crate::timeouts::{GROUP_COUNT_TIMEOUT, GROUP_SCRAPE_TIMEOUT};
 
@@ -33,8 +33,8 @@ struct Count {
 
 impl GroupMetrics {
     pub async fn get(&self, caller: &HttpCaller) -> Groups {
-        let token = caller.authorization.fingerprint;
-        if !caller.authorization.grants.read.is_empty() && self.begin(token) {
+        let token = caller.authorization().fingerprint;
+        if !caller.authorization().grants.read.is_empty() && self.begin(token) {
             timeout(GROUP_SCRAPE_TIMEOUT, tokio::spawn(count(caller.clone()))).await.ok();
         }
         self.0.lock().get(&token).map(|count| count.groups.clone()).unwrap_or_default()
@@ -65,5 +65,5 @@ async fn count(caller: HttpCaller) {
     let pause =
         if began.elapsed() > GROUP_SCRAPE_TIMEOUT { began.elapsed() * PAUSE_FACTOR } else { Duration::ZERO };
     let count = Count { groups: groups.into(), next_at: Some(Instant::now() + pause) };
-    caller.state.group_metrics.0.lock().insert(caller.authorization.fingerprint, count);
+    caller.state.group_metrics.0.lock().insert(caller.authorization().fingerprint, count);
 }

@@ -18,6 +18,7 @@ use sennit::json::EntryJson;
 use sennit::{
     GroupError, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata, choose_shards,
 };
+use sennit_gateway::{Fingerprint, Holder, Permit};
 use sennit_wire::Shards;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -30,8 +31,6 @@ use super::fields::parse_metadata;
 use super::problem::Problem;
 use super::read;
 use super::repeated::Repeated;
-use crate::security::authorization::Fingerprint;
-use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
 
 /// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
@@ -159,7 +158,7 @@ pub async fn join(
         committed: None,
         _permit,
     }));
-    let (key, state) = ((caller.authorization.fingerprint, name, id.clone()), caller.state);
+    let (key, state) = ((caller.authorization().fingerprint, name, id.clone()), caller.state);
     state.members.0.lock().insert(key.clone(), hosted.clone());
     let hosted = Arc::downgrade(&hosted);
     tokio::spawn(async move {
@@ -220,7 +219,7 @@ pub async fn commit(
     let metadata = parse_metadata(key, &entry_headers, &headers)?;
     let shards = match (shards, topic) {
         (None, None) => None,
-        (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization.grants.append).await?),
+        (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
     };
     let (data, _permit) = append::read_body(&caller, body).await?;
     if shards.is_none() && !(data.is_empty() && metadata.is_empty()) {
@@ -264,7 +263,7 @@ pub async fn commit(
 
 pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.state.members.0.lock().remove(&(caller.authorization.fingerprint, group, id));
+    let hosted = caller.state.members.0.lock().remove(&(caller.authorization().fingerprint, group, id));
     hosted.ok_or_else(unknown_member)?.lock().await.member.leave().await;
     Ok(Json(json!({})))
 }
@@ -274,7 +273,7 @@ async fn find(
     name: GroupPath<(String, String)>,
 ) -> Result<OwnedMutexGuard<Hosted>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.state.members.0.lock().get(&(caller.authorization.fingerprint, group, id)).cloned();
+    let hosted = caller.state.members.0.lock().get(&(caller.authorization().fingerprint, group, id)).cloned();
     let mut hosted = hosted.ok_or_else(unknown_member)?.lock_owned().await;
     hosted.used_at = Instant::now();
     Ok(hosted)

@@ -34,20 +34,18 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use sennit::transport::Socket;
+use sennit_gateway::{Clients, HandshakeSlot, Host, Permit, Pool, accept, file_limit};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::caller::{HttpCaller, Sdk};
+use self::caller::HttpCaller;
 use self::console::RegionClients;
 use self::cross_site::CrossSiteFilter;
 use self::group_metrics::GroupMetrics;
 use self::health::HealthCache;
 use self::isolation::isolate;
 use self::problem::Problem;
-use crate::net::handshakes::{self, HandshakeSlot};
-use crate::resources::file_limit;
 use crate::shared::Shared;
-use crate::shared::pool::{Permit, Pool};
 use crate::timeouts::{
     HTTP_CALLER_TIMEOUT, HTTP_HANDLER_DEADLINE, HTTP_REVOCATION_INTERVAL, TOKENS_RELOAD_INTERVAL,
 };
@@ -67,7 +65,7 @@ struct HttpState {
     shared: Arc<Shared>,
     /// None if the node asks for tokens.
     cross_site: Option<CrossSiteFilter>,
-    sdk: Sdk,
+    clients: Clients,
     console: RegionClients,
     members: groups::Members,
     group_metrics: GroupMetrics,
@@ -83,28 +81,26 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, aliases: Vec<Stri
     let max_connections = MAX_CONNECTIONS.min(file_limit() / 16) as usize;
     let state = Arc::new(HttpState {
         cross_site: (!shared.tokens.are_required()).then(|| CrossSiteFilter::new(names)),
-        sdk: Sdk::default(),
+        clients: Clients::new(shared.clone(), caller::adjust),
         console: RegionClients::default(),
         members: groups::Members::default(),
         group_metrics: GroupMetrics::default(),
         health: HealthCache::default(),
-        connections: Pool::new(max_connections, shared.metrics.pool("http_connections")),
-        readers: Pool::new(MAX_READERS, shared.metrics.pool("http_readers")),
-        bodies: Pool::new(MAX_BODY_BYTES, shared.metrics.pool("http_body_bytes")),
+        connections: shared.pool("http_connections", max_connections),
+        readers: shared.pool("http_readers", MAX_READERS),
+        bodies: shared.pool("http_body_bytes", MAX_BODY_BYTES),
         shared,
     });
     let router = routes().with_state(state.clone());
-    let callers = handshakes::run(listener, |tcp, _, place| {
-        serve_connection(state.clone(), router.clone(), tcp, place)
-    });
+    let callers =
+        accept(listener, |tcp, _, place| serve_connection(state.clone(), router.clone(), tcp, place));
     let upkeep = async {
         while state.shared.tokens.are_required() {
             sleep(TOKENS_RELOAD_INTERVAL).await;
-            state.sdk.forget_revoked(&state.shared);
             state.group_metrics.forget_revoked(&state.shared);
         }
     };
-    tokio::join!(callers, upkeep, state.console.close_idle());
+    tokio::join!(callers, upkeep, state.clients.close_revoked(), state.console.close_idle());
 }
 
 fn routes() -> Router<Arc<HttpState>> {
@@ -143,7 +139,7 @@ fn routes() -> Router<Arc<HttpState>> {
 /// A connection counts as a pending handshake until its request has shown a good token. Without one it gets a
 /// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
 async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream, place: HandshakeSlot) {
-    let acceptor = state.shared.tls.as_ref().map(|tls| &tls.http_acceptor);
+    let acceptor = state.shared.tls();
     let Ok(Ok(socket)) = timeout(HTTP_CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
     let (router, place) = (TowerToHyperService::new(router), RefCell::new(Some(place)));
     let (abort, eviction) = AbortHandle::new_pair();
@@ -167,7 +163,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
             }
             Ok(caller)
         });
-        latest_token.set(caller.as_ref().ok().map(|caller| caller.authorization.fingerprint));
+        latest_token.set(caller.as_ref().ok().map(|caller| caller.authorization().fingerprint));
         let is_stranger = caller.is_err() || permit.borrow().is_none();
         // A snapshot may be of any size. Each piece of it has a timeout of its own.
         let is_upload = request.method() == Method::PUT && request.uri().path().starts_with("/v1/snapshots/");

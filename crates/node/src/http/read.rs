@@ -10,13 +10,13 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
 use sennit::json::EntryJson;
 use sennit::{Entry, Reader, Session, Start, Until};
+use sennit_gateway::Permit;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::shared::pool::Permit;
 use crate::timeouts::TOKENS_RELOAD_INTERVAL;
 
 const USUAL_PAGE_ENTRIES: usize = 1000;
@@ -163,7 +163,7 @@ impl Reading {
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
         let shards =
-            caller.shards(parameters.shards, parameters.topic, &caller.authorization.grants.read).await?;
+            caller.shards(parameters.shards, parameters.topic, &caller.authorization().grants.read).await?;
         let permit = caller.reader_permit()?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
@@ -174,7 +174,7 @@ impl Reading {
         self.event_memory = None;
         let next = loop {
             let next = timeout(TOKENS_RELOAD_INTERVAL, self.reader.next()).await;
-            if !self.caller.state.shared.tokens.is_valid(&self.caller.authorization.fingerprint) {
+            if !self.caller.state.shared.tokens.is_valid(&self.caller.authorization().fingerprint) {
                 return Err(Problem::unauthenticated());
             }
             match next {

@@ -9,13 +9,13 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use sennit::json::SnapshotJson;
 use sennit::{Session, Snapshot, SnapshotError};
+use sennit_gateway::Permit;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::shared::pool::Permit;
 use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 type SnapshotPath = Result<Path<String>, PathRejection>;
@@ -80,7 +80,7 @@ pub async fn trim(
     parameters: SnapshotQuery<Trim>,
 ) -> Result<Json<Value>, Problem> {
     let Query(Trim { shards, topic, context }) = parameters?;
-    let shards = caller.shards(shards, topic, &caller.authorization.grants.trimmable()).await?;
+    let shards = caller.shards(shards, topic, &caller.authorization().grants.trimmable()).await?;
     let (name, session, _permit) = open(&caller, name, context).await?;
     Ok(answer(&session, &found(&name, session.trim_behind_snapshot(&name, shards).await?)?))
 }

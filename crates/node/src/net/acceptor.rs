@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
 use sennit::transport::Socket;
+use sennit_gateway::{Authorization, Holder, Permit, Pool, accept};
 use sennit_protocol::Channel;
 use sennit_wire::{
     Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
@@ -18,13 +19,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
-use super::handshakes;
-use crate::security::authorization::Authorization;
 use crate::security::tls;
 use crate::shared::Shared;
 use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
 use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
-use crate::shared::pool::{Holder, Permit, Pool};
 use crate::timeouts::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, TOKENS_RELOAD_INTERVAL};
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::send_one;
@@ -73,7 +71,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usiz
         clients_so_far: Cell::new(0),
         next_warning: Cell::new(Instant::now()),
     });
-    let callers = handshakes::run(listener, |tcp, address, place| {
+    let callers = accept(listener, |tcp, address, place| {
         let acceptor = acceptor.clone();
         async move {
             acceptor.receive(tcp, address).await;

@@ -16,10 +16,11 @@ use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
 use sennit::transport::StripedStream;
-use sennit_protocol::{ConnectionId, Input, PART_BYTES, Shares};
+use sennit_gateway::{Authorization, Holder, Permit};
+use sennit_protocol::{ConnectionId, Input, PART_BYTES};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
-    Layout, MAX_BATCH_BYTES, Malformed, Principal, Refusal, Request, Response, TOPICS_PER_PAGE,
+    Layout, MAX_BATCH_BYTES, Malformed, Principal, Refusal, Request, Response, Shares, TOPICS_PER_PAGE,
     WRITER_WINDOW, Wire, page_parts,
 };
 use smallvec::{SmallVec, smallvec};
@@ -29,11 +30,10 @@ use tracing::{debug, warn};
 
 use super::worker::Worker;
 use crate::metrics::{GaugeShare, LatencySamples};
-use crate::security::authorization::Authorization;
+use crate::security::authorization::Permissions;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::AcceptedClient;
-use crate::shared::pool::{Holder, Permit};
 use crate::timeouts::CLIENT_STUCK_TIMEOUT;
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::{Frame, Outbox, size};
@@ -334,7 +334,8 @@ impl Clients {
         let shared = &self.worker.shared;
         let (request, list_bytes) = Request::from_client(message.clone(), client.version)?;
         client.owed_bytes.set(client.owed_bytes.get() + charge(&request, message.len()) + list_bytes);
-        let refusal = client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin));
+        let refusal =
+            Permissions(&client.authorization).refusal(&request, shared.cluster.layout().of(shared.origin));
         // Every connection may be waiting here, and only their messages' bytes are bounded. So a request with long lists
         // is dropped, and decoded again once it has permits.
         let request = Some(request).filter(|_| list_bytes <= CREDIT_BYTES);
@@ -348,7 +349,7 @@ impl Clients {
         client.latency_samples.borrow_mut().start(&request);
         let input = Input::Request {
             from: client.id,
-            principal: client.authorization.principal_for(&request),
+            principal: Permissions(&client.authorization).principal_for(&request),
             request,
         };
         self.worker.batch.borrow_mut().inputs.push(input);

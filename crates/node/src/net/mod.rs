@@ -2,5 +2,4 @@
 
 pub mod acceptor;
 pub mod client;
-pub mod handshakes;
 pub mod worker;

@@ -4,33 +4,26 @@
 //! attempt and by every node, and the refusal is definite without a committed record.
 
 use sennit::machine::planned_topic;
+use sennit_gateway::Authorization;
 use sennit_wire::{
     Body, GROUP_PREFIX, Grants, Lane, Layout, NewTopic, Principal, ReadAnswer, Receipt, Refusal, Request,
     Response, Retain, Selection, Shard, TopicId, batch_entries,
 };
 
-/// The SHA-256 of a token's text.
-pub type Fingerprint = [u8; 32];
+/// What one token may ask of the server.
+#[derive(Clone, Copy)]
+pub struct Permissions<'a>(pub &'a Authorization);
 
-#[derive(Clone)]
-pub struct Authorization {
-    /// All zeros on a node that asks for no tokens.
-    pub fingerprint: Fingerprint,
-    pub grants: Grants,
-}
-
-impl Authorization {
-    pub fn principal(&self) -> Principal {
-        Principal(u64::from_le_bytes(*self.fingerprint.first_chunk().expect("a fingerprint is longer")))
-    }
-
+impl Permissions<'_> {
     /// Whose quota the request counts against.
     pub fn principal_for(&self, request: &Request) -> Principal {
         match request {
-            Request::CreateTopic { .. } if self.grants.admin && self.principal() != Principal::UNLIMITED => {
+            Request::CreateTopic { .. }
+                if self.0.grants.admin && self.0.principal() != Principal::UNLIMITED =>
+            {
                 Principal::ADMINISTRATOR
             }
-            _ => self.principal(),
+            _ => self.0.principal(),
         }
     }
 
@@ -58,9 +51,9 @@ impl Authorization {
             Request::Cutoffs { id, stream, selection } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
-            Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
+            Request::Fence { id, .. } => self.0.grants.append.is_empty().then(|| refused(id)),
             Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
-                (!self.grants.admin).then(|| refused(id))
+                (!self.0.grants.admin).then(|| refused(id))
             }
             Request::Ping
             | Request::Cancel { .. }
@@ -69,11 +62,11 @@ impl Authorization {
             | Request::Verify { .. } => None,
             Request::CreateTopic { id, topic } => (!self.may_create(topic)).then(|| refused(id)),
             Request::SetRetention { id, topic, .. } => {
-                (!self.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
+                (!self.0.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
             }
             Request::Trim { id, cutoffs, .. } => {
                 let (granted, mut shards) =
-                    (self.grants.trimmable(), cutoffs.iter().flat_map(|it| &it.shards));
+                    (self.0.grants.trimmable(), cutoffs.iter().flat_map(|it| &it.shards));
                 (granted.is_empty() || !shards.all(|shard| granted.contains(*shard))).then(|| refused(id))
             }
             // Like status, the names of topics are for any token.
@@ -85,13 +78,13 @@ impl Authorization {
     /// to it can already move the group's places, or delete the group. And the next member to join lengthens it again.
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
-        let Grants { append, trim, admin, .. } = &self.grants;
+        let Grants { append, trim, admin, .. } = &self.0.grants;
         let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
         *admin || TopicId::of(&topic.name).is_ok_and(is_granted)
     }
 
     fn may_append(&self, body: &Body) -> bool {
-        let grants = &self.grants;
+        let grants = &self.0.grants;
         match body {
             _ if grants.append.is_empty() => false,
             Body::Batch(batch) => {
@@ -108,7 +101,7 @@ impl Authorization {
 
     /// A consumer group holds back trims behind snapshots of its topic, so only a reader of that topic may give it one.
     fn may_plan(&self, body: &Body) -> bool {
-        let granted = &self.grants.read;
+        let granted = &self.0.grants.read;
         let is_allowed = |shards: &[Shard], payload: &[u8]| {
             planned_topic(shards, payload).is_none_or(|topic| granted.contains(topic.shard(0)))
         };
@@ -123,7 +116,7 @@ impl Authorization {
 
     /// Admissions hold no application's data, and every session needs them to follow a context.
     fn may_read(&self, lane: Lane, selection: &Selection, layout: Layout) -> bool {
-        let granted = &self.grants.read;
+        let granted = &self.0.grants.read;
         match selection {
             _ if granted.is_all() => true,
             Selection::All => layout.shards_of(lane).all(|shard| granted.contains(shard)),

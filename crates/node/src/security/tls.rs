@@ -27,7 +27,7 @@ pub struct Tls {
     /// Asks callers for a certificate, and lets in those with none: they may only be clients.
     pub acceptor: TlsAcceptor,
     /// Does not ask, since a browser would then ask its user.
-    pub http_acceptor: TlsAcceptor,
+    pub gateway_acceptor: TlsAcceptor,
     pub connector: TlsConnector,
 }
 
@@ -80,7 +80,7 @@ impl Tls {
             calling.resumption = Resumption::disabled();
             Ok::<_, rustls::Error>(Self {
                 acceptor: acceptor(callers)?,
-                http_acceptor: acceptor(WebPkiClientVerifier::no_client_auth())?,
+                gateway_acceptor: acceptor(WebPkiClientVerifier::no_client_auth())?,
                 connector: Arc::new(calling).into(),
             })
         };

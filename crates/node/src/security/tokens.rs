@@ -7,11 +7,11 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::{Mutex, RwLock};
 use ring::digest::{SHA256, digest};
+use sennit_gateway::{Authorization, Fingerprint};
 use sennit_wire::{FileSetting, Grants, NodeFile, Token, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use super::authorization::{Authorization, Fingerprint};
 use crate::error::{NodeError, read_text};
 use crate::files::{Secrecy, lock_file, write_file};
 use crate::resources::random;

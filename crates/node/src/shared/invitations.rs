@@ -11,13 +11,12 @@ use std::task::Poll;
 
 use parking_lot::Mutex;
 use sennit::transport::Socket;
+use sennit_gateway::{Fingerprint, Holder};
 use sennit_wire::stripe::MAX_CONNECTIONS;
 use sennit_wire::{JoinTicket, NodeId};
 use tokio::sync::mpsc;
 
-use super::pool::Holder;
 use crate::resources::random;
-use crate::security::authorization::Fingerprint;
 use crate::transport::connection::{Connection, ConnectionError};
 
 #[derive(Default)]

@@ -12,12 +12,10 @@ use std::ops::Range;
 use futures::future::AbortRegistration;
 use rustc_hash::FxHashMap;
 use sennit::transport::Socket;
+use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{BootId, Decoder, Encoder, Malformed, NodeId, Response, Wire};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-
-use super::pool::{Holder, Permit};
-use crate::security::authorization::Authorization;
 
 /// How far the engine may get ahead of a network thread before it waits. That thread never waits
 /// for a socket while it takes commands, so this is reached only if it is starved of a core.

@@ -1,10 +1,10 @@
 //! What all of a node's threads share.
 
 pub mod directory;
+mod host;
 pub mod inbox;
 pub mod invitations;
 pub mod io_threads;
-pub mod pool;
 pub mod rounds;
 
 use std::path::PathBuf;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use sennit::transport::Resolver;
+use sennit_gateway::Pool;
 use sennit_wire::{BootId, Cluster, FileSetting, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 
@@ -19,7 +20,6 @@ use self::directory::NodeDirectory;
 use self::inbox::Inbox;
 use self::invitations::Invitations;
 use self::io_threads::IoThreads;
-use self::pool::Pool;
 use self::rounds::Rounds;
 use crate::metrics::Metrics;
 use crate::resources;

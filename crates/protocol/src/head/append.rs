@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Shard, Stamp, Time, WRITER_WINDOW,
-    batch_entries,
+    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Shard, Shares, Stamp, Time,
+    WRITER_WINDOW, batch_entries,
 };
 
 use super::Head;
@@ -14,7 +14,6 @@ use crate::context::NodeContext;
 use crate::diagnostics::QueueSize;
 use crate::log::PendingAppend;
 use crate::messages::ConnectionId;
-use crate::shares::Shares;
 use crate::state::DedupStatus;
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
 

@@ -4,12 +4,11 @@
 //! First a *barrier*, which is a round trip to every follower, shows that this head still leads. Then the request
 //! waits for the reservations that are open, because their entries may already have been delivered on other shards.
 
-use sennit_wire::{Anchor, Principal, Response, Selection, Stamp, Time};
+use sennit_wire::{Anchor, Principal, Response, Selection, Shares, Stamp, Time};
 
 use crate::context::NodeContext;
 use crate::log::Log;
 use crate::messages::ConnectionId;
-use crate::shares::Shares;
 use crate::timeouts::READ_INDEX_TIMEOUT;
 
 /// It is [shared](Shares) among principals.

@@ -33,7 +33,7 @@ use crate::diagnostics::QueueSize;
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
 
-/// It is [shared](crate::Shares) among principals. A read of many shards [counts as several](Subscription::weight).
+/// It is [shared](sennit_wire::Shares) among principals. A read of many shards [counts as several](Subscription::weight).
 const MAX_WAITING_PER_STREAM: usize = 1 << 14;
 
 #[derive(Default)]

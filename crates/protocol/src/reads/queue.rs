@@ -5,14 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, Index, Read, Selection, Shard, Stamp, Stream};
+use sennit_wire::{Epoch, Index, Read, Selection, Shard, Shares, Stamp, Stream};
 
 use super::slots::ReadSlots;
 use super::subscription::{Subscription, Wait};
 use super::turns::Turns;
 use crate::context::NodeContext;
 use crate::messages::ConnectionId;
-use crate::shares::Shares;
 
 /// A replica with more readers of a shard than this tells them to spread over the lane's replicas.
 const UNCROWDED_READERS: usize = 2;

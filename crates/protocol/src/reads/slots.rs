@@ -7,10 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sennit_storage::Ticket;
-use sennit_wire::Principal;
+use sennit_wire::{Principal, Shares};
 
 use crate::context::ReadKey;
-use crate::shares::Shares;
 
 /// Enough to keep the disk's threads busy from one round to the next.
 const MAX_RUNNING: usize = 64;

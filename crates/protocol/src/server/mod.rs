@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use sennit_storage::{OpenError, Recovered, Store};
-use sennit_wire::{BootId, Lane, Outage, Rope, Time, Totals, Wire};
+use sennit_wire::{BootId, Lane, Outage, Rope, Shares, Time, Totals, Wire};
 
 use self::idle::IdleState;
 use self::stalls::StallLog;
@@ -29,7 +29,6 @@ use crate::replica::Replica;
 use crate::retention::Retention;
 use crate::scheduler::{Interval, Scheduler};
 use crate::settings::SettingsLearner;
-use crate::shares::Shares;
 use crate::shipping::{MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;

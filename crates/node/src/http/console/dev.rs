@@ -61,7 +61,7 @@ impl<State: Sync> FromRequestParts<State> for DevCaller {
             let message = "this works only from the console's own page, opened at localhost or 127.0.0.1";
             return Err(Problem::new(StatusCode::FORBIDDEN, "cross_site", message));
         }
-        if caller.authorization.grants.admin {
+        if caller.authorization().grants.admin {
             Ok(Self { caller, socket })
         } else {
             Err(Refusal::Forbidden.into())

@@ -20,14 +20,14 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sennit::{Client, Status};
+use sennit::{Client, ClientOptions, Status};
+use sennit_gateway::{Fingerprint, Host};
 use serde::Serialize;
 use tokio::time::sleep;
 
 use super::HttpState;
-use super::caller::HttpCaller;
+use super::caller::{HttpCaller, adjust};
 use super::problem::Problem;
-use crate::security::authorization::Fingerprint;
 use crate::timeouts::{CONSOLE_GROUPS_CACHE_AGE, CONSOLE_IDLE_TIMEOUT};
 
 /// Only our own files run or load, no other site may frame the page, and the browser refuses to turn any
@@ -94,21 +94,24 @@ impl RegionClients {
 fn clients(caller: &HttpCaller) -> Result<Vec<Client>, Problem> {
     let shared = &caller.state.shared;
     let mut open = caller.state.console.0.lock();
-    if let Some(console) = open.get_mut(&caller.authorization.fingerprint)
+    if let Some(console) = open.get_mut(&caller.authorization().fingerprint)
         && !console.clients.iter().any(Client::has_panicked)
     {
         console.last_used = Instant::now();
         return Ok(console.clients.clone());
     }
-    let start = |origin| {
+    let start = |region: &sennit_wire::Region| {
         // Under `dev`, `[dial]` leads through the links that a split cuts, and the console watches both sides.
-        let options = caller.options(origin);
-        Client::start(if shared.dev_socket.is_some() { options } else { caller.with_dial_overrides(options) })
+        let options = match shared.dev_socket {
+            Some(_) => ClientOptions::new(shared.cluster.clone()),
+            None => shared.client_options(),
+        };
+        Client::start(adjust(caller.credentials.add_to(options)).region(&region.name))
     };
-    let clients: Result<Vec<_>, _> = shared.cluster.origins().map(start).collect();
+    let clients: Result<Vec<_>, _> = shared.cluster.regions.iter().map(start).collect();
     let clients = clients.map_err(Problem::unavailable)?;
     open.insert(
-        caller.authorization.fingerprint,
+        caller.authorization().fingerprint,
         OpenConsole { clients: clients.clone(), last_used: Instant::now(), groups: None },
     );
     Ok(clients)
@@ -134,7 +137,7 @@ struct Counters {
 }
 
 async fn groups(caller: &HttpCaller, clients: &[Client]) -> Status {
-    let (open, token) = (&caller.state.console.0, &caller.authorization.fingerprint);
+    let (open, token) = (&caller.state.console.0, &caller.authorization().fingerprint);
     let cached = open.lock().get(token).and_then(|console| console.groups.clone());
     if let Some((_, status)) = cached.filter(|(at, _)| at.elapsed() < CONSOLE_GROUPS_CACHE_AGE) {
         return status;
@@ -163,6 +166,6 @@ async fn status(caller: HttpCaller) -> Result<Json<Overview>, Problem> {
         status,
         counters: counters.collect(),
         served_by: shared.me.name.clone(),
-        may_inject_faults: shared.dev_socket.is_some() && caller.authorization.grants.admin,
+        may_inject_faults: shared.dev_socket.is_some() && caller.authorization().grants.admin,
     }))
 }

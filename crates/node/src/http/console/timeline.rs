@@ -77,7 +77,7 @@ pub async fn timeline(
     let readers = caller.state.readers.try_acquire(&caller.holder, clients.len());
     let _permit = readers.ok_or_else(Problem::crowded)?;
     let shards = match shards {
-        Some(list) => caller.shards(Some(list), None, &caller.authorization.grants.read).await?,
+        Some(list) => caller.shards(Some(list), None, &caller.authorization().grants.read).await?,
         None => {
             let shards = readable_shards(&caller, &clients).await;
             caller.reserve_shards(&shards).map(|()| shards)?
@@ -118,7 +118,7 @@ pub async fn timeline(
 
 /// The numbered shards and the topics that the token may read.
 async fn readable_shards(caller: &HttpCaller, clients: &[Client]) -> Vec<ShardSet> {
-    let granted = &caller.authorization.grants.read;
+    let granted = &caller.authorization().grants.read;
     let lists = join_all(clients.iter().map(|client| timeout(CONSOLE_TAIL_TIMEOUT, client.topics()))).await;
     let topics: BTreeMap<_, _> =
         lists.iter().flatten().flatten().flatten().map(|topic| (topic.name(), topic)).collect();

@@ -9,11 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
-use sennit_protocol::Shares;
-use sennit_wire::Principal;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use sennit_wire::{Principal, Shares};
 use tokio::sync::Notify;
-
-use crate::metrics::PoolMetrics;
 
 pub struct Pool {
     capacity: usize,
@@ -22,6 +21,12 @@ pub struct Pool {
     is_exhausted: AtomicBool,
     released: Notify,
     metrics: PoolMetrics,
+}
+
+#[derive(Clone, Default)]
+pub struct PoolMetrics {
+    pub used: Gauge,
+    pub evictions: Counter,
 }
 
 /// A connection, as a pool knows it.

@@ -7,17 +7,26 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::rc::Rc;
+use std::time::Duration;
 
-use sennit_protocol::Shares;
+use sennit_wire::Shares;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::resources::file_limit;
-use crate::timeouts::{
-    ACCEPT_RETRY_DELAY, HANDSHAKE_CONTENTION_WINDOW, HANDSHAKE_GRACE, HANDSHAKE_SLOT_RETRY_INTERVAL,
-};
+use crate::file_limit;
+
+/// A pending handshake is not evicted sooner than this, except for an address that has fewer. It is time for a
+/// handshake from another continent, and yet lets a caller through a full backlog of idle ones before it gives up.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(400);
+/// Waiting for room holds up the whole listen queue. So if another address has called within this
+/// time, a newcomer from the address that has the most slots is closed instead.
+const HANDSHAKE_CONTENTION_WINDOW: Duration = Duration::from_secs(60);
+/// How often the acceptor looks again for a free slot among the pending handshakes.
+const HANDSHAKE_SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// The wait after `accept` has failed, as it does when the process is out of files.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 const MAX_HANDSHAKES: u64 = 1024;
 /// Unauthenticated callers may hold one in this many of the files that the process may open.
@@ -48,7 +57,7 @@ impl Drop for HandshakeSlot {
 }
 
 /// Accepts connections for ever, and runs `receive` for each as a task of its own.
-pub async fn run<F: Future<Output = ()> + 'static>(
+pub async fn accept<F: Future<Output = ()> + 'static>(
     listener: std::net::TcpListener,
     mut receive: impl FnMut(TcpStream, SocketAddr, HandshakeSlot) -> F,
 ) {

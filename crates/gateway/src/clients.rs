@@ -1,0 +1,53 @@
+//! One SDK client for each token in use, so that all of its requests share connections and batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sennit::{Client, ClientOptions, ConnectError};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use crate::host::{Credentials, Fingerprint, Host};
+
+const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Clients {
+    host: Arc<dyn Host>,
+    adjust: fn(ClientOptions) -> ClientOptions,
+    clients: Mutex<BTreeMap<Fingerprint, Arc<OnceCell<Client>>>>,
+}
+
+impl Clients {
+    /// `adjust` gives each client the gateway's own timeout and buffers.
+    pub fn new(host: Arc<dyn Host>, adjust: fn(ClientOptions) -> ClientOptions) -> Self {
+        Self { host, adjust, clients: Mutex::default() }
+    }
+
+    pub async fn get(&self, caller: &Credentials) -> Result<Client, ConnectError> {
+        let cell = {
+            let mut clients = self.clients.lock();
+            let cell = clients.entry(caller.authorization.fingerprint).or_default();
+            if cell.get().is_some_and(Client::has_panicked) {
+                *cell = Arc::default();
+            }
+            cell.clone()
+        };
+        let connect = || Client::connect((self.adjust)(caller.add_to(self.host.client_options())));
+        cell.get_or_try_init(connect).await.cloned()
+    }
+
+    /// Has the token's next request connect anew, since a panic may have left its client in any state.
+    pub fn forget(&self, token: &Fingerprint) {
+        self.clients.lock().remove(token);
+    }
+
+    /// Closes the clients of tokens as they are revoked. It returns only if the node asks for no tokens.
+    pub async fn close_revoked(&self) {
+        while self.host.requires_tokens() {
+            sleep(REVOCATION_INTERVAL).await;
+            self.clients.lock().retain(|token, _| self.host.is_valid(token));
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! What a node's ports share.
+//!
+//! A *gateway* serves another protocol, such as HTTP or Kafka's, from inside a node. It reaches the log as any program
+//! does, through the SDK and with its caller's token, so it can neither break a promise nor exceed a grant.
+//!
+//! | A gateway needs | And gets it from |
+//! |---|---|
+//! | Its node's identity, TLS and tokens | [`Host`] |
+//! | Connections, with a bound on those that have yet to authenticate | [`accept`] |
+//! | Bounds on what callers hold, shared fairly among tokens | [`Pool`] |
+//! | An SDK client for each token | [`Clients`] |
+
+mod clients;
+mod handshakes;
+mod host;
+mod pool;
+
+pub use clients::Clients;
+pub use handshakes::{HandshakeSlot, accept};
+pub use host::{Authorization, Credentials, Fingerprint, Host};
+pub use pool::{Holder, Permit, Pool, PoolMetrics};
+use rustix::process::{Resource, getrlimit};
+
+/// How many files the process may open. Each port takes a fixed share of them.
+pub fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

@@ -1,0 +1,54 @@
+//! The node, as its gateways see it.
+
+use std::sync::Arc;
+
+use sennit::ClientOptions;
+use sennit_gateway::{Credentials, Fingerprint, Host, Pool};
+use sennit_wire::{Cluster, NodeInfo, Origin};
+use tokio_rustls::TlsAcceptor;
+
+use super::Shared;
+
+impl Host for Shared {
+    fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    fn origin(&self) -> Origin {
+        self.origin
+    }
+
+    fn me(&self) -> &NodeInfo {
+        &self.me
+    }
+
+    fn tls(&self) -> Option<&TlsAcceptor> {
+        self.tls.as_ref().map(|tls| &tls.gateway_acceptor)
+    }
+
+    fn requires_tokens(&self) -> bool {
+        self.tokens.are_required()
+    }
+
+    fn authenticate(&self, token: Option<&str>) -> Option<Credentials> {
+        let token = if self.requires_tokens() { token } else { None };
+        Some(Credentials { authorization: self.tokens.authenticate(token)?, token: token.map(Into::into) })
+    }
+
+    fn is_valid(&self, token: &Fingerprint) -> bool {
+        self.tokens.is_valid(token)
+    }
+
+    fn client_options(&self) -> ClientOptions {
+        let region = self.cluster.region(self.origin).expect("a node's region is in its cluster file");
+        let mut options = ClientOptions::new(self.cluster.clone()).region(&region.name);
+        for (node, address) in self.directory.dial_overrides() {
+            options = options.dial(node, address);
+        }
+        options
+    }
+
+    fn pool(&self, name: &'static str, capacity: usize) -> Arc<Pool> {
+        Pool::new(capacity, self.metrics.pool(name))
+    }
+}
