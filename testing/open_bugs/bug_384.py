@@ -5,6 +5,7 @@ but rounds follow without a pause. Everything runs on two cores, so that the out
 """
 from hostile_cluster import *
 
+EXPECTED = "the reads cut the appends"
 CONNECTIONS, SECONDS = 8, 20
 
 
@@ -39,4 +40,4 @@ def open_bug_small_reads_stall_the_region():
             threading.Thread(target=flood, args=[node], daemon=True).start()
         during = watch("during the reads")
         remote.stop()
-        return during < before / 2
+        assert during >= before / 2, f"the reads cut the appends from {before} to {during}"

@@ -6,6 +6,8 @@ import time
 import sennit
 from dev_cluster import Cluster
 
+EXPECTED = "east refuses appends"
+
 
 def open_bug_a_split_refuses_appends_on_disks_with_room():
     with Cluster("--max-bytes", "256MiB", "--retain-age", "7d", regions="east,central,far") as cluster:
@@ -19,5 +21,5 @@ def open_bug_a_split_refuses_appends_on_disks_with_room():
             except sennit.Refused:
                 refused_since = refused_since or time.time()
                 time.sleep(0.2)
-        print(f"east took {sent * 0.02:.0f} MB")
-        return bool(refused_since)
+        assert sent > 1000, f"east took only {sent} appends, so its backlog is not the cause"
+        assert not refused_since, f"east refuses appends after {sent * 0.02:.0f} MB"

@@ -265,6 +265,7 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
 
 #[test]
 #[ignore = "open bug: BUG-1082"]
+#[should_panic(expected = "the trim was not refused")]
 fn open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused() {
     let mut region = Region::new(&[&[0, 1]]);
     create_orders(&mut region);
@@ -272,7 +273,8 @@ fn open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused() {
     let cutoffs = vec![SharedCutoff { shards: vec![shard], place: Default::default() }];
     region.ask(0, Request::Trim { id: 7, lane: Lane(0), cutoffs, seen: Vec::new() });
     region.wait(Duration::from_secs(1));
-    assert_eq!(region.responses, [Response::Refused { id: 7, refusal: Refusal::UnknownShard(shard) }]);
+    let refused = Response::Refused { id: 7, refusal: Refusal::UnknownShard(shard) };
+    assert_eq!(region.responses, [refused], "the trim was not refused");
 }
 
 #[test]

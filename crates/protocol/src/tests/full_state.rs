@@ -325,6 +325,7 @@ fn a_new_head_and_a_new_follower_get_a_large_state_in_small_messages() {
 /// Appends wait while a checkpoint or a new member's state is written, and a lane waits while that state is sent.
 #[test]
 #[ignore = "open bug: BUG-361"]
+#[should_panic(expected = "bytes became")]
 fn open_bug_a_checkpoint_does_not_grow_with_the_numbers_of_named_writers() {
     let bytes = |names| {
         Filler::new().names(names, WRITER_WINDOW, 1000).state.to_versioned_rope(PROTOCOL_VERSION).len()
@@ -335,9 +336,10 @@ fn open_bug_a_checkpoint_does_not_grow_with_the_numbers_of_named_writers() {
 
 #[test]
 #[ignore = "open bug: BUG-361"]
+#[should_panic(expected = "the checkpoint has")]
 fn open_bug_a_checkpoint_does_not_grow_with_writers_and_their_receipts() {
     let bytes = Filler::new().writers(81_000, 16).state.to_versioned_rope(PROTOCOL_VERSION).len();
-    assert!(bytes <= 2 * MAX_WORK_BYTES, "it has {bytes} bytes");
+    assert!(bytes <= 2 * MAX_WORK_BYTES, "the checkpoint has {bytes} bytes");
 }
 
 /// With a sixteenth of the shards of a full catalogue.

@@ -241,6 +241,7 @@ fn shortening_large_files_loses_nothing_whenever_the_power_is_cut() {
 
 #[test]
 #[ignore = "open bug: BUG-366"]
+#[should_panic(expected = "nothing was freed")]
 fn open_bug_a_full_disk_that_cannot_punch_holes_frees_what_is_released() {
     let full = full_of_large_files(false);
     let mut rig = Rig::open(MeteredDisk::over(full.disk), full.options, full.wall_ms);
@@ -393,6 +394,7 @@ fn a_segment_with_a_hole_needs_no_index_whenever_the_power_is_cut() {
 
 #[test]
 #[ignore = "open bug: BUG-366"]
+#[should_panic(expected = "little was freed")]
 fn open_bug_a_full_disk_with_no_room_to_move_one_record_frees_what_is_released() {
     for free_bytes in (0..8).map(|blocks| blocks << 12) {
         let mut rig = full_of_local_and_remote_records();

@@ -336,6 +336,7 @@ fn deleting_a_segment_writes_no_more_for_many_shards() {
 
 #[test]
 #[ignore = "open bug: BUG-386"]
+#[should_panic(expected = "with three shards")]
 fn open_bug_a_checkpoint_writes_no_more_for_many_shards() {
     let written_bytes = |shards: u32| {
         let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });

@@ -748,13 +748,15 @@ fn a_shard_that_another_region_has_trimmed_does_not_keep_the_others_from_being_r
 /// The other region has every entry of shard 0.
 #[test]
 #[ignore = "open bug: BUG-1480"]
+#[should_panic(expected = "the read ended with Err(Unavailable")]
 fn open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator() {
     let (mut world, appends) = world_with_trims_elsewhere(&[&[1]]);
     world.empty_bucket(EAST);
     world.mark_bucket(EAST);
     world.run_for(90 * SECOND);
     let (entries, ending) = read(&mut world, 0, Start::Beginning);
-    assert_eq!((entries.len(), ending), (appends[0].len(), Ok(())), "{}", world.status());
+    assert!(ending.is_ok(), "the read ended with {ending:?}\n{}", world.status());
+    assert_eq!(entries.len(), appends[0].len());
 }
 
 /// BUG-640. What follows the trimmed entries is repaired meanwhile.
@@ -1829,6 +1831,7 @@ fn a_deletion_succeeds_only_if_the_group_is_then_of_use() {
 
 #[test]
 #[ignore = "open bug: BUG-1047"]
+#[should_panic(expected = "DamagedIn")]
 fn open_bug_a_damaged_group_can_be_deleted_in_any_region() {
     delete_a_damaged_group_in(CENTRAL, false);
 }

@@ -463,6 +463,7 @@ fn retention_frees_a_full_bucket() {
 /// Nothing is kept in reserve in a bucket that is not known to be limited, as in S3.
 #[test]
 #[ignore = "open bug: BUG-340"]
+#[should_panic(expected = "lately with: no storage space")]
 fn open_bug_retention_frees_a_full_bucket_that_has_no_reserve() {
     assert_retention_frees_the_bucket(World::new(with_bucket(Shape::plain(1), None), 1));
 }

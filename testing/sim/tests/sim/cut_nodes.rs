@@ -170,6 +170,7 @@ fn a_lane_moves_if_none_of_its_members_can_reach_the_other_region() {
 /// Each of the two still reaches the other's region, so neither lane moves.
 #[test]
 #[ignore = "open bug: BUG-363"]
+#[should_panic(expected = "remote entries fell")]
 fn open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() {
     let mut shape = Shape::of(&[3, 3], 2, 2);
     (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
@@ -177,7 +178,7 @@ fn open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() 
     let [east, central] = [EAST, CENTRAL].map(|region| Party::Node(world.replicas(region, Lane(0))[0]));
     world.cut(central, east);
     let lag = longest_lag(&mut world);
-    assert!(lag < ms(5000), "{lag:?} behind\n{}", world.status());
+    assert!(lag < ms(5000), "remote entries fell {lag:?} behind\n{}", world.status());
 }
 
 /// Each node's links go and come back at its own moment. Lanes move only if all their members are over a second late.
@@ -344,6 +345,7 @@ fn a_new_member_sends_the_records_that_it_has_just_fetched() {
 /// It goes back to nodes that it cannot reach, and so hears late of lanes that have moved.
 #[test]
 #[ignore = "open bug: BUG-685"]
+#[should_panic(expected = "30 pings were due")]
 fn open_bug_a_node_goes_on_pinging_the_one_node_of_a_region_that_answers() {
     let counts = [0, 1, 2, 3, 4, 5, 6, 7].map(|place| {
         let mut world = World::healthy(Shape::of(&[3, 8], 1, 1));

@@ -252,6 +252,7 @@ fn a_catch_up_on_full_links_does_not_stall_local_delivery() {
 
 #[test]
 #[ignore = "open bug: BUG-395"]
+#[should_panic(expected = "a local delivery took")]
 fn open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
     let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
     let shape = Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) };
@@ -259,7 +260,7 @@ fn open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
         let mut world = World::new(shape.clone(), seed);
         world.await_health();
         let [_, after] = local_delivery_around_a_split_in(world);
-        assert!(after < Duration::from_millis(300), "{after:?} in seed {seed}");
+        assert!(after < Duration::from_millis(300), "a local delivery took {after:?} in seed {seed}");
     }
 }
 

@@ -13,6 +13,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// cannot tell this from a split.
 #[test]
 #[ignore = "open bug: BUG-396"]
+#[should_panic(expected = "only some of four lanes take an append")]
 fn open_bug_appends_go_on_whichever_two_of_four_nodes_crash() {
     for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
         let mut world = World::healthy(Shape::of(&[4], 4, 4));

@@ -137,6 +137,7 @@ fn jitter_does_not_slow_a_catch_up() {
 /// A twentieth of promise 9's 6 GB. The jitter begins in the catch-up, as it does on a machine that the catch-up makes busy.
 #[test]
 #[ignore = "open bug: BUG-1121"]
+#[should_panic(expected = "300 MB took")]
 fn open_bug_jitter_that_begins_in_a_catch_up_does_not_make_it_late() {
     for from_ms in [14_300, 14_000, 13_700] {
         let took = drain_time_with([100, 30_000], ms(5), from_ms);
@@ -364,6 +365,7 @@ fn a_busy_streams_entries_go_round_a_node_whose_links_carry_no_bulk() {
 /// The load is even, so that the balancer does not happen to mend it.
 #[test]
 #[ignore = "open bug: BUG-391"]
+#[should_panic(expected = "remote entries fell")]
 fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
     let mut world = World::healthy(Shape::of(&[3, 3], 3, 3));
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
@@ -386,7 +388,7 @@ fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
         now.set(world.now());
     }
     let lag = tail.lag(&world);
-    assert!(lag < ms(5000), "{lag:?} behind");
+    assert!(lag < ms(5000), "remote entries fell {lag:?} behind");
 }
 
 /// Records wait behind other traffic, which no smaller window can change.
@@ -525,6 +527,7 @@ fn a_catch_up_ends_though_local_appends_keep_the_links_full() {
 /// Only far's link to central is thin. Far's backlog is on shards that the reader does not follow, but in the same lanes.
 #[test]
 #[ignore = "open bug: BUG-1122"]
+#[should_panic(expected = "the entry took")]
 fn open_bug_an_entry_behind_a_backlog_on_one_thin_link_comes_within_a_second_of_a_heal() {
     let mut world = World::healthy(Shape::of(&[3, 3, 3], 16, 32));
     let (session, mut tail) = (world.new_session(FAR), Tail::new(&mut world, CENTRAL, &[0]));
@@ -584,6 +587,7 @@ fn a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node() {
 /// Far's own link is the limit, so no detour can help. With two regions none is tried.
 #[test]
 #[ignore = "open bug: BUG-391"]
+#[should_panic(expected = "with no detour to try")]
 fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link() {
     let [without_s, with_s] = [&[3, 3][..], &[3, 3, 3]].map(|sizes| {
         let mut free_at = Time(0);
@@ -599,6 +603,7 @@ fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_li
 /// Nothing fails. Every link between regions has 2 Mbit/s, so the entry needs 4 s.
 #[test]
 #[ignore = "open bug: BUG-1501"]
+#[should_panic(expected = "behind east")]
 fn open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again() {
     let mut world = World::healthy(Shape::of(&[4, 4, 4], 4, 4));
     let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
@@ -738,7 +743,8 @@ fn large_entries_go_through_a_third_region_though_their_parts_still_arrive() {
 /// The other nodes' links have 100 MB/s.
 #[test]
 #[ignore = "open bug: BUG-1590"]
+#[should_panic(expected = "remote entries fell")]
 fn open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions() {
     let lags = [trickle, lose_pulls].map(|fault| lag_among_large_entries(&[3, 3], 2, fault));
-    assert!(lags.iter().all(|lag| *lag < ms(5000)), "{lags:?} behind");
+    assert!(lags.iter().all(|lag| *lag < ms(5000)), "remote entries fell {lags:?} behind");
 }

@@ -675,6 +675,7 @@ fn a_trim_on_a_full_disk_goes_to_the_earlier_floor() {
 
 #[test]
 #[ignore = "open bug: BUG-483"]
+#[should_panic(expected = "Err(RegionUnheard")]
 fn open_bug_a_trim_on_a_full_disk_goes_to_the_earlier_floor_beside_another_region() {
     assert_earlier_floor_is_used(start_with_an_unused_floor());
 }
@@ -690,6 +691,7 @@ fn assert_earlier_floor_is_used((mut world, processes): (World, Vec<Process>)) {
 /// The record by which west admits the floor comes after a backlog that east has no room for.
 #[test]
 #[ignore = "open bug: BUG-483"]
+#[should_panic(expected = "Err(RegionUnheard")]
 fn open_bug_a_trim_behind_a_snapshot_frees_a_disk_that_has_no_room_for_another_regions_backlog() {
     let (mut world, processes) = start_with_an_unused_floor();
     world.isolate(WEST);
@@ -1007,6 +1009,7 @@ fn a_snapshot_can_be_saved_and_loaded_after_a_forged_floor() {
 
 #[test]
 #[ignore = "open bug: BUG-460"]
+#[should_panic(expected = "RegionUnheard")]
 fn open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split() {
     let (mut world, processes) = start(2, |_| {});
     world.isolate(EAST);
@@ -1019,6 +1022,7 @@ fn open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split() {
 
 #[test]
 #[ignore = "open bug: BUG-1083"]
+#[should_panic(expected = "nothing is trimmed: Err(Behind)")]
 fn open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
     let (mut world, processes) = start(1, |_| {});
     let trimmed = run(&mut world, &processes[0], async |session| {
