@@ -7,8 +7,6 @@ The region was started from snapshots that had the spend and not the deposit, an
 
 **Cause.** Only the head that wrote a record announced it. A new head commits what it inherits with its own first record, which has no entries.
 
-**Fix.** A head announces its first record too, unless the log was empty (C10).
+**Fix.** A head announces its first record too, unless the log was empty (C10). Since 0.5 [heads announce nothing](225-causes-travel-with-contexts.md): the new head signs its receipt, and reports its newest record to the epoch lane.
 
-**Test.** `a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited` in `testing/sim/tests/sim/torn_snapshots.rs`, and planted bug 1340.
-
-**Cost.** One small message to each node for each move of a lane.
+**Test.** `a_lane_waits_if_it_lacks_an_entry_that_a_new_head_had_inherited` in `testing/sim/tests/sim/torn_snapshots.rs`.

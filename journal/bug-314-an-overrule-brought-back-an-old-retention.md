@@ -12,7 +12,7 @@ also commits a *suspension* of all retention (T9): when it is overruled, when a 
 `status` says so, and `sennit admin set` ends it, even with unchanged settings.
 
 **The tests.** `overruling_the_epoch_lane_brings_back_no_old_settings`, `overruling_the_epoch_lane_suspends_retention_until_an_operator_confirms_it`,
-`so_does_an_epoch_lane_that_the_other_lanes_are_ahead_of`, and mutant 514.
+`so_does_an_epoch_lane_that_goes_on_behind_the_other_lanes`, and mutant 514.
 
 **The cost.** After such a loss disks fill until an operator acts. Version 5 adds the suspension to the lane's state and to reports.
 

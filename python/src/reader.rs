@@ -77,7 +77,7 @@ impl Reader {
         if !state.handout.has_more() {
             return after.to_string();
         }
-        let mut place = state.before.clone();
+        let mut place = Bookmark { signed: after.signed, ..state.before.clone() };
         for stamp in state.handout.given() {
             place.delivered[stamp.origin()] = stamp;
             place.anchors.0[stamp.origin()] = after.anchors.0[stamp.origin()];

@@ -101,17 +101,14 @@ impl Seen {
         }
         // Commands of one pipeline can share the file, so what another has added to it is kept.
         let (_lock, mut merged) = (self.file.lock()?, self.context.clone());
-        merged.commits.0.extend(&source.commits.0);
+        merged.signed.merge(source.signed.iter());
         if let Some(theirs) = self.file.load::<Context>()?.filter(|it| it.cluster == merged.cluster) {
             for (origin, stamp) in theirs.seen.iter().filter(|(origin, it)| *it > self.context.seen[*origin])
             {
                 (merged.seen[origin], merged.anchors.0[origin]) = (stamp, theirs.anchors.0[origin]);
             }
-            merged.commits.0.extend(theirs.commits.0);
+            merged.signed.merge(theirs.signed.iter());
         }
-        let commits = &mut merged.commits.0;
-        commits.sort_by_key(|(origin, it)| (*origin, it.record.lane, std::cmp::Reverse(it.record.position)));
-        commits.dedup_by_key(|(origin, it)| (*origin, it.record.lane));
         self.file.save(&merged).map(|()| self.is_saved = true)
     }
 }

@@ -288,7 +288,7 @@ impl Session {
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.
     pub fn context(&self) -> Context {
-        self.client.shared().with(|state, _| state.machine.context_of(&self.seen))
+        self.seen.context()
     }
 
     /// Takes on a context from any session in any region, waiting until this region has all of it.

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use crate::{
-    Anchor, ClusterId, Context, Decoder, Encoder, Malformed, Origin, PerOrigin, Shard, ShardSet, Stamp,
-    Trailing, Wire,
+    Anchor, ClusterId, Context, Decoder, Encoder, Malformed, Origin, PerOrigin, Shard, ShardSet,
+    SignedPositions, Stamp, Trailing, Wire,
 };
 
 /// Ascending inclusive ranges that do not touch. See [`shard_ranges`].
@@ -15,7 +15,7 @@ pub type Ranges = Vec<(Shard, Shard)>;
 
 /// A reader's place: its shards, and the last stamp delivered from each origin. It resumes in any
 /// region with nothing skipped or repeated.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Bookmark {
     pub cluster: ClusterId,
     pub shards: Ranges,
@@ -30,6 +30,18 @@ pub struct Bookmark {
     /// Its reader began with the oldest entries and had yet to find them, so a read from here looks for them again.
     /// Only the text keeps this. A snapshot or a group must have an exact place, and gets the one above.
     pub is_from_oldest: bool,
+    /// C10: the records that its reader's entries came from. The text and a snapshot keep these. The append that stores a
+    /// group's place brings them to its own record.
+    pub signed: SignedPositions,
+}
+
+/// Two bookmarks are equal if they are the same place, whatever was signed on the way there.
+impl PartialEq for Bookmark {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { cluster, shards, delivered, began, anchors, ahead, is_from_oldest, signed: _ } = self;
+        (cluster, shards, delivered, began) == (&other.cluster, &other.shards, &other.delivered, &other.began)
+            && (anchors, ahead, is_from_oldest) == (&other.anchors, &other.ahead, &other.is_from_oldest)
+    }
 }
 
 /// Some of a bookmark's shards, with a place of their own. The fields are as in [`Bookmark`].
@@ -110,6 +122,7 @@ impl Bookmark {
             anchors: Trailing(anchors),
             ahead: Trailing::default(),
             is_from_oldest: false,
+            signed: SignedPositions::default(),
         }
     }
 
@@ -125,6 +138,7 @@ impl Bookmark {
             anchors,
             ahead: Trailing(ahead),
             is_from_oldest: false,
+            signed: SignedPositions::default(),
         };
         if bookmark.is_sound() {
             Ok(bookmark)
@@ -161,7 +175,7 @@ impl Bookmark {
         let narrow =
             |part: &BookmarkPart| part.on(difference(&part.shards, &difference(&part.shards, &wanted)));
         let split = Self::from_parts(self.cluster, self.parts().iter().map(narrow))?;
-        Ok(Self { is_from_oldest: self.is_from_oldest, ..split })
+        Ok(Self { is_from_oldest: self.is_from_oldest, signed: self.signed.clone(), ..split })
     }
 
     /// One bookmark for all of the shards, each of which keeps its place. A reader of it gets, in the region's
@@ -179,8 +193,11 @@ impl Bookmark {
             Err(BookmarkError::Overlap)
         } else {
             let is_from_oldest = bookmarks.iter().all(|it| it.is_from_oldest);
+            let mut signed = SignedPositions::default();
+            signed.merge(bookmarks.iter().flat_map(|it| it.signed.iter()));
             Ok(Self {
                 is_from_oldest,
+                signed,
                 ..Self::from_parts(cluster, bookmarks.into_iter().flat_map(Self::parts))?
             })
         }
@@ -189,6 +206,7 @@ impl Bookmark {
     /// Moves each shard on past all that `other` has had of it. No shard goes back, and none is added.
     pub fn advance_to(&mut self, other: &Self) {
         self.combine(other, BookmarkPart::advance_to);
+        self.signed.merge(other.signed.iter());
     }
 
     /// Moves each shard back to where `other` is on it, for each origin of which that has had less.
@@ -212,7 +230,7 @@ impl Bookmark {
             part
         });
         if let Ok(combined) = Self::from_parts(self.cluster, shared.chain(alone)) {
-            *self = combined;
+            *self = Self { signed: std::mem::take(&mut self.signed), ..combined };
         }
     }
 
@@ -288,7 +306,7 @@ impl Bookmark {
             cluster: self.cluster,
             seen: all.delivered,
             anchors: Trailing(all.anchors),
-            commits: Trailing::default(),
+            signed: self.signed.clone(),
         }
     }
 

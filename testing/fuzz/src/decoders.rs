@@ -50,7 +50,7 @@ pub const TARGETS: &[Target] = targets! {
     "map", 40, raw, |bytes| stored::map(bytes, &cluster::file());
     "runs", 60, sealed, entries;
     "batch", 50, raw, |bytes| batch_entries(bytes).all(|entry| entry.is_ok());
-    "context", 40, raw, |bytes| sealed_word::<Context>("c1", bytes);
+    "context", 40, raw, |bytes| sealed_word::<Context>("c1", bytes) | sealed_word::<Context>("c2", bytes);
     "bookmark", 40, raw, bookmark;
     "token", 40, raw, |bytes| sealed_word::<Token>("t1", bytes);
     "word", 40, text, words;

@@ -104,7 +104,7 @@ async fn bad_contexts_and_bookmarks_are_refused_and_move_no_clock() {
     let (shell, now) = (&rig.shell, rig.probe(EAST, &[0]).await);
     let context = |cluster, stamp: Stamp| {
         let mut context = Context {
-            commits: Default::default(),
+            signed: Default::default(),
             cluster,
             seen: Default::default(),
             anchors: Default::default(),

@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 
 use sennit_wire::{
-    Anchor, Bookmark, Context, Epoch, EpochVector, Lane, Origin, Outage, Selection, Stamp, Time,
+    Anchor, Bookmark, Context, Epoch, EpochVector, Lane, Origin, Outage, Selection, SignedPositions, Stamp,
+    Time,
 };
 
 use super::calls::CallId;
@@ -159,6 +160,24 @@ impl Follow {
         Ok(is_verified && !is_missing)
     }
 
+    /// Gives the session the context's signed positions. Where a node has told the client of one as far, that serves.
+    fn take_on_signed(&self, view: &View) {
+        let (mut known, mut hearsay) = (SignedPositions::default(), SignedPositions::default());
+        for (origin, commit) in self.context.signed.iter() {
+            let Anchor { lane, position } = commit.record;
+            if origin.0 >= view.origins || lane > view.layout.epoch_lane() {
+                continue;
+            }
+            match view.signed_commits.furthest(lane) {
+                _ if origin != view.origin => known.raise(origin, commit),
+                Some(own) if own.record.position >= position => known.raise(origin, own),
+                _ => hearsay.raise(origin, commit),
+            }
+        }
+        self.session.see_signed(&known);
+        self.session.add_hearsay(hearsay);
+    }
+
     /// Asks one more lane, without waiting for the last, which may be dead.
     fn ask_next(&mut self, ctx: &mut OpContext) {
         let (local, lanes) = (self.context.seen[ctx.view.origin], ctx.view.layout.lanes);
@@ -184,12 +203,7 @@ impl Operation for Follow {
                 let (Context { seen, anchors, .. }, here) = (&self.context, ctx.view.origin);
                 ctx.view.history.see(seen[here], anchors.0[here]);
                 self.session.see_all(seen, &anchors.0);
-                let (mut commits, last_lane) = (self.context.commits.0.clone(), ctx.view.layout.epoch_lane());
-                commits.retain(|(origin, it)| origin.0 < ctx.view.origins && it.record.lane <= last_lane);
-                self.session.carry(&commits);
-                for (_, commit) in commits.into_iter().filter(|(origin, _)| *origin == here) {
-                    ctx.view.signed_commits.raise(true, commit);
-                }
+                self.take_on_signed(ctx.view);
                 Some(Ok(()))
             }
             Err(error) => Some(Err(error)),

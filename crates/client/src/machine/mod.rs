@@ -124,7 +124,7 @@ impl ClientCore {
                 {
                     view.cadences.entry(from).or_default().record(now, sent, timing);
                 }
-                self.appends.complete(now, Anchor { lane, position }, id, receipt, view);
+                self.appends.complete(now, Anchor { lane, position }, signature, id, receipt, view);
                 if let Receipt::Stamped(stamp) = receipt {
                     parts.into_iter().for_each(|part| view.see_record(stamp, part));
                 }

@@ -1,26 +1,50 @@
 //! What a session has seen. Its acknowledgements and its readers add to it, without the client.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use sennit_wire::{Anchor, ClusterId, Context, Origin, PerOrigin, SignedCommit, Stamp, Trailing};
+use sennit_wire::{Anchor, ClusterId, Context, PerOrigin, SignedCommit, SignedPositions, Stamp};
 
 /// A growing [`Context`]. Clones share it.
 #[derive(Clone, Debug)]
-pub struct SessionState(Arc<Mutex<Context>>);
+pub struct SessionState(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    seen: Mutex<Seen>,
+    /// Whether `seen` has any hearsay. Every append asks, and most need not take the lock.
+    has_hearsay: AtomicBool,
+}
+
+#[derive(Debug)]
+struct Seen {
+    context: Context,
+    hearsay: Option<Arc<SignedPositions>>,
+}
+
+/// Signed positions of this region that a session has only from contexts and bookmarks (C10).
+///
+/// They may be forged, and a forged one would hide a true one that is not as far. So they are never merged with other
+/// sessions'. They go with the session's own appends, until one is acknowledged whose record names them.
+pub struct Hearsay {
+    session: SessionState,
+    positions: Arc<SignedPositions>,
+}
 
 impl SessionState {
     pub fn new(cluster: ClusterId) -> Self {
-        Self(Arc::new(Mutex::new(Context {
-            cluster,
-            seen: PerOrigin::default(),
-            anchors: Trailing::default(),
-            commits: Trailing::default(),
-        })))
+        let seen = Seen { context: Context { cluster, ..Context::default() }, hearsay: None };
+        Self(Arc::new(Shared { seen: Mutex::new(seen), has_hearsay: AtomicBool::new(false) }))
     }
 
     pub fn context(&self) -> Context {
-        self.0.lock().clone()
+        let seen = self.0.seen.lock();
+        let mut context = seen.context.clone();
+        if let Some(hearsay) = &seen.hearsay {
+            context.signed.merge(hearsay.iter());
+        }
+        context
     }
 
     #[inline]
@@ -28,19 +52,69 @@ impl SessionState {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
+    /// `signature` is a node's, for the anchor.
     #[inline]
-    pub(super) fn see(&self, stamp: Stamp, anchor: Anchor) {
-        raise(&mut self.0.lock(), stamp, anchor);
-    }
-
-    /// Keeps another context's signed records, to pass them on in this one's.
-    pub(super) fn carry(&self, commits: &[(Origin, SignedCommit)]) {
-        add_commits(&mut self.0.lock(), commits.iter().copied());
+    pub(super) fn see(&self, stamp: Stamp, anchor: Anchor, signature: Option<u64>) {
+        let context = &mut self.0.seen.lock().context;
+        raise(context, stamp, anchor);
+        if let Some(signature) = signature {
+            context.signed.raise(stamp.origin(), SignedCommit { record: anchor, signature });
+        }
     }
 
     pub(super) fn see_all(&self, stamps: &PerOrigin<Stamp>, anchors: &PerOrigin<Anchor>) {
-        let context = &mut self.0.lock();
+        let context = &mut self.0.seen.lock().context;
         stamps.iter().for_each(|(origin, stamp)| raise(context, stamp, anchors[origin]));
+    }
+
+    /// Keeps positions that its appends need not bring: the client has them from nodes, or they are of other regions.
+    pub(super) fn see_signed(&self, positions: &SignedPositions) {
+        self.0.seen.lock().context.signed.merge(positions.iter());
+    }
+
+    pub(super) fn add_hearsay(&self, mut positions: SignedPositions) {
+        if positions.is_empty() {
+            return;
+        }
+        let mut seen = self.0.seen.lock();
+        if let Some(earlier) = &seen.hearsay {
+            positions.merge(earlier.iter());
+        }
+        seen.hearsay = Some(Arc::new(positions));
+        self.0.has_hearsay.store(true, Ordering::Release);
+    }
+
+    #[inline]
+    pub(super) fn hearsay(&self) -> Option<Hearsay> {
+        if !self.0.has_hearsay.load(Ordering::Acquire) {
+            return None;
+        }
+        let positions = self.0.seen.lock().hearsay.clone()?;
+        Some(Hearsay { session: self.clone(), positions })
+    }
+}
+
+impl Hearsay {
+    pub fn commits(&self) -> impl Iterator<Item = SignedCommit> {
+        self.positions.iter().map(|(_, commit)| commit)
+    }
+
+    /// The most that it adds to a request.
+    pub fn bytes(&self) -> usize {
+        self.commits().count() * SignedCommit::MAX_BYTES
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.positions, &other.positions)
+    }
+
+    /// The session has seen a record that names these positions, which stands for them from now on.
+    pub fn settle(&self) {
+        let mut seen = self.session.0.seen.lock();
+        if seen.hearsay.as_ref().is_some_and(|it| Arc::ptr_eq(it, &self.positions)) {
+            seen.hearsay = None;
+            self.session.0.has_hearsay.store(false, Ordering::Release);
+        }
     }
 }
 
@@ -54,23 +128,4 @@ fn raise(context: &mut Context, stamp: Stamp, anchor: Anchor) {
             context.anchors.0[origin] = anchor;
         }
     }
-}
-
-impl super::ClientCore {
-    /// The session's context, with the nodes' word for all that it may have seen.
-    pub fn context_of(&self, session: &SessionState) -> Context {
-        let (mut context, here) = (session.context(), self.view.origin);
-        if context.anchors.0[here].position.index > 0 {
-            add_commits(&mut context, self.view.signed_commits.all().into_iter().map(|it| (here, it)));
-        }
-        context
-    }
-}
-
-/// Keeps the furthest of each lane.
-fn add_commits(context: &mut Context, more: impl Iterator<Item = (Origin, SignedCommit)>) {
-    let commits = &mut context.commits.0;
-    commits.extend(more);
-    commits.sort_by_key(|(origin, it)| (*origin, it.record.lane, std::cmp::Reverse(it.record.position)));
-    commits.dedup_by_key(|(origin, it)| (*origin, it.record.lane));
 }

@@ -1,7 +1,7 @@
 //! Passing on the nodes' word for what this client has seen (C10).
 //!
-//! An append can reach its lane before the news of its cause's commit does. So it brings that news itself, and its
-//! record names the cause. A region whose disks then have the one and not the other can tell.
+//! An append brings the furthest record that its client has seen in each lane, so that its own record names its causes.
+//! A region whose disks then have an effect and not its cause can tell.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,8 @@ use sennit_wire::{Anchor, Lane, NodeId, SignedCommit};
 pub struct SignedCommits {
     /// How many times a lane's furthest record has changed.
     changes: u64,
-    /// Each lane's furthest record, and the change that brought it. Those from contexts may be forged, so they are kept
-    /// apart, and come last.
-    furthest: BTreeMap<(bool, Lane), (SignedCommit, u64)>,
+    /// Each lane's furthest record, and the change that brought it.
+    furthest: BTreeMap<Lane, (SignedCommit, u64)>,
     /// How many of the changes each node has been sent. A connection keeps its requests in order.
     sent: BTreeMap<NodeId, u64>,
 }
@@ -21,15 +20,14 @@ pub struct SignedCommits {
 impl SignedCommits {
     pub fn see(&mut self, record: Anchor, signature: Option<u64>) {
         let Some(signature) = signature else { return };
-        self.raise(false, SignedCommit { record, signature });
+        if self.furthest(record.lane).is_none_or(|known| record.position > known.record.position) {
+            self.changes += 1;
+            self.furthest.insert(record.lane, (SignedCommit { record, signature }, self.changes));
+        }
     }
 
-    pub fn raise(&mut self, is_from_context: bool, commit: SignedCommit) {
-        let slot = (is_from_context, commit.record.lane);
-        if self.furthest.get(&slot).is_none_or(|(known, _)| commit.record.position > known.record.position) {
-            self.changes += 1;
-            self.furthest.insert(slot, (commit, self.changes));
-        }
+    pub fn furthest(&self, lane: Lane) -> Option<SignedCommit> {
+        self.furthest.get(&lane).map(|(commit, _)| *commit)
     }
 
     pub fn all(&self) -> Vec<SignedCommit> {

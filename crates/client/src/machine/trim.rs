@@ -19,6 +19,7 @@ const MAX_SHARDS_TO_FIND: usize = 1 << 20;
 ///
 /// Everything is checked before any lane is told, so a mistake changes nothing.
 pub struct TrimShards {
+    session: SessionState,
     shards: Vec<Shard>,
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
@@ -40,7 +41,7 @@ impl TrimShards {
         shards.sort_unstable();
         shards.dedup();
         let stage = TrimStage::Following(Box::new(Follow::bookmark(session, &before)));
-        Self { shards, before, lanes: BTreeMap::new(), stage }
+        Self { session: session.clone(), shards, before, lanes: BTreeMap::new(), stage }
     }
 
     fn prepare(&mut self, view: &View) -> Result<(), TrimError> {
@@ -119,7 +120,8 @@ impl TrimShards {
                 // Even a trim of nothing is sent, so that the token's grant is checked.
                 let nothing = cutoffs.is_empty().then_some(&[][..]);
                 for some in cutoffs.chunks(SharedCutoff::MAX_IN_REQUEST).chain(nothing) {
-                    let seen = ctx.view.signed_commits.all();
+                    let mut seen = ctx.view.signed_commits.all();
+                    seen.extend(self.session.hearsay().iter().flat_map(|it| it.commits()));
                     let request = |id| Request::Trim { id, lane, cutoffs: some.to_vec(), seen };
                     calls.push((lane, ctx.ask(Target::Head(lane), request)));
                 }

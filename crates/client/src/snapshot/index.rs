@@ -11,13 +11,19 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use ring::digest::SHA256_OUTPUT_LEN;
-use sennit_wire::{Bookmark, Decoder, Encoder, MAX_ORIGINS, Malformed, Origin, Shard, Stamp, Wire};
+use sennit_wire::{
+    Bookmark, Decoder, Encoder, MAX_ORIGINS, Malformed, Origin, Shard, SignedPositions, Stamp, Wire,
+};
 
 use crate::machine::Framed;
 use crate::{AppendError, Conditions, ReadError, Session, Start, Until};
 
 /// How far back a replica looks for a trim to finish.
 const RECENT_RECORDS: u64 = 64;
+
+/// A snapshot's bookmark keeps its signed positions, so that it has the text that it was saved with, unless they are
+/// more than this. The record of the index names them all as its causes anyway (C10).
+const MAX_SIGNED_POSITIONS: usize = 256;
 
 /// What is known of a snapshot once all of its chunks are durable.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -44,14 +50,25 @@ impl Wire for IndexRecord {
         self.as_of.encode(out);
         self.manifests.encode(out);
         self.floors.encode(out);
+        for Manifest { bookmark: Framed(Bookmark { signed, .. }), .. } in &self.manifests {
+            match signed.iter().count() {
+                ..=MAX_SIGNED_POSITIONS => signed.encode(out),
+                _ => SignedPositions::default().encode(out),
+            }
+        }
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        Ok(Self {
-            as_of: Framed::decode(input)?,
-            manifests: input.list_of_at_most(MAX_ORIGINS)?,
-            floors: input.list_of_at_most(MAX_ORIGINS)?,
-        })
+        let as_of = Framed::decode(input)?;
+        let mut manifests: Vec<Manifest> = input.list_of_at_most(MAX_ORIGINS)?;
+        let floors = input.list_of_at_most(MAX_ORIGINS)?;
+        // Records from before 0.5 end here.
+        if input.remaining() > 0 {
+            for manifest in &mut manifests {
+                manifest.bookmark.0.signed = SignedPositions::decode(input)?;
+            }
+        }
+        Ok(Self { as_of, manifests, floors })
     }
 }
 

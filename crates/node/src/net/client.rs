@@ -42,8 +42,8 @@ use crate::transport::receiver::FrameReceiver;
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;
 
-/// Room for a [`sennit_wire::SignedCommit`]. A request can bring one for each lane.
-const SIGNED_COMMIT_BYTES: usize = 33;
+/// Room for a lane's signed commits. A request can bring its client's, its session's and that of its guards' bookmark.
+const SIGNED_COMMIT_BYTES: usize = 3 * sennit_wire::SignedCommit::MAX_BYTES;
 
 /// The most that one client may have waiting for the engine.
 const WAITING_BYTES: u32 = 1 << 20;
@@ -422,7 +422,7 @@ mod tests {
         let layout = Layout::new(4094, 4094, 1 << 20);
         let position = Position { generation: Generation(u64::MAX), index: u64::MAX };
         let signed = |lane| SignedCommit { record: Anchor { lane, position }, signature: u64::MAX };
-        let seen = Vec::from_iter(layout.all_lanes().map(signed));
+        let seen = Vec::from_iter(layout.all_lanes().map(signed)).repeat(3);
         assert!(MAX_BATCH_BYTES + FRAME_SLACK_BYTES + seen.to_bytes().len() <= max_request_bytes(layout));
     }
 

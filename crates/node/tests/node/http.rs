@@ -299,7 +299,7 @@ async fn bad_requests_get_clear_errors_and_append_nothing() {
     let (clerk, stranger) = (Port::of(&fixture, "east-1", &token), Port::of(&fixture, "east-1", "t1.guess"));
     let bookmark = success(port.get("/v1/read?shards=1")).await["bookmark"].clone();
     let foreign = Context {
-        commits: Default::default(),
+        signed: Default::default(),
         cluster: ClusterId(7),
         seen: Default::default(),
         anchors: Default::default(),

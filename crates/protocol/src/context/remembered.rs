@@ -1,7 +1,7 @@
 //! What a node learns from others, and must still know after a restart. The controller saves it with the map, as the
 //! node's [hard state](crate::state::HardState).
 
-use sennit_wire::{Anchor, Lane, SignedCommit};
+use sennit_wire::{Anchor, SignedCommit};
 
 use super::NodeContext;
 use crate::state::{
@@ -40,20 +40,13 @@ impl NodeContext {
     /// rolled back, it is the client that stops.
     pub fn hear_from_client(&mut self, seen: Vec<SignedCommit>) {
         for SignedCommit { record, signature } in seen {
-            if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch
-                && Some(&record.position) > self.remembered.commits.get(&record.lane)
+            // One session's forgery must not hide what other sessions of the batch have seen.
+            if Some(&record.position) > self.remembered.commits.get(&record.lane)
+                && self.sign_commit(record) == Some(signature)
+                && self.map.lanes.iter().any(|it| it.replica_set.members.contains(&self.me))
             {
-                let is_named = self.map.lanes.iter().any(|it| it.replica_set.members.contains(&self.me));
-                if !is_named || self.sign_commit(record) != Some(signature) {
-                    return;
-                }
                 self.hear_of_commit(record);
             }
         }
-    }
-
-    /// C10: this node saves it within half a second, and its other lanes log it. Other nodes hear from clients.
-    pub fn announce_commit(&mut self, lane: Lane) {
-        self.hear_of_commit(Anchor { lane, position: self.tip(lane).position });
     }
 }

@@ -219,7 +219,6 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
-            ControlMessage::Committed(record) => ctx.hear_of_commit(record),
             ControlMessage::Receiving => ctx.links.transfers.record_progress(ctx.now, from),
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }

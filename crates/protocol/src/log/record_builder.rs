@@ -48,8 +48,6 @@ pub(crate) fn record_time(last: &StreamState, wall_ms: u64, version: u32) -> (u6
 /// Something to do once the record that it waits with is committed.
 #[derive(Debug)]
 pub(crate) enum OnCommit {
-    /// Tell every node that the record is committed.
-    Announce,
     Respond(ConnectionId, Response),
     /// Encoded steps for another lane.
     SendSteps(Lane, Bytes),
@@ -336,12 +334,6 @@ impl RecordBuilder {
         let is_epoch_lane = self.stream.lane == ctx.layout.epoch_lane();
         if ctx.version() >= 5 && (self.has_entries || batch.is_some() || is_epoch_lane) {
             self.log_commits(ctx);
-        }
-        // A head's first record commits the entries that it inherited, of which nobody may have been told.
-        let last = self.stream_state.position;
-        let is_successor = last.index > 0 && last.generation != self.generation;
-        if ctx.version() >= 5 && (self.has_entries || is_successor) {
-            self.actions.insert(0, OnCommit::Announce);
         }
         if let Some(batch) = batch {
             Change::Agreements(batch).encode(&mut self.changes);

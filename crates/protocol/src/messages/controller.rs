@@ -1,7 +1,7 @@
 //! Between a region's nodes and its controller: heartbeats, maps, Raft, bootstrap and probes.
 
 use bytes::Bytes;
-use sennit_wire::{Anchor, BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
+use sennit_wire::{BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
 use crate::state::{ClusterMap, Comparison, ControllerEpoch, MapVersion, RegionUuids, SeenCommits, Timeline};
 
@@ -24,9 +24,6 @@ pub enum ControlMessage {
     },
     /// To the sender of a large message that is slow to arrive: another part of it has.
     Receiving,
-    /// From a head to every node, with its receipts: this record is committed, and has entries or is its first.
-    #[wire(since = 5)]
-    Committed(Anchor),
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -99,7 +99,6 @@ impl PeerMessage {
     /// The message, unless it is about the lanes of another life of the receiver's region.
     pub(crate) fn open(self, region_uuid: RegionUuid) -> Option<Message> {
         match self.message {
-            Message::Control(ControlMessage::Committed(_)) if self.region_uuid != region_uuid => None,
             Message::Control(_)
             | Message::Shipping(_)
             | Message::Head(

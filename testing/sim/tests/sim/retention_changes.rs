@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use sennit::{GroupOptions, Metadata, ReadError, Retain, Start, Until};
-use sennit_protocol::messages::{
-    ControlMessage, HeadMessage, HistoryMessage, Message, ReplicationMessage, RetentionMessage,
-};
+use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage, RetentionMessage};
 use sennit_sim::{AppendId, Envelope, Fate, Party, SessionId, Shape, World};
 use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, ShardSet, Stream};
@@ -321,44 +319,65 @@ fn overruling_the_epoch_lane_brings_back_no_old_settings() {
 /// No node has a copy of a topic's retention, so nothing shows that the change was lost.
 #[test]
 fn overruling_the_epoch_lane_suspends_retention_until_an_operator_confirms_it() {
-    lose_a_change_of_retention(true);
+    assert!(lose_a_change_of_retention(Rollback::ToAnEarlierGeneration));
 }
 
-/// Its members all go back to disks of their own generation, so it goes on without an operator.
+/// The other lanes have heard of the records that it loses, so it waits to be overruled (C10).
 #[test]
-fn so_does_an_epoch_lane_that_the_other_lanes_are_ahead_of() {
-    lose_a_change_of_retention(false);
+fn so_does_overruling_an_epoch_lane_that_went_back_within_its_generation() {
+    assert!(lose_a_change_of_retention(Rollback::WithinAGeneration));
 }
 
-fn lose_a_change_of_retention(is_overruled: bool) {
+/// The power fails before the other nodes have saved what they heard, so the lane goes on without an operator. They save
+/// that twice a second, so some of these moments are too late.
+#[test]
+fn so_does_an_epoch_lane_that_goes_on_behind_the_other_lanes() {
+    let has_waited =
+        [0, 1, 2, 3, 4].map(|it| lose_a_change_of_retention(Rollback::InAPowerCut(it * SECOND / 10)));
+    assert!(has_waited.contains(&false));
+}
+
+#[derive(PartialEq)]
+enum Rollback {
+    ToAnEarlierGeneration,
+    WithinAGeneration,
+    /// The change is made this long after the disks were copied.
+    InAPowerCut(Duration),
+}
+
+/// Returns whether the epoch lane had to be overruled.
+fn lose_a_change_of_retention(rollback: Rollback) -> bool {
     let mut world = region_with_an_age();
     let session = world.new_session(EAST);
     let orders = create(&mut world, session, "orders", Retain::Default);
+    let fill = |world: &mut World| (append(world, session, orders), world.append_in_turn(session, 0, 1));
+    // Entries that came after the change would name its record (C10).
+    let earlier = matches!(rollback, Rollback::InAPowerCut(_)).then(|| fill(&mut world));
     world.run_for(SECOND);
     let backups = world.back_up_region(EAST);
-    if !is_overruled {
-        // The lane would wait if the other nodes had heard of the records that it loses (C10).
-        world.drop_messages(|it| {
-            matches!(
-                it.peer(),
-                Some(
-                    Message::History(HistoryMessage::Inventory(..))
-                        | Message::Control(ControlMessage::Committed(_))
-                )
-            )
-        });
+    if let Rollback::InAPowerCut(delay) = rollback {
+        world.run_for(delay);
+        // Its answer would take seconds, in which every node saves what it has heard.
+        world.set_retention(world.client_of(session), "orders", Retain::Forever);
+    } else {
+        set_retention(&mut world, session, "orders", Retain::Forever);
     }
-    set_retention(&mut world, session, "orders", Retain::Forever);
-    let entries = append(&mut world, session, orders);
-    let expired = world.append_in_turn(session, 0, 1);
-    world.clear_filter();
-    if is_overruled {
-        let follower = world.replicas(EAST, EPOCH_LANE)[2];
-        world.crash(follower);
-        world.start(follower);
-        world.run_for(2 * SECOND);
+    let (entries, expired) = earlier.unwrap_or_else(|| fill(&mut world));
+    match rollback {
+        Rollback::ToAnEarlierGeneration => {
+            let follower = world.replicas(EAST, EPOCH_LANE)[2];
+            world.crash(follower);
+            world.start(follower);
+            world.run_for(2 * SECOND);
+        }
+        Rollback::WithinAGeneration => {}
+        Rollback::InAPowerCut(_) => {
+            world.run_for(SECOND / 30);
+            world.kill_client(world.client_of(session));
+            world.roll_back(&world.back_up_region(EAST));
+        }
     }
-    assert_eq!(overrule_epoch_lane(&mut world, backups), is_overruled);
+    let has_waited = overrule_epoch_lane(&mut world, backups);
     assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()));
     assert_eq!(world.replay(EAST, &[0]), expired);
     assert!(world.status().problems.iter().any(|it| it.contains("retention is suspended")));
@@ -372,6 +391,7 @@ fn lose_a_change_of_retention(is_overruled: bool) {
     assert_eq!(read(&mut world, EAST, orders), Ok(entries));
     assert_eq!(world.replay(EAST, &[0]), []);
     assert!(world.status().healthy, "{}", world.status());
+    has_waited
 }
 
 /// Any token that may append to a group's log may create it, with any retention. Only `--trim` may change that.

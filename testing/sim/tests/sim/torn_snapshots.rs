@@ -3,11 +3,13 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use sennit::{ContextError, Session, Start, Until};
-use sennit_protocol::messages::{ControlMessage, Message, ReplicationMessage};
+use sennit::{Bookmark, Conditions, Context, ContextError, Session, Start, Until};
+use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage};
 use sennit_sim::{AppendId, Death, Envelope, Fate, Process, SessionId, Shape, World};
 use sennit_storage::MemoryDisk;
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, Request, Response, SignedCommit};
+use sennit_wire::{
+    AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, Request, Response, SignedCommit, SignedPositions,
+};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -284,8 +286,8 @@ fn assert_waits(status: String) {
 
 /// Whether it tells a node how far lanes have committed.
 fn is_news(envelope: &Envelope) -> bool {
-    matches!(envelope.peer(), Some(Message::History(_) | Message::Control(ControlMessage::Committed(_))))
-        || matches!(envelope.to_head(), Some((_, sennit_protocol::messages::HeadMessage::Progress(..))))
+    matches!(envelope.peer(), Some(Message::History(_)))
+        || matches!(envelope.to_head(), Some((_, HeadMessage::Progress(..))))
 }
 
 /// BUG-350. No client has seen both entries, and no context passes between them.
@@ -474,8 +476,7 @@ fn tear_around_a_context(lost: Lane) -> String {
     tear_around(lost, |world| {
         let spender = world.new_process(EAST);
         let session = spender.client().session();
-        let (reader, has_read) = read_two_deposits(world);
-        let context = world.block_on(&reader, async move { has_read.context() });
+        let context = read_two_deposits(world).1.context();
         world.block_on(&spender, async move {
             session.follow(&context).await.unwrap();
             session.append(1, "spend").await.unwrap()
@@ -599,16 +600,65 @@ fn commits_are_signed_once_an_upgrade_is_finalized() {
     assert_waits(world.status().to_string());
 }
 
+/// BUG-350.
 #[test]
-#[ignore = "open bug: BUG-350"]
-fn open_bug_a_tear_is_noticed_though_only_a_context_has_passed_its_cause_on() {
+fn a_tear_is_noticed_though_only_a_context_has_passed_its_cause_on() {
     assert_waits(tear_around_a_context(Lane(0)));
 }
 
+/// BUG-350. The spender's client reads nothing: it resumes at the end, or only guards.
 #[test]
-#[ignore = "open bug: BUG-350"]
-fn open_bug_a_tear_is_noticed_though_an_sdk_of_0_3_has_overtaken_the_news() {
-    assert_waits(tear_around(Lane(0), |world| append_with_altered_news(world, Vec::clear)));
+fn a_tear_is_noticed_though_only_a_bookmark_has_passed_its_cause_on() {
+    for is_guard in [false, true] {
+        assert_waits(tear_around(Lane(0), |world| {
+            let (process, session) = read_two_deposits(world);
+            let text = world.block_on(&process, async move {
+                let mut reader = session.read([0, 1, 2], Start::Beginning, Until::End).await.unwrap();
+                while reader.next_batch().await.transpose().unwrap().is_some() {}
+                reader.bookmark().to_string()
+            });
+            let bookmark = text.parse::<Bookmark>().unwrap().split([1]).unwrap();
+            let spender = world.new_process(EAST);
+            let session = spender.client().session();
+            world.block_on(&spender, async move {
+                let mut conditions = Conditions::new().tag("account");
+                if is_guard {
+                    conditions = conditions.unless_changed(&bookmark);
+                } else {
+                    session.read([1], Start::Bookmark(bookmark), Until::Forever).await.unwrap();
+                }
+                session.append_if([1], "spend", &conditions).await.unwrap();
+            });
+        }));
+    }
+}
+
+/// BUG-350. Two sessions of one client share a batch. A position that 0.4.0 signed is as false as the first's.
+#[test]
+fn a_forged_context_hides_nothing_that_another_session_has_followed() {
+    assert_waits(tear_around(Lane(0), |world| {
+        let context = read_two_deposits(world).1.context();
+        let mut forged = Context { signed: SignedPositions::default(), ..context.clone() };
+        for (origin, mut commit) in context.signed.iter() {
+            commit.record.position.index += 1 << 20;
+            forged.signed.raise(origin, commit);
+        }
+        let process = world.new_process(EAST);
+        let [forger, spender] = [(); 2].map(|()| process.client().session());
+        world.block_on(&process, async move {
+            forger.follow(&forged).await.unwrap();
+            spender.follow(&context).await.unwrap();
+            let pending = [forger.submit(1, "noise").await, spender.submit(1, "spend").await];
+            for append in pending {
+                append.await.unwrap();
+            }
+            // Its own record now stands for all that it followed.
+            assert_eq!(
+                Vec::from_iter(forger.context().signed.iter().map(|(_, it)| it.record.lane)),
+                [Lane(1)]
+            );
+        });
+    }));
 }
 
 /// BUG-350. Nodes hear nothing from each other. Causes pass between clients only by contexts, and each lane's disks are
@@ -623,7 +673,7 @@ fn no_tear_goes_unnoticed_whichever_contexts_pass_causes_on() {
         world.run_for(SECOND / 10);
         world.drop_messages(is_news);
         let (mut moments, mut entries) =
-            (vec![world.back_up_region(EAST)], Vec::<(sennit::Context, Vec<usize>)>::new());
+            (vec![world.back_up_region(EAST)], Vec::<(Context, Vec<usize>)>::new());
         for number in 0..6 {
             let causes = Vec::from_iter((0..number).filter(|_| random.bool()));
             let contexts = Vec::from_iter(causes.iter().map(|it| entries[*it].0.to_string()));
@@ -675,5 +725,5 @@ fn no_tear_goes_unnoticed_whichever_contexts_pass_causes_on() {
         );
         whole += 1;
     }
-    println!("{waits} waited, and {whole} were whole");
+    assert!(waits > 0 && whole > 0, "{waits} waited, and {whole} were whole");
 }

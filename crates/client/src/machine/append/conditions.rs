@@ -1,13 +1,14 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, Stamp, Tag, Tagging, TopicId, checksum,
-    has_shard,
+    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, SignedCommit, Stamp, Tag, Tagging, TopicId,
+    checksum, has_shard,
 };
 
 use super::key;
 use crate::BadConditions;
 use crate::machine::Topic;
+use crate::machine::view::View;
 
 /// The tags of an entry, and the guards under which it is appended.
 ///
@@ -115,6 +116,16 @@ impl Conditions {
     pub(super) fn anchors(&self, here: Origin) -> Vec<(Stamp, Anchor)> {
         let anchors = self.bookmark.iter().flat_map(|bookmark| bookmark.anchors_to_verify());
         anchors.filter_map(|(origin, place, anchor)| (origin == here).then_some((place, anchor))).collect()
+    }
+
+    /// C10: the bookmark's signed positions in the client's region, where it has seen none as far itself.
+    pub(super) fn unseen_commits(&self, view: &View) -> Vec<SignedCommit> {
+        let is_news = |Anchor { lane, position }| {
+            lane <= view.layout.epoch_lane()
+                && view.signed_commits.furthest(lane).is_none_or(|own| own.record.position < position)
+        };
+        let signed = self.bookmark.iter().flat_map(|bookmark| bookmark.signed.iter());
+        signed.filter(|(origin, it)| *origin == view.origin && is_news(it.record)).map(|(_, it)| it).collect()
     }
 
     /// Refuses to tag or guard a shard of a topic that only the entry's data has chosen. The next entry with the

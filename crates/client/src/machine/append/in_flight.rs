@@ -13,13 +13,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
+    Anchor, Append, AppendId, Body, Lane, NodeId, Request, Sequence, SignedCommit, Stamp, Time,
+    WRITER_WINDOW, WriterId,
 };
 
 use super::congestion_window::CongestionWindow;
 use super::key::UNDATED;
 use super::pending::Completion;
 use crate::machine::SessionState;
+use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};
 
 /// The most appends in flight, however small they are.
@@ -30,6 +32,10 @@ pub struct Batch {
     pub body: Body,
     /// Where its guards' bookmark is. It is sent only while the region is known to have that history.
     pub guarded_from: Vec<(Stamp, Anchor)>,
+    /// That bookmark's signed positions in this region.
+    pub guarded_commits: Vec<SignedCommit>,
+    /// What its sessions had when they submitted their entries.
+    pub hearsay: Vec<Hearsay>,
     pub number: u64,
     pub entries: u32,
     /// The room that it takes.
@@ -170,6 +176,9 @@ impl InFlight {
         if batch.is_anchored(view) != Some(true) {
             return;
         }
+        let mut seen = view.signed_commits.take_unsent(head);
+        seen.extend(batch.hearsay.iter().flat_map(Hearsay::commits));
+        seen.extend(&batch.guarded_commits);
         let append = Append {
             lane: self.lane,
             id: AppendId { writer: self.writer, sequence: self.sequence, serial: self.first + place as u64 },
@@ -179,7 +188,7 @@ impl InFlight {
             controller_epoch: view.routes.version.0,
             body: batch.body.clone(),
             checks_counts: true,
-            seen: view.signed_commits.take_unsent(head),
+            seen,
         };
         view.outbox.push_back((head, Request::Append(append)));
     }

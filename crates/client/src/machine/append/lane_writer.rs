@@ -13,6 +13,7 @@ use sennit_wire::{
 
 use super::in_flight::{Batch, InFlight};
 use super::pending::{Completion, Pending};
+use crate::machine::session::Hearsay;
 use crate::machine::view::View;
 use crate::machine::{SessionState, Tuning};
 
@@ -28,7 +29,9 @@ const OPEN_FRACTION: u32 = 32;
 
 struct OpenBatch {
     encoded: Vec<u8>,
+    /// The most that `encoded` may take. Hearsay counts against it.
     limit_bytes: usize,
+    hearsay: Vec<Hearsay>,
     entries: u32,
     room_bytes: usize,
     number: u64,
@@ -87,11 +90,17 @@ impl LaneWriter {
         data: &[u8],
     ) -> Option<Pending> {
         let open = self.open.as_mut()?;
-        let fits = open.encoded.len() + ENTRY_PREFIX_BYTES + data.len() <= open.limit_bytes
+        let hearsay = session.hearsay().filter(|new| !open.hearsay.last().is_some_and(|last| last.is(new)));
+        let hearsay_bytes = hearsay.as_ref().map_or(0, Hearsay::bytes);
+        let fits = open.encoded.len() + ENTRY_PREFIX_BYTES + data.len() + hearsay_bytes <= open.limit_bytes
             && (open.entries as usize) < MAX_BATCH_ENTRIES
             && !shard.holds_snapshots();
         if !fits && open.entries > 0 {
             return None;
+        }
+        if let Some(hearsay) = hearsay {
+            open.limit_bytes = open.limit_bytes.saturating_sub(hearsay_bytes);
+            open.hearsay.push(hearsay);
         }
         put_batch_entry(&mut open.encoded, shard, data);
         open.entries += 1;
@@ -113,6 +122,7 @@ impl LaneWriter {
         self.open = Some(OpenBatch {
             encoded: Vec::with_capacity(guess.max(first_bytes + ENTRY_PREFIX_BYTES)),
             limit_bytes,
+            hearsay: Vec::new(),
             entries: 0,
             room_bytes: 0,
             number: 0,
@@ -128,6 +138,8 @@ impl LaneWriter {
         self.batches.waiting.push_back(Batch {
             body: Body::Batch(open.encoded.into()),
             guarded_from: Vec::new(),
+            guarded_commits: Vec::new(),
+            hearsay: open.hearsay,
             number: open.number,
             entries: open.entries,
             bytes: open.room_bytes,

@@ -140,10 +140,18 @@ impl Appends {
     }
 
     /// Takes a head's receipt, and gives its outcome to every entry of the batch. A repeated receipt does nothing.
-    pub fn complete(&mut self, now: Time, anchor: Anchor, id: AppendId, receipt: Receipt, view: &mut View) {
+    pub fn complete(
+        &mut self,
+        now: Time,
+        anchor: Anchor,
+        signature: Option<u64>,
+        id: AppendId,
+        receipt: Receipt,
+        view: &mut View,
+    ) {
         let lane = anchor.lane;
         let outcome = match receipt {
-            Receipt::Stamped(first) => Ok((first, anchor)),
+            Receipt::Stamped(first) => Ok((first, anchor, signature)),
             Receipt::Refused(refusal) => Err(refusal.into()),
             Receipt::TooOld => Err(AppendError::Unknown(Unknown::TooOld)),
         };
@@ -175,11 +183,15 @@ impl Appends {
 
     fn finish(&mut self, writer: WriterId, lane: Lane, batch: Batch, outcome: BatchOutcome, view: &mut View) {
         match outcome {
-            Ok((first, anchor)) => {
+            Ok((first, anchor, signature)) => {
                 view.see(first.plus(u64::from(batch.entries) - 1));
                 view.see_record(first, anchor);
                 for (session, place) in &batch.sessions {
-                    session.see(first.plus((*place).into()), anchor);
+                    session.see(first.plus((*place).into()), anchor, signature);
+                }
+                // A keyed append may have been a repeat, which made no record.
+                if batch.body.key().is_none() {
+                    batch.hearsay.iter().for_each(|it| it.settle());
                 }
             }
             Err(error) => {

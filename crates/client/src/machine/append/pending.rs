@@ -9,8 +9,8 @@ use sennit_wire::{Anchor, Stamp};
 
 use crate::{AppendError, KeyedError};
 
-/// The stamp of a batch's first entry, and its anchor.
-pub type BatchOutcome = Result<(Stamp, Anchor), AppendError>;
+/// The stamp of a batch's first entry, its anchor, and the head's signature of that.
+pub type BatchOutcome = Result<(Stamp, Anchor, Option<u64>), AppendError>;
 
 #[derive(Debug, Default)]
 pub struct Completion {
@@ -49,7 +49,7 @@ impl Pending {
     /// The outcome, if it is known.
     #[inline]
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
-        Some(self.completion.outcome.get()?.map(|(first, _)| first.plus(self.place.into())))
+        Some(self.completion.outcome.get()?.map(|(first, ..)| first.plus(self.place.into())))
     }
 }
 

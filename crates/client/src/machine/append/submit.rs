@@ -236,6 +236,8 @@ impl ClientCore {
         let batch = Batch {
             body: Body::Atomic { shards, key, tagging, data: Bytes::copy_from_slice(data) },
             guarded_from: conditions.map_or_else(Vec::new, |it| it.anchors(self.view.origin)),
+            guarded_commits: conditions.map_or_else(Vec::new, |it| it.unseen_commits(&self.view)),
+            hearsay: Vec::from_iter(session.hearsay()),
             number,
             entries: 1,
             bytes,

@@ -24,7 +24,7 @@ use std::task::Poll;
 
 use sennit_wire::{
     Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, PerOrigin, ReadAnswer, Selection,
-    SharedCutoff, Stamp, StreamState, Time,
+    SharedCutoff, SignedCommit, SignedPositions, Stamp, StreamState, Time,
 };
 
 use self::admissions::admitted;
@@ -56,6 +56,8 @@ pub struct ReaderCore {
     ready: VecDeque<Entry>,
     /// For the last entry that was merged from each origin, or else for where the reader began.
     anchors: PerOrigin<Anchor>,
+    /// Those of the pages that have come since an entry was last taken.
+    signed: SignedPositions,
     /// For each origin of which the region has yet to admit the reader's start: the controller epoch that its copy is in.
     awaited: PerOrigin<u64>,
     /// Such a copy has passed to another controller epoch, so the place must be verified again.
@@ -110,6 +112,7 @@ impl ReaderCore {
             until,
             ready: VecDeque::new(),
             anchors: bookmark.anchors.0,
+            signed: SignedPositions::default(),
             awaited: PerOrigin::default(),
             may_have_forked: false,
             is_joining: !bookmark.ahead.0.is_empty(),
@@ -205,8 +208,19 @@ impl ReaderCore {
         let Some(entry) = self.ready.pop_front() else { return self.take_error().map(Err) };
         self.bookmark.delivered[entry.origin()] = entry.stamp;
         self.bookmark.anchors.0[entry.origin()] = self.anchors[entry.origin()];
-        self.session.see(entry.stamp, self.anchors[entry.origin()]);
+        self.pass_on_signed();
+        self.session.see(entry.stamp, self.anchors[entry.origin()], None);
         Some(Ok(entry))
+    }
+
+    /// C10: whoever gets the bookmark or the session's context can then name the entries' records as causes.
+    #[inline]
+    fn pass_on_signed(&mut self) {
+        if !self.signed.is_empty() {
+            self.bookmark.signed.merge(self.signed.iter());
+            self.session.see_signed(&self.signed);
+            self.signed.clear();
+        }
     }
 
     /// Like [`Self::take_entry`], but takes all that are ready.
@@ -218,6 +232,7 @@ impl ReaderCore {
         let entries = Vec::from(std::mem::replace(&mut self.ready, VecDeque::with_capacity(room)));
         entries.iter().for_each(|entry| self.bookmark.delivered[entry.origin()] = entry.stamp);
         self.bookmark.anchors.0 = self.anchors;
+        self.pass_on_signed();
         self.session.see_all(&self.bookmark.delivered, &self.anchors);
         Some(Ok(entries))
     }
@@ -432,6 +447,11 @@ impl ReaderCore {
                     ReadAnswer::Page(page) => {
                         if origin == here {
                             keep_newer(newest, &page.through);
+                            if let Some(signature) = page.signature {
+                                let record =
+                                    Anchor { lane: cursor.stream.lane, position: page.through.position };
+                                self.signed.raise(here, SignedCommit { record, signature });
+                            }
                         } else if page.through.position.index > 0 {
                             let controller_epoch = page.through.position.generation.controller_epoch();
                             self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
