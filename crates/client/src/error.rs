@@ -315,6 +315,14 @@ pub enum ReadError {
     Damaged { region: String, lane: Lane, first: u64, last: u64, resume_at: Option<Stamp> },
     #[error("this region has no entry stamped {0}")]
     UnknownStamp(Stamp),
+    #[error("offset {offset} is out of range; this region has those from {first} to {end}")]
+    NoSuchOffset { offset: u64, first: u64, end: u64 },
+    #[error(
+        "shard {0} still has entries from before release 0.5, which have no offsets; trim them, or copy the topic"
+    )]
+    Uncounted(Shard),
+    #[error("only a plain read can start at an offset; give the bookmark from `bookmark_at` instead")]
+    MisplacedOffset,
     #[error("the token does not grant reading these shards")]
     Forbidden,
     #[error("the nodes no longer accept the token; get a new one")]

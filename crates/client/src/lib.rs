@@ -41,6 +41,7 @@ pub mod json;
 mod lossless;
 pub mod machine;
 mod metadata;
+mod offsets;
 mod options;
 mod reader;
 mod rich_entry;
@@ -71,6 +72,7 @@ pub use metadata::Addressed;
 pub use metadata::{
     AsEntry, MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES, Metadata, NewEntry, WithMetadata, choose_shards,
 };
+pub use offsets::{Backlog, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use rich_entry::RichEntry;

@@ -261,6 +261,10 @@ impl Session {
         for set in sets {
             shards.extend(self.client.for_reader(set).await?);
         }
+        let start = match start {
+            Start::Offset(offset) => Start::Bookmark(self.bookmark_at(shards.clone(), offset).await?),
+            start => start,
+        };
         self.note_wall_clock(&start);
         let open = OpenReader::new(&self.seen, shards, start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))

@@ -25,6 +25,7 @@
 //! | `settings` | What does a region keep, and where, and how does each node learn that? |
 //! | `region` | What does the epoch lane's head do for its whole region? |
 //! | `retention` | What may a lane drop? |
+//! | `totals` | How many entries has a shard had? |
 //! | `controller` | Which processes hold which lane? |
 //! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
 //! | `shipping` | How do committed records reach those who lack them? |
@@ -72,6 +73,7 @@ pub mod stored;
 #[cfg(test)]
 mod tests;
 mod timeouts;
+mod totals;
 
 pub use archive::restore;
 /// So that a script can exceed it.

@@ -66,16 +66,20 @@ fn join_stretches(
 
 /// A bundle has admissions only if it begins with one. So each entry's dependencies are either those of
 /// an admission beside it, or those of the header. It lies within one incarnation of the controller,
-/// so that a copy can tell which epochs each one closed.
+/// so that a copy can tell which epochs each one closed. Its entries are all counted, or none is (N2).
 fn stretch_length(records: &[Record], may_join: impl Fn(&Record) -> bool) -> usize {
     let admits = |record: &Record| record.chunks().any(|chunk| chunk.shard == Shard::ADMISSIONS);
     let (may_admit, mut bytes, mut count) = (admits(&records[0]), 0, 0);
+    let mut first_is_counted = None;
     let fits = |record: &&Record| {
+        let is_counted = record.is_counted();
+        first_is_counted = first_is_counted.or(is_counted);
         bytes += record.bytes().len();
         count += record.header().absorbed.0 + 1;
         bytes <= FULL_BUNDLE_BYTES
             && count <= MAX_BUNDLED_RECORDS as u64
             && may_join(record)
+            && (is_counted.is_none() || is_counted == first_is_counted)
             && record.position().generation.controller_epoch()
                 == records[0].position().generation.controller_epoch()
             && if may_admit { !record.is_gap() } else { !admits(record) }
@@ -101,6 +105,11 @@ impl Record {
 
     pub fn is_bundle(&self) -> bool {
         self.header().absorbed.0 > 0
+    }
+
+    /// Whether its chunks have totals. None if it has no entries.
+    fn is_counted(&self) -> Option<bool> {
+        self.chunks().find(|chunk| !chunk.shard.is_reserved()).map(|chunk| chunk.total.is_some())
     }
 
     /// Called with each entry's shard in turn, this gives how many of the records come before the entry's own.
@@ -252,8 +261,9 @@ impl Record {
 
     /// The same record or bundle, with these entries.
     fn rebuilt(&self, mut bundler: BundleBuilder) -> Self {
+        bundler.keep_totals(self);
         if !self.is_bundle() {
-            return Self::build(self.header().clone(), &self.changes(), &mut bundler.chunks);
+            return bundler.build(self.header().clone(), &self.changes());
         }
         let openings = self.openings().unwrap_or_default();
         bundler.openings.extend(openings.iter().flat_map(|(place, generation)| [*place, generation.0]));
@@ -268,11 +278,13 @@ struct BundleBuilder {
     places: Vec<(Shard, u64)>,
     /// The place of each record that opens a generation, and that generation.
     openings: Vec<u64>,
+    totals: BTreeMap<Shard, u64>,
 }
 
 impl BundleBuilder {
     /// Adds each entry that is given a place.
     fn add(&mut self, record: &Record, mut place: impl FnMut(Shard) -> Option<u64>) {
+        self.keep_totals(record);
         for chunk in record.chunks() {
             for entry in chunk.entries().map_while(Result::ok) {
                 if let Some(place) = place(chunk.shard) {
@@ -280,6 +292,11 @@ impl BundleBuilder {
                 }
             }
         }
+    }
+
+    /// A later record's totals replace an earlier one's.
+    fn keep_totals(&mut self, record: &Record) {
+        self.totals.extend(record.chunks().filter_map(|chunk| Some((chunk.shard, chunk.total?))));
     }
 
     fn copy(&mut self, place: u64, shard: Shard, entry: ChunkEntry, record: &Record) {
@@ -297,7 +314,13 @@ impl BundleBuilder {
             }
         }
         self.openings.iter().for_each(|number| put_varint(&mut steps, *number));
-        Record::build(header, &steps, &mut self.chunks)
+        self.build(header, &steps)
+    }
+
+    fn build(mut self, header: Header, changes: &[u8]) -> Record {
+        Record::build_with_totals(header, changes, &mut self.chunks, |shard, _, _| {
+            self.totals.get(&shard).copied()
+        })
     }
 }
 
@@ -359,6 +382,28 @@ mod tests {
         let parts = [&records[..7], &records[7..8], &records[8..150], &records[150..]];
         let bundles: Vec<_> = parts.into_iter().flat_map(rebundle).collect();
         assert_eq!((bundles.len(), rebundle(&bundles)), (4, bundle(&records)));
+    }
+
+    #[test]
+    fn totals_survive_bundling_cutting_trimming_and_mending_and_never_cover_older_entries() {
+        let counted = |record: Record| {
+            let parts = record
+                .chunks()
+                .map(|it| crate::ChunkParts { total: Some(record.index() - 10), ..it.parts() });
+            Record::assemble(record.header().clone(), b"", &Vec::from_iter(parts))
+        };
+        let plain = |index| record(index, &[Shard(1)], 3);
+        let records = Vec::from_iter((1..=10).map(plain).chain((11..=20).map(plain).map(counted)));
+        assert_eq!(ranges(&records), [(1, 10), (11, 20)]);
+        let total = |record: &Record| record.chunks().next().unwrap().total;
+        let [old, new] = &bundle(&records)[..] else { unreachable!() };
+        let trimmed = new.with_tombstones(1, |_| Stamp::MAX).unwrap();
+        for same in
+            [new, &new.entries_from(15), &new.tail_from(20).unwrap(), &trimmed, &trimmed.mended_by(&records)]
+        {
+            assert_eq!(total(same), Some(10));
+        }
+        assert_eq!(total(old), None);
     }
 
     #[test]

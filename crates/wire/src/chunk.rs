@@ -4,12 +4,14 @@
 //! makes replaying a cold shard cheap.
 //!
 //! ```text
-//! chunk  checksum:u32  length:u32  shard  newest stamp  time  entry…
+//! chunk  checksum:u32  length:u32  shard  newest stamp  time  [total]  entry…
 //! entry  data length << 2 | flags    stamp, or ticks    [more flags  [time]  [shards, reservation]]    data
 //! ```
 //!
 //! A record's entries share one time, so only those in a bundle need their own. The first entry's ticks count
 //! back from the newest stamp, and the others' count on from the entry before.
+//!
+//! The top bit of the length says that there is a total.
 //!
 //! See journal/106.
 
@@ -28,6 +30,7 @@ const ATOMIC: u8 = 1;
 const OWN_TIME: u8 = 2;
 const TOMBSTONE: u8 = 4;
 const PREFIX_BYTES: usize = 8;
+const HAS_TOTAL: u32 = 1 << 31;
 
 /// One chunk, borrowed from a record or a page.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +38,9 @@ pub struct ShardChunk<'a> {
     pub shard: Shard,
     /// The highest stamp in the chunk.
     pub newest: Stamp,
+    /// How many entries the shard has had in this stream, through this chunk. It stays the same when entries are
+    /// trimmed from the chunk. Reserved shards, gaps, and chunks from before format 6 have none, and are in no total.
+    pub total: Option<u64>,
     /// The whole encoded chunk.
     pub bytes: &'a [u8],
     /// The first entry's time.
@@ -47,6 +53,7 @@ pub struct ShardChunk<'a> {
 pub struct ChunkParts<'a> {
     pub shard: Shard,
     pub newest: Stamp,
+    pub total: Option<u64>,
     /// The first entry's time.
     pub time_ms: u64,
     /// Encoded.
@@ -87,15 +94,23 @@ impl<'a> ShardChunk<'a> {
     fn take(input: &mut &'a [u8]) -> Result<Self, Malformed> {
         let whole = *input;
         take_u32(input)?;
-        let length = take_u32(input)? as usize;
+        let word = take_u32(input)?;
+        let length = (word & !HAS_TOTAL) as usize;
         let mut entries = take_slice(input, length)?;
         let (shard, newest) = (Shard(take_number(&mut entries)?), Stamp::take(&mut entries)?);
         let time_ms = take_varint(&mut entries)?;
-        Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
+        let total = (word & HAS_TOTAL != 0).then(|| take_varint(&mut entries)).transpose()?;
+        Ok(Self { shard, newest, total, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
     }
 
     pub fn parts(&self) -> ChunkParts<'a> {
-        ChunkParts { shard: self.shard, newest: self.newest, time_ms: self.time_ms, entries: self.entries }
+        ChunkParts {
+            shard: self.shard,
+            newest: self.newest,
+            total: self.total,
+            time_ms: self.time_ms,
+            entries: self.entries,
+        }
     }
 
     /// The checksum that it carries.
@@ -119,7 +134,7 @@ impl<'a> ShardChunk<'a> {
 
 impl ChunkParts<'_> {
     /// No chunk has more than this before its entries.
-    pub(crate) const MAX_HEADER_BYTES: usize = PREFIX_BYTES + 40;
+    pub(crate) const MAX_HEADER_BYTES: usize = PREFIX_BYTES + 50;
 
     /// Encodes the chunk. It ends with whatever `put_entries` writes.
     #[inline]
@@ -129,8 +144,11 @@ impl ChunkParts<'_> {
         put_varint(out, self.shard.0);
         self.newest.put(out);
         put_varint(out, self.time_ms);
+        if let Some(total) = self.total {
+            put_varint(out, total);
+        }
         put_entries(out);
-        let length = (out.len() - start - PREFIX_BYTES) as u32;
+        let length = (out.len() - start - PREFIX_BYTES) as u32 | self.total.map_or(0, |_| HAS_TOTAL);
         out[start + 4..start + 8].copy_from_slice(&length.to_le_bytes());
         let sum = checksum(&out[start + 4..]);
         out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
@@ -175,6 +193,11 @@ fn take_atomic_header(input: &mut &[u8]) -> Result<Box<AtomicHeader>, Malformed>
     let shards = (0..count).map(|_| take_number(input).map(Shard)).collect::<Result<_, _>>()?;
     Ok(Box::new(AtomicHeader { shards, reservation: Stamp::take(input)? }))
 }
+
+/// Gives the [total](ShardChunk::total) for a chunk, from its shard, its highest stamp and its number of entries.
+pub trait TotalOf: FnMut(Shard, Stamp, u64) -> Option<u64> {}
+
+impl<F: FnMut(Shard, Stamp, u64) -> Option<u64>> TotalOf for F {}
 
 /// Gathers entries as they arrive, and copies each one once, into its shard's chunk.
 #[derive(Debug, Default)]
@@ -269,18 +292,18 @@ impl ChunksBuilder {
 
     /// About what [`Self::finish`] will write, and rarely less.
     pub(crate) fn size_hint(&self) -> usize {
-        let chunks_bytes = self.narrow_order.len().min(256) * 28 + self.order.len().min(256) * 36;
+        let chunks_bytes = self.narrow_order.len().min(256) * 33 + self.order.len().min(256) * 41;
         self.data_bytes + self.entries.len() * 6 + chunks_bytes + self.atomic_headers.len() * 48
     }
 
     /// Writes the chunks in shard order, and leaves the builder empty. New entries get the time `now_ms`.
     /// Returns where in `out` the chunks of topics begin.
-    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>) -> usize {
+    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>, mut total_of: impl TotalOf) -> usize {
         self.narrow_order.sort_unstable();
         self.order.sort_unstable();
-        self.put_chunks(&self.narrow_order, now_ms, out);
+        self.put_chunks(&self.narrow_order, now_ms, out, &mut total_of);
         let topics_at = out.len();
-        self.put_chunks(&self.order, now_ms, out);
+        self.put_chunks(&self.order, now_ms, out, &mut total_of);
         self.sources.clear();
         self.atomic_headers.clear();
         self.entries.clear();
@@ -290,7 +313,13 @@ impl ChunksBuilder {
         topics_at
     }
 
-    fn put_chunks<K: Copy + Into<u128>>(&self, order: &[K], now_ms: u64, out: &mut Vec<u8>) {
+    fn put_chunks<K: Copy + Into<u128>>(
+        &self,
+        order: &[K],
+        now_ms: u64,
+        out: &mut Vec<u8>,
+        mut total_of: impl TotalOf,
+    ) {
         let shard_of = |key: &K| ((*key).into() >> 32) as u64;
         let entry_of = |key: &K| &self.entries[(*key).into() as u32 as usize];
         let time_of = |entry: &PendingEntry| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
@@ -298,7 +327,8 @@ impl ChunksBuilder {
             let newest = chunk.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
             let (shard, time_ms) = (Shard(shard_of(&chunk[0])), time_of(entry_of(&chunk[0])));
             let mut last = DeltaBase::at_start(newest, time_ms);
-            ChunkParts { shard, newest, time_ms, entries: &[] }.put(out, |out| {
+            let total = total_of(shard, newest, chunk.len() as u64);
+            ChunkParts { shard, newest, total, time_ms, entries: &[] }.put(out, |out| {
                 chunk
                     .iter()
                     .map(entry_of)
@@ -345,16 +375,16 @@ mod tests {
     use crate::{Epoch, Lane, Origin};
 
     #[test]
-    fn a_chunk_costs_24_bytes_and_each_entry_three_more() {
+    fn a_chunk_costs_28_bytes_and_each_entry_three_more() {
         let size = |count| {
             let (mut chunks, mut out) = (ChunksBuilder::default(), Vec::new());
             for tick in 0..count {
                 let stamp = Stamp::new(Epoch(8_640_000), 5000 + tick, Lane(3), Origin(0));
                 chunks.add(Shard(3), stamp, None, vec![0; 200].into());
             }
-            chunks.finish(1_800_000_000_000, &mut out);
+            chunks.finish(1_800_000_000_000, &mut out, |_, _, _| Some(100_000_000));
             out.len()
         };
-        assert_eq!([1, 2, 10].map(size), [227, 430, 2054]);
+        assert_eq!([1, 2, 10].map(size), [231, 434, 2058]);
     }
 }

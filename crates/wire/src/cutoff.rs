@@ -143,7 +143,7 @@ pub fn chunks_with_tombstones(fragment: &Bytes, cutoff: impl Fn(Shard) -> Stamp)
         for entry in chunk.entries().map_while(Result::ok) {
             verdicts.copy(entry, fragment, &mut builder);
         }
-        builder.finish(0, &mut out);
+        builder.finish(0, &mut out, |_, _, _| chunk.total);
     }
     out.into()
 }

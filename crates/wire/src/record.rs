@@ -16,7 +16,7 @@ use bytes::Bytes;
 
 use crate::{
     ChunkParts, ChunksBuilder, Decoder, Encoder, Epoch, EpochVector, Generation, Index, MAX_BUNDLED_RECORDS,
-    Malformed, Position, Schema, Shard, ShardChunk, Stamp, Stream, Trailing, Wire, checksum, chunks,
+    Malformed, Position, Schema, Shard, ShardChunk, Stamp, Stream, TotalOf, Trailing, Wire, checksum, chunks,
     take_slice, take_u32,
 };
 
@@ -197,10 +197,19 @@ impl PartialEq for Parsed {
 impl Eq for Parsed {}
 
 impl Record {
-    /// Encodes a record, and leaves `chunks` empty.
+    /// Encodes a record whose chunks have no totals, and leaves `chunks` empty.
     pub fn build(header: Header, changes: &[u8], chunks: &mut ChunksBuilder) -> Self {
+        Self::build_with_totals(header, changes, chunks, |_, _, _| None)
+    }
+
+    pub fn build_with_totals(
+        header: Header,
+        changes: &[u8],
+        chunks: &mut ChunksBuilder,
+        total_of: impl TotalOf,
+    ) -> Self {
         let now_ms = header.stream_state.wall_ms;
-        Self::encode_with(header, changes, chunks.size_hint(), |bytes| chunks.finish(now_ms, bytes))
+        Self::encode_with(header, changes, chunks.size_hint(), |bytes| chunks.finish(now_ms, bytes, total_of))
     }
 
     /// Puts a record together again from chunks that were taken from it, in shard order.

@@ -111,6 +111,13 @@ pub enum Request {
     MarkBucket {
         id: u64,
     },
+    /// To the head of the stream's lane: asks how many entries each shard has there, stamped at or below `at`.
+    Count {
+        id: u64,
+        stream: Stream,
+        shards: Vec<crate::Shard>,
+        at: Stamp,
+    },
 }
 
 impl Request {
@@ -199,6 +206,13 @@ pub enum Response {
         /// The epoch lane's clock. The answer has every definition that was logged by then.
         clock: Stamp,
         topics: Vec<TopicListing>,
+    },
+    /// One for each shard that was asked for, in order.
+    Counts {
+        id: u64,
+        counts: Vec<crate::Counting>,
+        /// The last record that retention has dropped from the stream.
+        last_dropped: Box<StreamState>,
     },
     /// The trim is committed.
     Trimmed {

@@ -234,6 +234,7 @@ impl Workload {
                     .choice(readers)
                     .and_then(|reader| self.random.choice(&world.reading(reader).delivered).copied());
                 delivered.into_iter().for_each(|append| world.find_deps(session, append));
+                delivered.into_iter().for_each(|append| world.count_before(session, append));
             }
             Work::Flood => {
                 self.mix.retain(|work| *work != Work::Flood);

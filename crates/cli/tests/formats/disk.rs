@@ -49,6 +49,29 @@ async fn folders_of_this_program_are_read_back_and_written_to() {
     read_back_and_write_to(&folders).await;
 }
 
+#[tokio::test]
+async fn a_shard_refuses_offsets_until_its_entries_of_release_0_4_are_trimmed() {
+    let (folders, scratch) = (recorded("disk-0.4.0"), TempDir::new().unwrap());
+    let told: Told = serde_json::from_slice(&fs::read(folders.join("told.json")).unwrap()).unwrap();
+    let cluster = restore(&folders, &told, scratch.path());
+    for client in connect(&cluster).await {
+        let session = client.session();
+        let upgrade = session.read([2], Start::End, Until::End).await.unwrap().bookmark();
+        let stamp = session.append(2, "new").await.unwrap();
+        assert!(session.offsets([2]).await.unwrap().has_uncounted);
+        let refusal = session.read([2], Start::Offset(0), Until::End).await.err();
+        assert_eq!(refusal, Some(sennit::ReadError::Uncounted(2.into())));
+        let backlog = session.count_after(&upgrade, [2]).await.unwrap()[0];
+        assert_eq!((backlog.entries, backlog.is_exact), (1, true));
+
+        session.trim([2], &upgrade).await.unwrap();
+        let offsets = sennit::Offsets { first: 0, end: 1, kept: 1, has_uncounted: false };
+        assert_eq!(session.offsets([2]).await, Ok(offsets));
+        let mut reader = session.read([2], Start::Offset(0), Until::End).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().stamp, stamp);
+    }
+}
+
 /// Release 0.1 labelled its folders as 0.2 did.
 #[test]
 fn a_folder_of_release_0_2_is_refused_and_left_as_it_is() {

@@ -278,6 +278,7 @@ impl Calls {
             | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
             | (Some(Request::Trim { .. }), Response::Trimmed { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
+            | (Some(Request::Count { .. }), Response::Counts { .. })
             | (Some(Request::Admin { .. }), Response::AdminAck { .. }) => {}
             (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
             _ => return,

@@ -48,7 +48,9 @@ pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{COMMIT_HEADER, GroupOptions, GroupOrder, MemberCore, MemberId, planned_topic};
 pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};
+pub use self::read::{CountEntries, Counted};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
+pub(crate) use self::read::{FindLandmark, Landmark, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
@@ -158,6 +160,7 @@ impl ClientCore {
             | Response::Trimmed { id }
             | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
+            | Response::Counts { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

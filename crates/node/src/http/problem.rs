@@ -181,9 +181,12 @@ impl From<ReadError> for Problem {
             ReadError::ShutOut => return Self::unauthenticated(),
             ReadError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
-            ReadError::NoShards | ReadError::TooManyShards | ReadError::UnknownStamp(_) => {
-                (StatusCode::BAD_REQUEST, "bad_request")
-            }
+            ReadError::NoShards
+            | ReadError::TooManyShards
+            | ReadError::NoSuchOffset { .. }
+            | ReadError::MisplacedOffset
+            | ReadError::Uncounted(_)
+            | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
             ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             ReadError::Corrupt(_) | ReadError::OutOfOrder(_) => (StatusCode::BAD_GATEWAY, "corrupt"),

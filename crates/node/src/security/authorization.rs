@@ -51,6 +51,9 @@ impl Permissions<'_> {
             Request::Cutoffs { id, stream, selection } => {
                 (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
+            Request::Count { id, shards, .. } => {
+                (!shards.iter().all(|shard| self.0.grants.read.contains(*shard))).then(|| refused(id))
+            }
             Request::Fence { id, .. } => self.0.grants.append.is_empty().then(|| refused(id)),
             Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
                 (!self.0.grants.admin).then(|| refused(id))

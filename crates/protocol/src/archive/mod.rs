@@ -16,6 +16,7 @@ mod knock;
 mod losses;
 mod marker;
 pub mod restore;
+mod restored_totals;
 mod scrubber;
 mod surveyor;
 mod uploader;
@@ -43,7 +44,7 @@ use crate::log::RecordBuilder;
 use crate::messages::{ArchiveMessage, Message};
 use crate::replica::Replica;
 use crate::state::{
-    Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RestorePoints, RetentionState,
+    Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RestorePoints, RetentionState, Totals,
 };
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
@@ -64,6 +65,8 @@ pub(crate) struct LaneManifest {
     settings: RegionSettings,
     #[wire(since = 5)]
     restore_points: RestorePoints,
+    #[wire(since = 6)]
+    totals: Totals,
 }
 
 impl LaneManifest {
@@ -79,6 +82,7 @@ impl LaneManifest {
             catalogue: state.catalogue.clone(),
             settings: state.settings.clone(),
             restore_points: state.restore_points.clone(),
+            totals: state.totals.clone(),
         }
     }
 }

@@ -27,15 +27,16 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    PROTOCOL_VERSION, Position, Record, RegionSettings, RegionUuid, Shard, Stamp, Stream, StreamState,
-    Tombstone, Trailing, Wire,
+    PROTOCOL_VERSION, Position, Record, RegionSettings, RegionUuid, Selection, Shard, Stamp, Stream,
+    StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
+use super::restored_totals::RestoredTotals;
 use crate::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
-    RegionUuids, RestorePoint, Sources, TagLog,
+    RegionUuids, RestorePoint, Sources, TagLog, Tally,
 };
 
 /// What one region has uploaded.
@@ -66,6 +67,7 @@ pub struct Restore {
 
 /// A stream that is in every region's new bucket, but for its last record.
 pub struct RestoredStream {
+    totals: Tally,
     last: Record,
     archive: Archive,
     generation_history: GenerationHistory,
@@ -409,6 +411,7 @@ impl Restore {
             generation_history,
             newest,
             newest_entry_ms: 0,
+            totals: RestoredTotals::default(),
             first,
             waiting,
             waiting_bytes: 0,
@@ -450,7 +453,12 @@ impl Restore {
             }
             progress(record.index() + 1 - next);
             next = record.index() + 1;
-            copier.add(if is_cut { self.cut_down(&record, &copier.last) } else { record })?;
+            let record = if is_cut {
+                self.cut_down(&record, &copier.last, &mut copier.totals.left_out)
+            } else {
+                record
+            };
+            copier.add(record)?;
             Ok(true)
         })?;
         progress((self.backup.end(stream).position.index + 1).saturating_sub(next));
@@ -476,14 +484,16 @@ impl Restore {
     }
 
     /// A record to follow `before`, with what this one has inside the cut.
-    fn cut_down(&self, record: &Record, before: &StreamState) -> Record {
+    fn cut_down(&self, record: &Record, before: &StreamState, left_out: &mut BTreeMap<Shard, u64>) -> Record {
         reached!("a restore wrote a record again without what lay beyond the cut");
         let (stream, layout) =
             (record.header().stream, self.backup.layout().of(record.header().stream.origin));
         let (cut, mut chunks) = (self.cut[stream.origin], ChunksBuilder::default());
         let StreamState { clock, closed, wall_ms, peak, .. } = *record.stream_state();
         let mut stream_state = StreamState { clock, closed, wall_ms, peak, ..*before };
+        let mut totals = BTreeMap::new();
         for chunk in record.chunks() {
+            let left_out = left_out.entry(chunk.shard).or_default();
             for mut entry in chunk.entries().map_while(Result::ok) {
                 // O16: some of the entries that a gap stands for may be inside the cut.
                 if entry.gap().is_some_and(|gap| gap.after.epoch() <= cut) {
@@ -496,16 +506,19 @@ impl Restore {
                     stream_state.entries += u64::from(is_counted(layout, chunk.shard, &entry));
                     stream_state.newest_entry = stream_state.newest_entry.max(epoch);
                 } else {
+                    *left_out += u64::from(chunk.total.is_some());
                     continue;
                 }
                 chunks.copy(chunk.shard, entry, record.bytes());
             }
+            totals.extend(chunk.total.map(|total| (chunk.shard, total.saturating_sub(*left_out))));
         }
         let open_reservations = record.header().open_reservations.clone();
-        Record::build(
+        Record::build_with_totals(
             Header { open_reservations, ..self.header_after(stream, before, stream_state) },
             &[],
             &mut chunks,
+            |shard, _, _| totals.get(&shard).copied(),
         )
     }
 
@@ -574,6 +587,9 @@ impl Restore {
                 .collect(),
             ..LaneState::default()
         };
+        for (stream, restored) in streams.iter().filter(|(stream, _)| stream.lane == local.lane) {
+            state.totals.apply(stream.origin, restored.totals.clone());
+        }
         self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));
         state
     }
@@ -651,6 +667,7 @@ struct Copier<'a> {
     generation_history: GenerationHistory,
     newest: BTreeMap<Shard, Stamp>,
     newest_entry_ms: u64,
+    totals: RestoredTotals,
     /// The next object's first record, and all that it has so far.
     first: u64,
     waiting: Vec<Record>,
@@ -668,6 +685,7 @@ impl Copier<'_> {
     /// Leaves room for lost records. Any shard of the old archive may have had entries there, up to `end`.
     fn skip(&mut self, lost: RangeInclusive<u64>, old: &Archive, end: StreamState) -> io::Result<()> {
         self.flush()?;
+        self.totals.skip_to(end.clock);
         self.last.position.index += lost.end() + 1 - lost.start();
         let newest = || old.newest_entries().map(|(shard, stamp)| (shard, stamp.min(end.clock)));
         self.archive.skip(self.first..=self.last.position.index, end, newest());
@@ -698,6 +716,7 @@ impl Copier<'_> {
             let times = chunk.entries().flatten().map(|entry| entry.time_ms);
             self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
         }
+        self.totals.follow(record);
         self.last = *record.stream_state();
     }
 
@@ -726,8 +745,23 @@ impl Copier<'_> {
         self.flush()?;
         let last = self.restore.last_record(stream, &self.last);
         self.follow(&last);
-        let Self { archive, generation_history, newest, newest_entry_ms, .. } = self;
-        Ok(RestoredStream { last, archive, generation_history, points, newest, newest_entry_ms, overtaken })
+        let Self { archive, generation_history, newest, newest_entry_ms, totals, restore, .. } = self;
+        let (manifest, origin) = (restore.backup.manifest(stream.lane), stream.origin);
+        let old = (manifest.totals.through(origin), manifest.totals.list(origin, Shard(0)));
+        let trim = manifest.retention.trims.get(&origin);
+        let is_trimmed =
+            |shard| trim.is_some_and(|it| it.trim.dropped_above(&Selection::Only(vec![shard]), Stamp::ZERO));
+        let totals = totals.finish(Stamp::end_of(restore.cut[origin]), old, is_trimmed);
+        Ok(RestoredStream {
+            totals,
+            last,
+            archive,
+            generation_history,
+            points,
+            newest,
+            newest_entry_ms,
+            overtaken,
+        })
     }
 }
 

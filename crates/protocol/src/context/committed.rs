@@ -72,6 +72,7 @@ pub(crate) enum ReadWaiter {
     Bundler(Lane),
     Refill(Lane),
     Uploader(Stream),
+    Tallier(Stream),
     EpochAdvancer(Origin),
     Verifier(Verification),
 }

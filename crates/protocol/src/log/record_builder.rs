@@ -18,7 +18,7 @@ use crate::context::NodeContext;
 use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
 use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
-    TagLocks,
+    TagLocks, Tallied, Tally,
 };
 use crate::timeouts::MAX_CLOCK_SKEW;
 
@@ -106,7 +106,7 @@ impl RecordBuilder {
         if clock.epoch() == Epoch(0) {
             clock.enter(ctx.now, Epoch(1));
         }
-        let builder = Self {
+        let mut builder = Self {
             stream,
             generation,
             agreements: AgreementWriter::new(&inherited, stream_state.position.index + 1),
@@ -123,7 +123,20 @@ impl RecordBuilder {
             has_entries: false,
             finished: VecDeque::new(),
         };
+        if !builder.state.totals.has_begun() {
+            builder.begin_totals(ctx);
+        }
         (builder, inherited)
+    }
+
+    /// All that the lane has written or admitted so far was stored before format 6, so none of it need be tallied.
+    fn begin_totals(&mut self, ctx: &NodeContext) {
+        let StreamState { clock, deps, .. } = self.stream_state;
+        let admitted = deps.iter().map(|(origin, epoch)| (origin, Stamp::end_of(epoch)));
+        for (origin, end) in admitted.chain([(self.stream.origin, clock)]) {
+            let through = Tallied { index: 0, watermark: end, uncounted: end };
+            self.change(ctx, Change::Totals(origin, Box::new(Tally { through, ..Tally::default() })));
+        }
     }
 
     pub fn is_blank(&self) -> bool {
@@ -368,7 +381,12 @@ impl RecordBuilder {
             open_reservations,
             ..Header::default()
         };
-        let record = Record::build(header, &self.changes.take_bytes(), &mut self.chunks);
+        let total_of = |shard: Shard, newest, entries| {
+            (!shard.is_reserved())
+                .then(|| self.state.totals.count(self.stream.origin, shard, newest, entries))
+        };
+        let record =
+            Record::build_with_totals(header, &self.changes.take_bytes(), &mut self.chunks, total_of);
         self.finished.push_back((record, std::mem::take(&mut self.actions)));
         (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
     }

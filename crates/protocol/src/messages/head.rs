@@ -6,7 +6,7 @@ use sennit_wire::{
 
 use super::atomic::AtomicMessages;
 use super::retention::{HeadTime, Horizons, Usage};
-use crate::state::{Admission, ControllerEpoch};
+use crate::state::{Admission, ControllerEpoch, RegionUuids, Tally};
 
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
@@ -52,6 +52,19 @@ pub enum HeadMessage {
     /// The answer, from a region in which no topic has that shard.
     #[wire(since = 5)]
     ShardUnknown { region: Origin, shard: Shard, asked: HeadTime },
+    /// To the same lane of every other region, from a head that has missed records of `origin`.
+    TotalsQuery { region: Origin, origin: Origin, from: Shard },
+    /// The answer.
+    Totals(Box<TotalsPage>),
+}
+
+/// A lane's committed totals of one stream, for some shards from `from` on.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct TotalsPage {
+    pub origin: Origin,
+    pub region_uuids: RegionUuids,
+    pub from: Shard,
+    pub tally: Tally,
 }
 
 /// A lane's committed clock, and the admissions that lead up to its epoch.

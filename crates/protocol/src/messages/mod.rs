@@ -24,7 +24,7 @@ pub(crate) use self::controller::{
     Heartbeat, MemberDelay, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
 };
 pub use self::head::HeadMessage;
-pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress};
+pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};
@@ -108,6 +108,8 @@ impl PeerMessage {
                 | HeadMessage::Catalogued { .. }
                 | HeadMessage::RetentionsQuery(..)
                 | HeadMessage::Retentions { .. }
+                | HeadMessage::TotalsQuery { .. }
+                | HeadMessage::Totals(_)
                 | HeadMessage::ShardQuery { .. }
                 | HeadMessage::ShardUnknown { .. },
             ) => Some(self.message),

@@ -3,7 +3,7 @@
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
     AdminCommand, Append, Body, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
-    Response, Routes, Stamp,
+    Response, Routes, Stamp, Stream,
 };
 
 use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
@@ -17,6 +17,7 @@ use crate::messages::{
 use crate::replica::Replica;
 use crate::retention::{Retention, cutoffs_of};
 use crate::state::ControllerEpoch;
+use crate::totals::Counter;
 
 impl Server {
     pub fn handle(&mut self, now: Now, input: Input) {
@@ -136,6 +137,12 @@ impl Server {
             self.region.handle(ctx, replica, &message);
         }
         match message {
+            HeadMessage::TotalsQuery { region, origin, from } => {
+                if let Some(page) = Counter::page(ctx, replica, Stream { lane, origin }, from) {
+                    ctx.send_to_remote_head(region, lane, page);
+                }
+            }
+            HeadMessage::Totals(page) => self.counter.handle_page(ctx, lane, *page),
             HeadMessage::Usage(from, usage) => self.retention.handle_usage(ctx, replica, from, *usage),
             HeadMessage::Horizons(horizons) => self.retention.handle_horizons(ctx, replica, *horizons),
             message => {
@@ -296,6 +303,10 @@ impl Server {
                 });
                 self.reads.read(ctx, from, principal, *read, is_serving);
             }
+            Request::Count { id, stream, shards, at } => {
+                let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
+                ctx.respond(from, response);
+            }
             Request::Cutoffs { id, stream, selection } => {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(ctx.layout) {
@@ -388,6 +399,7 @@ impl Server {
             Some(ReadWaiter::Sender(key)) => self.senders.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Bundler(lane)) => self.mirrors.handle_bundled(ctx, lane, ticket, answer),
             Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),
+            Some(ReadWaiter::Tallier(stream)) => self.counter.handle_answer(ctx, stream, ticket, answer),
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
             Some(ReadWaiter::Verifier(verification)) => {
                 verification.handle_answer(ctx, &mut self.lookups, answer)

@@ -32,6 +32,7 @@ use crate::settings::SettingsLearner;
 use crate::shipping::{MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
+use crate::totals::Counter;
 
 /// One node's whole protocol.
 ///
@@ -45,6 +46,7 @@ pub struct Server {
     replicas: Vec<Replica>,
     region: Region,
     retention: Retention,
+    counter: Counter,
     mirrors: Mirrors,
     history: HistoryKeeper,
     archiver: Archiver,
@@ -144,6 +146,7 @@ impl Server {
             history: HistoryKeeper::new(&mut ctx),
             replicas,
             region: Region::default(),
+            counter: Counter::default(),
             retention: Retention::new(&ctx),
             // The addresses in this map are not followed, since the cluster file may be newer.
             followed: Arc::new(ClusterMap { nodes: ctx.map.nodes.clone(), ..ClusterMap::default() }),

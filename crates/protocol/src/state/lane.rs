@@ -20,6 +20,7 @@ use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
+use super::totals::{Tally, Totals};
 use crate::config::Tuning;
 
 /// The same on every replica at the same record. Checkpoints and catch-ups carry all of it but the
@@ -58,6 +59,8 @@ pub(crate) struct LaneState {
     /// The furthest records of other lanes that this lane's entries may follow from (C10).
     #[wire(since = 5)]
     pub commits: SeenCommits,
+    #[wire(since = 6)]
+    pub totals: Totals,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -116,6 +119,9 @@ pub(crate) enum Change {
     /// The lane was overruled, and may have lost any key that was used up to this stamp.
     #[wire(tag = 22, since = 6)]
     ForgetKeys(Stamp),
+    /// How many entries shards have had in this origin's stream.
+    #[wire(tag = 40)]
+    Totals(Origin, Box<Tally>),
 }
 
 impl Change {
@@ -150,6 +156,7 @@ impl LaneState {
                 change => self.apply(change, tuning),
             }
         }
+        self.totals.follow(record);
         Ok(())
     }
 
@@ -184,6 +191,7 @@ impl LaneState {
             Change::Follows(_) | Change::FollowsFurther(..) => change.apply_to_commits(&mut self.commits),
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
+            Change::Totals(origin, tally) => self.totals.apply(origin, *tally),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),

@@ -26,6 +26,7 @@ mod retention;
 mod seeded_map;
 mod successions;
 mod tags;
+mod totals;
 
 pub(crate) use self::admissions::{Admission, Admissions, KEPT_ADMISSIONS, Sources};
 pub(crate) use self::agreements::{
@@ -51,3 +52,4 @@ pub(crate) use self::retention::{
 };
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
+pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};

@@ -1196,6 +1196,20 @@ fn shipping_goes_on_past_an_accepted_loss() {
     let later = world.append_in_turn(session, 1, 1);
     world.run_for(30 * SECOND);
     assert_eq!(world.reading(reader).delivered, later, "central gets nothing more from east");
+
+    // Lost entries keep their offsets, also in the region that never got them.
+    let last = world.append_in_turn(session, 0, 1)[0];
+    let stamp = world.await_append(last).unwrap();
+    world.run_for(3 * SECOND);
+    for region in [EAST, CENTRAL] {
+        let process = world.new_process(region);
+        let session = process.client().session();
+        world.block_on(&process, async move {
+            assert_eq!(session.offset_of([0], stamp).await, Ok(Some(510)));
+            let mut reader = session.read([0], Start::Offset(510), Until::End).await.unwrap();
+            assert_eq!(reader.next().await.unwrap().unwrap().stamp, stamp);
+        });
+    }
 }
 
 /// BUG-641.

@@ -30,6 +30,7 @@ mod limits;
 mod load;
 mod member_order;
 mod missing_nodes;
+mod offsets;
 mod old_seeds;
 mod oldest;
 mod open_bugs;

@@ -8,12 +8,15 @@ use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp};
 use crate::rich_entry::Decoded;
 use crate::{RichEntry, metadata};
 
+const UNCOUNTED: u64 = 1 << 63;
+
 /// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// Its identity, the same in every region.
     pub stamp: Stamp,
     pub data: Bytes,
+    /// Its time in milliseconds, and the flag [`UNCOUNTED`], for which there is no other room.
     time_ms: u64,
     details: EntryDetails,
 }
@@ -35,6 +38,16 @@ struct BoxedDetails {
 impl Entry {
     /// The end of the year 9999, after which a time cannot be written in RFC 3339.
     pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
+
+    /// What to combine with the time of each entry of a chunk that has this total.
+    pub(super) fn flag_for(total: Option<u64>) -> u64 {
+        total.map_or(UNCOUNTED, |_| 0)
+    }
+
+    /// Whether it has an [offset](crate::Session::offsets). An entry that was stored before release 0.5 has none.
+    pub fn has_offset(&self) -> bool {
+        self.time_ms & UNCOUNTED == 0
+    }
 
     #[inline]
     pub(super) fn new(
@@ -108,7 +121,7 @@ impl Entry {
     ///
     /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
     pub fn time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(Self::MAX_TIME_MS))
+        SystemTime::UNIX_EPOCH + Duration::from_millis((self.time_ms & !UNCOUNTED).min(Self::MAX_TIME_MS))
     }
 
     pub fn key(&self) -> Option<&[u8]> {

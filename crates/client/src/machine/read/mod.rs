@@ -6,11 +6,13 @@
 
 mod admissions;
 mod buffer;
+mod count;
 mod cursor;
 mod deps;
 mod end;
 mod entry;
 mod frontier;
+mod landmark;
 mod lead;
 mod lease;
 mod merge;
@@ -28,9 +30,11 @@ use sennit_wire::{
 };
 
 use self::admissions::admitted;
+pub use self::count::{CountEntries, Counted};
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
+pub use self::landmark::{FindLandmark, Landmark};
 use self::lead::Lead;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
@@ -584,7 +588,7 @@ fn keep_newer(newest: &mut StreamState, other: &StreamState) {
 }
 
 /// The place in the region's order just after a local record.
-pub(super) fn place_of(record: &StreamState, here: Origin) -> PerOrigin<Stamp> {
+pub fn place_of(record: &StreamState, here: Origin) -> PerOrigin<Stamp> {
     let mut place = PerOrigin::default();
     skip_admitted(&mut place, &record.deps);
     place[here] = record.clock;

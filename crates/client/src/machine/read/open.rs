@@ -46,6 +46,9 @@ pub enum Start {
     /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
     /// [`ReadError::Trimmed`] if some of them are gone.
     Last(u64),
+    /// With the entry that has this [offset](crate::Session::offsets) in this region. It is for
+    /// [`Session::read`](crate::Session::read) alone.
+    Offset(u64),
 }
 
 /// `beginning`, `oldest`, `end`, a bookmark, a stamp, a time in RFC 3339, or an age such as `10m ago`.
@@ -158,6 +161,7 @@ impl OpenReader {
                 }
                 Some(Follow::bookmark(&self.session, bookmark))
             }
+            Start::Offset(_) => return Err(ReadError::MisplacedOffset),
             Start::Stamp(stamp) if stamp.tick() == 0 => return Err(ReadError::UnknownStamp(*stamp)),
             Start::Stamp(stamp) => {
                 let mut seen = PerOrigin::default();

@@ -107,10 +107,11 @@ impl DecodedPage {
     fn add_chunks(&mut self, fragment: &[u8], places: &mut Vec<EntryLocation>) -> Result<(), Malformed> {
         for chunk in chunks(fragment) {
             let chunk = chunk?;
-            let shard = chunk.shard;
+            let (shard, flag) = (chunk.shard, Entry::flag_for(chunk.total));
             self.shards.push(shard);
             for entry in chunk.entries() {
-                let entry = entry?;
+                let mut entry = entry?;
+                entry.time_ms |= flag;
                 if let Some(tombstone) = entry.tombstone(shard) {
                     self.tombstones.push((AtomicEntry::new(shard, entry), tombstone.cutoff));
                 } else if let Some(gap) = entry.gap() {

@@ -3,7 +3,7 @@
 //! ```text
 //! headers  (header, changes)…                                  one for each row
 //! frame    stride  length of the list  list  entries…          the chunks of one or more shards
-//! list     (shard, row, newest stamp, time, length of its entries)…  one for each chunk, as steps from the last
+//! list     (shard, row, newest stamp, time, length of its entries, [total])…  one for each chunk, as steps from the last
 //! ```
 //!
 //! A stride other than zero says that the entries have been through the [`delta`] filter.
@@ -25,6 +25,9 @@ use super::{ByShard, Section};
 
 /// Small shards share a frame up to this size. Larger frames compress better, and cost a cold shard more.
 const FRAME_BYTES: usize = 16 << 10;
+
+/// Set beside a chunk's lane and origin if it has a total. No pack from before format 6 has it.
+const HAS_TOTAL: u64 = 1 << 16;
 
 #[derive(Debug, Wire)]
 pub struct Block {
@@ -106,13 +109,14 @@ struct PreviousChunk {
     epoch: u64,
     lane_and_origin: u64,
     time: u64,
+    total: u64,
 }
 
 fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
     let (mut list, mut previous) = (Vec::new(), PreviousChunk::default());
     for &(row, chunk) in chunks {
         let (shard, epoch) = (chunk.shard.0, chunk.newest.epoch().0);
-        let lane_and_origin = u64::from(chunk.newest.wide() as u16);
+        let lane_and_origin = u64::from(chunk.newest.wide() as u16) | chunk.total.map_or(0, |_| HAS_TOTAL);
         let time = chunk.parts().time_ms;
         let fields = [
             shard - previous.shard,
@@ -124,7 +128,11 @@ fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
             chunk.parts().entries.len() as u64,
         ];
         fields.into_iter().for_each(|field| put_varint(&mut list, field));
-        previous = PreviousChunk { shard, row, epoch, lane_and_origin, time };
+        if let Some(total) = chunk.total {
+            put_varint(&mut list, zigzag(total.wrapping_sub(previous.total)));
+        }
+        previous =
+            PreviousChunk { shard, row, epoch, lane_and_origin, time, total: chunk.total.unwrap_or(0) };
     }
     let entries = || chunks.iter().map(|(_, chunk)| chunk.parts().entries);
     let filter = |stride| Some((stride, delta::apply(&entries().collect::<Vec<_>>().concat(), stride)?));
@@ -167,14 +175,20 @@ fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) 
         let (epoch, tick) = (previous.epoch.wrapping_add(unzigzag(field()?)), field()?);
         let lane_and_origin = previous.lane_and_origin ^ field()?;
         let time = previous.time.wrapping_add(unzigzag(field()?));
+        let length = field()? as usize;
+        let step = (lane_and_origin & HAS_TOTAL != 0).then(field).transpose()?;
+        let total = step.map(|step| previous.total.wrapping_add(unzigzag(step)));
         let chunk = ChunkParts {
+            total,
             shard: Shard(shard),
             time_ms: time,
-            newest: Stamp::from_wide(u128::from(epoch) << 64 | u128::from(tick << 16 | lane_and_origin)),
-            entries: take_slice(&mut entries, field()? as usize)?,
+            newest: Stamp::from_wide(
+                u128::from(epoch) << 64 | u128::from(tick << 16 | lane_and_origin & !HAS_TOTAL),
+            ),
+            entries: take_slice(&mut entries, length)?,
         };
         rows.get_mut(row as usize).ok_or(Malformed("a frame names no row"))?.push(chunk);
-        previous = PreviousChunk { shard, row, epoch, lane_and_origin, time };
+        previous = PreviousChunk { shard, row, epoch, lane_and_origin, time, total: total.unwrap_or(0) };
     }
     Ok(())
 }
@@ -193,7 +207,7 @@ mod tests {
             for shard in [Shard(index % 3), Shard(1 << 50), Shard::ADMISSIONS] {
                 chunks.add(shard, Stamp::new(Epoch(index), 7, Lane(1), Origin(2)), None, "data".into());
             }
-            Record::build(header, b"changes", &mut chunks)
+            Record::build_with_totals(header, b"changes", &mut chunks, |_, _, _| (index > 3).then_some(index))
         };
         let (rows, mut out) = ((1..9).map(row).collect::<Vec<_>>(), PackOutput::default());
         let block = Block::write(&rows, &mut out);

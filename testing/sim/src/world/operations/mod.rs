@@ -1,6 +1,7 @@
 //! What clients can be asked to do. Each operation is written into the history as it goes.
 
 mod appending;
+mod counts;
 mod deps;
 mod reading;
 pub(crate) mod topics;
@@ -45,6 +46,7 @@ pub(super) enum Operation {
     Read(ReaderId, Box<machine::ReaderCore>),
     CreateTopic(TopicId, Time, Box<PendingOp<CreateTopic>>),
     FindTopic(TopicId, Time, Box<PendingOp<FindTopics>>),
+    Count(Stamp, Box<PendingOp<machine::CountEntries>>),
     FindDeps(Stamp, Box<PendingOp<FindDeps>>),
     SetRetention(TopicId, Box<PendingOp<SetRetention>>),
     Trim(SessionId, usize, Box<PendingOp<TrimShards>>),
@@ -59,6 +61,7 @@ impl Operation {
             Self::Read(_, reader) => reader.mailbox(),
             Self::CreateTopic(.., running) => running.mailbox(),
             Self::FindTopic(.., running) => running.mailbox(),
+            Self::Count(_, running) => running.mailbox(),
             Self::FindDeps(_, running) => running.mailbox(),
             Self::SetRetention(_, running) => running.mailbox(),
             Self::Trim(.., running) => running.mailbox(),
@@ -115,6 +118,7 @@ impl World {
                 }
                 Operation::SetRetention(id, _) => Some(format!("setting the retention of {id}")),
                 Operation::Trim(_, number, _) => Some(format!("trim {number}")),
+                Operation::Count(stamp, _) => Some(format!("counting up to {stamp}")),
                 Operation::FindDeps(stamp, _) => Some(format!("finding the links of {stamp}")),
                 Operation::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
                 Operation::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
@@ -160,6 +164,10 @@ impl World {
                     let found = answer.map(|topics| topics.into_iter().find(|topic| topic.id() == *id));
                     self.handle_topic(client, *id, *began, found)
                 }
+            },
+            Operation::Count(stamp, running) => match running.poll(machine, now) {
+                None => return Some(operation),
+                Some(answer) => self.judge_counts(*stamp, answer),
             },
             Operation::FindDeps(stamp, running) => match running.poll(machine, now) {
                 None => return Some(operation),

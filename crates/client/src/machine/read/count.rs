@@ -1,0 +1,211 @@
+//! Counting shards' entries up to a place. Each lane's head begins a [`Counting`], and reads finish it if need be.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use sennit_wire::{
+    Counting, MAX_COUNTED_SHARDS, Origin, PerOrigin, Position, Read, ReadAnswer, Request, Response,
+    Selection, Shard, Stamp, Stream, StreamState, Uncountable,
+};
+
+use super::{damaged, forbidden, trimmed};
+use crate::ReadError;
+use crate::machine::calls::{CallId, Target};
+use crate::machine::{OpContext, Operation};
+
+/// Requests and reads in flight.
+const MAX_CALLS: usize = 64;
+
+/// Most counts need only one chunk, which is all that the first page has.
+const LATER_PAGE_BYTES: u32 = 64 << 10;
+
+/// What is known of one shard at one place, for each origin.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counted {
+    /// None is given for an origin whose place is below its floor.
+    pub entries: PerOrigin<u64>,
+    /// Entries up to here are gone.
+    pub floor: PerOrigin<Stamp>,
+    /// An entry that was stored before 0.5. If the lane knows of any beyond the place, this is one of those.
+    pub uncounted: PerOrigin<Stamp>,
+    /// If not, no such entry is left up to the place.
+    pub may_have_uncounted: bool,
+    /// The last record that the shard's local stream has dropped. The region's order is known from there on.
+    pub last_dropped: StreamState,
+}
+
+/// Gives an answer for each shard and place, in order. The places must not be beyond the region's end.
+pub struct CountEntries {
+    wanted: Vec<(Shard, PerOrigin<Stamp>)>,
+    counted: Vec<Counted>,
+    /// None until the first poll.
+    unsent: Option<VecDeque<Question>>,
+    asked: Vec<(CallId, Question)>,
+    unfinished: VecDeque<Scan>,
+    scans: Vec<(CallId, Scan)>,
+    has_progressed: bool,
+}
+
+/// One request. Its rows are indexes into what is wanted.
+struct Question {
+    stream: Stream,
+    at: Stamp,
+    rows: Vec<usize>,
+}
+
+struct Scan {
+    stream: Stream,
+    row: usize,
+    counting: Counting,
+}
+
+impl CountEntries {
+    pub fn new(wanted: Vec<(Shard, PerOrigin<Stamp>)>) -> Self {
+        let (counted, (unsent, asked, unfinished, scans)) =
+            (vec![Counted::default(); wanted.len()], Default::default());
+        Self { wanted, counted, unsent, asked, unfinished, scans, has_progressed: false }
+    }
+
+    fn questions(&self, ctx: &OpContext) -> Result<VecDeque<Question>, ReadError> {
+        let mut groups = BTreeMap::<(Stream, Stamp), Vec<usize>>::new();
+        for (row, (shard, place)) in self.wanted.iter().enumerate() {
+            ctx.view.layout.check_entry(*shard, &[])?;
+            for origin in (0..ctx.view.origins).map(Origin) {
+                let stream = Stream { lane: ctx.view.layout.of(origin).lane_of(*shard), origin };
+                groups.entry((stream, place[origin])).or_default().push(row);
+            }
+        }
+        let questions = groups.iter().flat_map(|(&(stream, at), rows)| {
+            rows.chunks(MAX_COUNTED_SHARDS).map(move |rows| Question { stream, at, rows: rows.into() })
+        });
+        Ok(questions.collect())
+    }
+
+    /// Returns the scan if it has more to read.
+    fn conclude(&mut self, scan: Scan) -> Option<Scan> {
+        let (counted, origin, counting) = (&mut self.counted[scan.row], scan.stream.origin, &scan.counting);
+        counted.floor[origin] = counting.floor;
+        counted.may_have_uncounted |= counting.may_have_uncounted || counting.uncounted > Stamp::ZERO;
+        if counting.at < counting.floor {
+            return None;
+        }
+        (counted.entries[origin], counted.uncounted[origin]) = (counting.entries(), counting.uncounted);
+        counting.next.is_some().then_some(scan)
+    }
+
+    fn take_answers(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
+        for (call, question) in std::mem::take(&mut self.asked) {
+            let (counts, last_dropped) = match ctx.calls.take(call) {
+                Some(Response::Counts { counts, last_dropped, .. })
+                    if counts.len() == question.rows.len() =>
+                {
+                    (counts, last_dropped)
+                }
+                Some(Response::Refused { refusal, .. }) => return Err(refusal.into()),
+                Some(_) => return Err(sennit_wire::Malformed("a count is for other shards").into()),
+                None => {
+                    self.asked.push((call, question));
+                    continue;
+                }
+            };
+            self.has_progressed = true;
+            for (row, counting) in question.rows.into_iter().zip(counts) {
+                if question.stream.origin == ctx.view.origin {
+                    self.counted[row].last_dropped = *last_dropped;
+                }
+                let unfinished = self.conclude(Scan { stream: question.stream, row, counting });
+                self.unfinished.extend(unfinished);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_pages(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
+        for (call, mut scan) in std::mem::take(&mut self.scans) {
+            let Some(answer) = ctx.take_read(call) else {
+                self.scans.push((call, scan));
+                continue;
+            };
+            let outcome = match answer {
+                ReadAnswer::Page(page) => {
+                    self.has_progressed |= !page.at_end;
+                    scan.counting.take(&page)
+                }
+                ReadAnswer::Trimmed(_) => Err(Uncountable::Trimmed),
+                ReadAnswer::Damaged(loss) => Err(Uncountable::Lost(loss)),
+                ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
+                _ => return Err(forbidden(ctx)),
+            };
+            outcome.map_err(|why| match why {
+                Uncountable::Trimmed => trimmed(ctx, scan.stream.origin),
+                Uncountable::Lost(loss) => damaged(ctx, loss, None),
+            })?;
+            if let Some(scan) = self.conclude(scan) {
+                self.read(ctx, call, scan, LATER_PAGE_BYTES);
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, ctx: &mut OpContext, call: CallId, scan: Scan, max_bytes: u32) {
+        let (stream, need) = (scan.stream, scan.counting.need());
+        let (selection, seek) =
+            (Selection::Only(vec![scan.counting.shard]), scan.counting.next.unwrap_or_default());
+        if stream.origin == ctx.view.origin {
+            ctx.view.advance_clock(ctx.now, stream.lane, need, need);
+        }
+        let seen = Position::default();
+        ctx.read(call, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen,
+            need,
+            max_bytes,
+            window_bytes: 0,
+            is_tailing: true,
+        });
+        self.scans.push((call, scan));
+    }
+
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Vec<Counted>>, ReadError> {
+        if let Some(outage) = ctx.view.outage {
+            return Err(outage.into());
+        }
+        let mut unsent = self.unsent.take().map_or_else(|| self.questions(ctx), Ok)?;
+        self.take_answers(ctx)?;
+        self.take_pages(ctx)?;
+        while self.asked.len() + self.scans.len() < MAX_CALLS {
+            if let Some(scan) = self.unfinished.pop_front() {
+                let call = ctx.add_cursor(scan.stream.lane);
+                self.read(ctx, call, scan, 1);
+            } else if let Some(question @ Question { stream, at, .. }) = unsent.pop_front() {
+                let shards = question.rows.iter().map(|row| self.wanted[*row].0).collect();
+                let call = ctx.ask(Target::Head(stream.lane), |id| Request::Count { id, stream, shards, at });
+                self.asked.push((call, question));
+            } else {
+                break;
+            }
+        }
+        self.unsent = Some(unsent);
+        Ok((self.asked.is_empty() && self.scans.is_empty()).then(|| std::mem::take(&mut self.counted)))
+    }
+}
+
+impl Operation for CountEntries {
+    type Output = Result<Vec<Counted>, ReadError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        let mut streams =
+            self.asked.iter().map(|it| it.1.stream).chain(self.scans.iter().map(|it| it.1.stream));
+        Err(ReadError::Unavailable(streams.next().map_or(ctx.view.layout.epoch_lane(), |it| it.lane)))
+    }
+
+    fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progressed)
+    }
+}

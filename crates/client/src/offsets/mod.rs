@@ -1,0 +1,296 @@
+//! Dense offsets. An entry's offset is the number of its shard's entries before it in this region's order.
+//!
+//! A *place* in that order has a stamp for each origin, and its offset is the sum of each origin's count at that stamp.
+//! The way back, from an offset to a place, is a [search]. See journal/235.
+
+mod search;
+
+use sennit_wire::{
+    Bookmark, BookmarkPart, EpochVector, PerOrigin, Shard, ShardSet, Stamp, has_shard, shard_ranges,
+};
+
+use self::search::{Goal, Search};
+use crate::machine::{CountEntries, Counted, OpenReader};
+use crate::{Client, ContextError, ReadError, Reader, Session, Start, Until};
+
+type Place = PerOrigin<Stamp>;
+
+/// A trim can overtake a call, which then begins again.
+const MAX_ATTEMPTS: usize = 8;
+
+/// The offsets that some shards have in this region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offsets {
+    /// The first offset after which nothing has been trimmed.
+    pub first: u64,
+    /// The offset after all that was acknowledged or delivered before the call.
+    pub end: u64,
+    /// How many counted entries are left. Some lie before `first` if regions' entries were trimmed unevenly.
+    pub kept: u64,
+    /// Some entries that are left were stored before release 0.5, and [have no offset](crate::Entry::has_offset). More
+    /// may come for as long as some region has yet to be upgraded, or to ship what it had stored.
+    pub has_uncounted: bool,
+}
+
+/// The entries of one shard that a reader has yet to get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    pub shard: Shard,
+    /// It leaves out those that have been trimmed.
+    pub entries: u64,
+    /// If not, there are more, which were stored before release 0.5.
+    pub is_exact: bool,
+}
+
+impl Session {
+    /// The offsets of one shard. Given several, this and the other methods number their merged order, in which an
+    /// atomic entry takes one offset for each of its shards among them.
+    pub async fn offsets(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> Result<Offsets, ReadError> {
+        let shards = &listed(shards);
+        despite_trims(|| async move {
+            let mut search = Search::new(self, shards).await?;
+            let first = search.first_offset().await?;
+            let left = backlogs(self.client(), shards, &search.at_end, |_| Place::default()).await?;
+            let (kept, has_uncounted) =
+                (left.iter().map(|it| it.entries).sum(), left.iter().any(|it| !it.is_exact));
+            Ok(Offsets { first, end: sum(&search.at_end), kept, has_uncounted })
+        })
+        .await
+    }
+
+    /// [`Offsets::end`] alone, which takes no search.
+    pub async fn end_offset(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> Result<u64, ReadError> {
+        let shards = &listed(shards);
+        despite_trims(|| Search::new(self, shards)).await.map(|search| sum(&search.at_end))
+    }
+
+    /// The offset of the entry with this stamp. None if this region has no such entry on the shards, or if it was stored
+    /// before release 0.5. It may fail with [`ReadError::Trimmed`] for an entry before the [first offset](Offsets::first).
+    pub async fn offset_of(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        stamp: Stamp,
+    ) -> Result<Option<u64>, ReadError> {
+        let (shards, client) = (&listed(shards), self.client());
+        if stamp.origin() == client.origin() {
+            return client.offset_of_stretch(shards, &client.links(stamp).await?, stamp, 1).await;
+        }
+        despite_trims(|| async move {
+            let (mut search, mut entry) = (Search::new(self, shards).await?, Place::default());
+            entry[stamp.origin()] = stamp;
+            if !search.end.covers(&entry) {
+                return Ok(None);
+            }
+            let found = search.find(&Goal::Covering(entry.into())).await?;
+            let before = found.before.ok_or_else(|| client.trimmed(stamp.origin()))?;
+            client.offset_between(shards, before, found.at, 1).await
+        })
+        .await
+    }
+
+    /// The first offset that the bookmark's reader has not had. A bookmark from another region may cover some later
+    /// entries too, if regions wrote to the shards concurrently.
+    pub async fn offset_of_bookmark(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        bookmark: &Bookmark,
+    ) -> Result<u64, ReadError> {
+        let (shards, client) = (&listed(shards), self.client());
+        let places = &client.places_in(bookmark, shards)?;
+        despite_trims(|| async move {
+            let mut search = Search::new(self, shards).await?;
+            let wanted =
+                shards.iter().zip(places).map(|(shard, place)| (*shard, place.lowest(&search.end))).collect();
+            let had = client.count(wanted).await?;
+            if let [only] = &search.at_end[..]
+                && only.entries.iter().count() <= 1
+            {
+                return Ok(sum(&had));
+            }
+            let found = search.find(&Goal::Within(&had)).await?;
+            let place = if found.is_exact { Some(found.at) } else { found.before };
+            Ok(sum(&client.count_at(shards, place.ok_or_else(|| client.trimmed(client.origin()))?).await?))
+        })
+        .await
+    }
+
+    /// The bookmark of a reader that has had all before this offset. Unlike the offset, it holds in every region.
+    /// It fails while the shards [have entries without offsets](Offsets::has_uncounted), which that reader would skip.
+    pub async fn bookmark_at(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        offset: u64,
+    ) -> Result<Bookmark, ReadError> {
+        let shards = &listed(shards);
+        despite_trims(|| async move {
+            let mut search = Search::new(self, shards).await?;
+            if search.at_end.iter().any(|it| it.may_have_uncounted) {
+                let left = backlogs(self.client(), shards, &search.at_end, |_| Place::default()).await?;
+                if let Some(inexact) = left.iter().find(|it| !it.is_exact) {
+                    return Err(ReadError::Uncounted(inexact.shard));
+                }
+            }
+            let Some(began) = search.place_of(offset).await? else {
+                return Err(ReadError::NoSuchOffset {
+                    offset,
+                    first: search.first_offset().await?,
+                    end: sum(&search.at_end),
+                });
+            };
+            let part = BookmarkPart {
+                shards: shard_ranges(shards),
+                began,
+                anchors: search.anchors,
+                ..BookmarkPart::default()
+            };
+            Ok(Bookmark::new(self.client().cluster().id, part))
+        })
+        .await
+    }
+
+    /// How far the bookmark's reader is behind on each of these shards, in ascending order. It reads at most a few
+    /// entries of each, however many there are.
+    pub async fn count_after(
+        &self,
+        bookmark: &Bookmark,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> Result<Vec<Backlog>, ReadError> {
+        let (shards, client) = (&listed(shards), self.client());
+        let places = &client.places_in(bookmark, shards)?;
+        despite_trims(|| async move {
+            let Search { end, at_end, .. } = Search::new(self, shards).await?;
+            backlogs(client, shards, &at_end, |row| places[row].lowest(&end)).await
+        })
+        .await
+    }
+
+    /// A bookmark at the present end, which each of the shards' lanes has reached.
+    async fn end_of(&self, shards: &[Shard]) -> Result<Bookmark, ReadError> {
+        let open = OpenReader::new(self.state(), shards.to_vec(), Start::End, Until::End);
+        Ok(Reader::new(self.client().clone(), self.client().shared().run(open).await?).bookmark())
+    }
+}
+
+impl Client {
+    /// The offset of the first of some local entries with consecutive ticks. None unless the shards have just so many
+    /// entries from the first to the last.
+    pub(crate) async fn offset_of_stretch(
+        &self,
+        shards: &[Shard],
+        links: &EpochVector,
+        first: Stamp,
+        length: u64,
+    ) -> Result<Option<u64>, ReadError> {
+        let mut before = Place::default();
+        links.iter().for_each(|(origin, epoch)| before[origin] = Stamp::end_of(epoch));
+        let mut after = before;
+        (before[self.origin()], after[self.origin()]) = (first.just_before(), first.plus(length - 1));
+        self.offset_between(shards, before, after, length).await
+    }
+
+    /// The offset of the first place, if some shard has `length` entries between the two.
+    async fn offset_between(
+        &self,
+        shards: &[Shard],
+        before: Place,
+        after: Place,
+        length: u64,
+    ) -> Result<Option<u64>, ReadError> {
+        let wanted = [before, after]
+            .into_iter()
+            .flat_map(|place| shards.iter().map(move |shard| (*shard, place)))
+            .collect();
+        let counted = self.count(wanted).await?;
+        let (before, after) = counted.split_at(shards.len());
+        let is_there =
+            before.chunks(1).zip(after.chunks(1)).any(|(before, after)| sum(before) + length == sum(after));
+        Ok(is_there.then(|| sum(before)))
+    }
+
+    /// Fails unless every count is known.
+    async fn count(&self, wanted: Vec<(Shard, Place)>) -> Result<Vec<Counted>, ReadError> {
+        let counted = self.shared().run(CountEntries::new(wanted.clone())).await?;
+        for ((_, place), counted) in wanted.iter().zip(&counted) {
+            if let Some((origin, _)) = counted.floor.iter().find(|(origin, floor)| place[*origin] < *floor) {
+                return Err(self.trimmed(origin));
+            }
+        }
+        Ok(counted)
+    }
+
+    async fn count_at(&self, shards: &[Shard], place: Place) -> Result<Vec<Counted>, ReadError> {
+        self.count(shards.iter().map(|shard| (*shard, place)).collect()).await
+    }
+
+    fn trimmed(&self, origin: sennit_wire::Origin) -> ReadError {
+        ReadError::Trimmed { region: self.region_name(origin) }
+    }
+
+    fn places_in(&self, bookmark: &Bookmark, shards: &[Shard]) -> Result<Vec<Place>, ReadError> {
+        if bookmark.cluster != self.cluster().id {
+            return Err(ReadError::Bookmark(ContextError::OtherCluster));
+        } else if !shards.iter().all(|shard| has_shard(&bookmark.shards, *shard)) {
+            return Err(ReadError::OtherShards);
+        }
+        let mut places = vec![Place::default(); shards.len()];
+        for part in bookmark.parts() {
+            for (first, last) in &part.shards {
+                places[shards.partition_point(|it| it < first)..shards.partition_point(|it| it <= last)]
+                    .fill(part.place());
+            }
+        }
+        Ok(places)
+    }
+}
+
+/// `place_of` is given an index into the shards.
+async fn backlogs(
+    client: &Client,
+    shards: &[Shard],
+    at_end: &[Counted],
+    place_of: impl Fn(usize) -> Place,
+) -> Result<Vec<Backlog>, ReadError> {
+    let start = |(row, end): (usize, &Counted)| {
+        let mut place = place_of(row);
+        place.merge(&end.floor);
+        (shards[row], place)
+    };
+    let starts = Vec::from_iter(at_end.iter().enumerate().map(start));
+    let at_start = client.count(starts.clone()).await?;
+    let backlog = |(row, (shard, place)): (usize, (Shard, Place))| Backlog {
+        shard,
+        entries: sum(&at_end[row..=row]).saturating_sub(sum(&at_start[row..=row])),
+        is_exact: place.covers(&at_start[row].uncounted) && place.covers(&at_end[row].uncounted),
+    };
+    Ok(starts.into_iter().enumerate().map(backlog).collect())
+}
+
+fn sum(counted: &[Counted]) -> u64 {
+    counted.iter().flat_map(|it| it.entries.iter()).map(|(_, entries)| entries).sum()
+}
+
+/// Ascending, and each once.
+fn listed(sets: impl IntoIterator<Item = impl Into<ShardSet>>) -> Vec<Shard> {
+    let mut shards = Vec::from_iter(sets.into_iter().flat_map(|set| set.into().known_shards()));
+    shards.sort_unstable();
+    shards.dedup();
+    shards
+}
+
+async fn despite_trims<T, F: Future<Output = Result<T, ReadError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, ReadError> {
+    for _ in 1..MAX_ATTEMPTS {
+        match attempt().await {
+            Err(ReadError::Trimmed { .. }) => {}
+            outcome => return outcome,
+        }
+    }
+    attempt().await
+}

@@ -1,0 +1,199 @@
+//! A binary search over the region's order, which reads no entries but the few that counts need.
+//!
+//! Each record of a local stream is a place in that order, so the search first finds the record that passes its goal.
+//! That record's admissions divide the stretch before it, and between two of those the order is by stamp.
+
+use std::cmp::Ordering;
+
+use sennit_wire::{Anchor, Epoch, Index, Lane, PerOrigin, Shard, Stamp, StreamState};
+
+use super::{Place, sum};
+use crate::machine::{Counted, FindLandmark, Landmark, place_of};
+use crate::{Client, ReadError, Session};
+
+/// Most goals are recent, and old records may be in a bucket. So the search steps back from the end, this many times
+/// further each time, until it has passed its goal.
+const GALLOP: Index = 8;
+
+pub enum Goal<'a> {
+    /// The first place that covers this one.
+    Covering(Box<Place>),
+    Offset(u64),
+    /// The last place at which no shard has more entries of any origin than these.
+    Within(&'a [Counted]),
+}
+
+pub struct Found {
+    /// A place that meets the goal if `is_exact`, and otherwise the first that passes it.
+    pub at: Place,
+    pub is_exact: bool,
+    /// If it is not exact, the place just before, unless that is trimmed.
+    pub before: Option<Place>,
+}
+
+pub struct Search<'a> {
+    client: &'a Client,
+    shards: &'a [Shard],
+    pub end: Place,
+    pub anchors: PerOrigin<Anchor>,
+    /// One for each shard.
+    pub at_end: Vec<Counted>,
+    /// The lane whose records are searched, and the last that it has dropped. No other lane has dropped a later one.
+    lane: Lane,
+    start: StreamState,
+    /// Counts are known at the places that cover this.
+    floor: Place,
+    /// Lost records that the search has met, and has taken to be before its goal.
+    damage: Option<ReadError>,
+}
+
+impl<'a> Search<'a> {
+    pub async fn new(session: &'a Session, shards: &'a [Shard]) -> Result<Self, ReadError> {
+        let (client, bookmark) = (session.client(), session.end_of(shards).await?);
+        let (end, anchors, mut floor) = (bookmark.lowest_place(), bookmark.anchors.0, Place::default());
+        let at_end = client.count_at(shards, end).await?;
+        at_end.iter().for_each(|counted| floor.merge(&counted.floor));
+        let starts = shards.iter().zip(&at_end).map(|(shard, counted)| (*shard, counted.last_dropped));
+        let (shard, start) = starts.max_by_key(|(_, start)| start.clock).ok_or(ReadError::NoShards)?;
+        let lane = client.cluster().layout().of(client.origin()).lane_of(shard);
+        Ok(Self { client, shards, end, anchors, at_end, lane, start, floor, damage: None })
+    }
+
+    pub async fn first_offset(&mut self) -> Result<u64, ReadError> {
+        let first = self.find(&Goal::Covering(self.floor.into())).await?.at;
+        Ok(sum(&self.client.count_at(self.shards, first).await?))
+    }
+
+    /// None if no place has the offset.
+    pub async fn place_of(&mut self, offset: u64) -> Result<Option<Place>, ReadError> {
+        if offset >= sum(&self.at_end) {
+            return Ok((offset == sum(&self.at_end)).then_some(self.end));
+        }
+        let found = self.find(&Goal::Offset(offset)).await?;
+        if found.is_exact { Ok(Some(found.at)) } else { self.damage.take().map_or(Ok(None), Err) }
+    }
+
+    /// The end must meet or pass the goal.
+    pub async fn find(&mut self, goal: &Goal<'_>) -> Result<Found, ReadError> {
+        let start = self.place(&self.start);
+        let order = self.compare(start, goal).await?;
+        if order.is_ge() {
+            return Ok(Found { at: start, is_exact: order.is_eq(), before: None });
+        }
+        let places = self.find_record(goal).await?;
+        let (mut low, mut high) = (0, places.len() - 1);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            if self.compare(places[middle], goal).await?.is_lt() { low = middle } else { high = middle }
+        }
+        self.find_stamp(places[low], places[high], goal).await
+    }
+
+    /// Ascending places, between any two of which the order is by stamp. Either the first is before the goal and the last
+    /// is not, or the only one meets it.
+    async fn find_record(&mut self, goal: &Goal<'_>) -> Result<Vec<Place>, ReadError> {
+        let (shared, clock) = (self.client.shared(), self.end[self.client.origin()]);
+        let mut high = shared.run(FindLandmark::reaching(self.lane, clock)).await?.through.position.index;
+        // The record at `low` is before the goal, or is lost.
+        let (mut low, mut before, mut step) = (self.start.position.index, Ok(self.start), GALLOP);
+        loop {
+            let index = low.midpoint(high).max(high.saturating_sub(step)).max(low + 1);
+            step = step.saturating_mul(GALLOP);
+            let landmark = match shared.run(FindLandmark::at_index(self.lane, index, clock)).await {
+                Err(error @ ReadError::Damaged { last, .. }) if last > low => {
+                    (low, before) = (last, Err(error));
+                    continue;
+                }
+                found => found?,
+            };
+            let place = self.place(&landmark.through);
+            match self.compare(place, goal).await? {
+                Ordering::Equal => return Ok(vec![place]),
+                Ordering::Less => (low, before) = (landmark.through.position.index, Ok(landmark.through)),
+                Ordering::Greater if index == low + 1 => return Ok(self.places_between(before?, &landmark)),
+                Ordering::Greater => high = index,
+            }
+        }
+    }
+
+    fn places_between(&self, mut state: StreamState, next: &Landmark) -> Vec<Place> {
+        let (mut places, passed) = (vec![self.place(&state)], state.clock);
+        for (stamp, deps) in next.admissions.iter().filter(|(stamp, _)| *stamp > passed) {
+            state.clock = *stamp;
+            places.push(self.place(&state));
+            state.deps = *deps;
+        }
+        places.push(self.place(&next.through));
+        places
+    }
+
+    async fn find_stamp(
+        &mut self,
+        mut before: Place,
+        mut at: Place,
+        goal: &Goal<'_>,
+    ) -> Result<Found, ReadError> {
+        let mut is_exact = self.compare(at, goal).await?.is_eq();
+        while !is_exact && let Some(middle) = halfway(&before, &at) {
+            match self.compare(middle, goal).await? {
+                Ordering::Less => before = middle,
+                order => (at, is_exact) = (middle, order.is_eq()),
+            }
+        }
+        Ok(Found { at, is_exact, before: Some(before) })
+    }
+
+    fn place(&self, record: &StreamState) -> Place {
+        place_of(record, self.client.origin()).lowest(&self.end)
+    }
+
+    async fn compare(&mut self, place: Place, goal: &Goal<'_>) -> Result<Ordering, ReadError> {
+        Ok(match goal {
+            Goal::Covering(other) if place.covers(other) => Ordering::Greater,
+            Goal::Covering(_) => Ordering::Less,
+            Goal::Offset(offset) => {
+                self.count(place).await?.map_or(Ordering::Less, |it| sum(&it).cmp(offset))
+            }
+            Goal::Within(limits) => self.count(place).await?.map_or(Ordering::Less, |counted| {
+                let is_within =
+                    limits.iter().zip(&counted).all(|(limit, it)| limit.entries.covers(&it.entries));
+                if is_within { sum(&counted).cmp(&sum(limits)) } else { Ordering::Greater }
+            }),
+        })
+    }
+
+    /// None if the place is among entries that are trimmed or lost.
+    async fn count(&mut self, place: Place) -> Result<Option<Vec<Counted>>, ReadError> {
+        if place == self.end {
+            return Ok(Some(self.at_end.clone()));
+        } else if !place.covers(&self.floor) {
+            return Ok(None);
+        }
+        match self.client.count_at(self.shards, place).await {
+            Err(error @ ReadError::Damaged { .. }) => {
+                self.damage = Some(error);
+                Ok(None)
+            }
+            counted => counted.map(Some),
+        }
+    }
+}
+
+/// A place between two whose entries are in stamp order, unless they are adjacent.
+fn halfway(low: &Place, high: &Place) -> Option<Place> {
+    let moving = || high.iter().filter(|(origin, stamp)| *stamp > low[*origin]);
+    let first = Stamp::from_wide(moving().map(|(origin, _)| low[origin]).min()?.wide() + 1);
+    let last = moving().map(|(_, stamp)| stamp).max().filter(|last| *last > first)?;
+    // An epoch uses few of its ticks, so their number of bits is found first.
+    let [few, many] = [first, last].map(|stamp| u64::BITS - (stamp.wide() as u64).leading_zeros());
+    let middle = if first.epoch() < last.epoch() {
+        Stamp::end_of(Epoch(first.epoch().0.midpoint(last.epoch().0)))
+    } else if many >= few + 2 {
+        Stamp::from_wide(Stamp::start_of(first.epoch()).wide() + (1 << ((few + many - 1) / 2)))
+    } else {
+        Stamp::from_wide(first.wide().midpoint(last.wide()))
+    };
+    let mut place = *low;
+    moving().for_each(|(origin, stamp)| place[origin] = middle.clamp(low[origin], stamp));
+    Some(place)
+}

@@ -1,0 +1,63 @@
+//! Counting every shard's entries up to a place, which must agree with the true logs.
+
+use sennit::ReadError;
+use sennit::machine::{CountEntries, Counted};
+use sennit_wire::{PerOrigin, Shard, Stamp, Stream};
+
+use super::{AppendId, Operation, SessionId};
+use crate::World;
+
+impl World {
+    /// Begins to count all that comes before an entry in its own region, if the session's region has admitted it.
+    pub fn count_before(&mut self, session: SessionId, append: AppendId) {
+        let Some(stamp) = self.checks.entries.stamp_of(append) else { return };
+        let (client, region) = (self.client_of(session), self.home_of(session));
+        let admitted =
+            self.checks.commits.tip(Stream { lane: self.cluster.layout().epoch_lane(), origin: region }).deps;
+        if stamp.origin() == region || stamp.epoch() <= admitted[stamp.origin()] {
+            let wanted =
+                (0..self.cluster.shards).map(|shard| (shard.into(), self.place_before(stamp))).collect();
+            let running = self.clients[client.0].machine.begin(self.now, CountEntries::new(wanted));
+            self.add_operation(client, Operation::Count(stamp, Box::new(running)));
+        }
+    }
+
+    fn place_before(&self, stamp: Stamp) -> PerOrigin<Stamp> {
+        let (mut place, deps) =
+            (PerOrigin::default(), self.checks.admissions.deps_at(stamp.origin(), stamp.epoch()));
+        deps.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
+        place[stamp.origin()] = stamp.just_before();
+        place
+    }
+
+    pub(super) fn judge_counts(&self, stamp: Stamp, answer: Result<Vec<Counted>, ReadError>) {
+        let all = match answer {
+            Ok(all) => all,
+            Err(ReadError::Trimmed { .. }) if self.shape.may_trim() => return,
+            Err(ReadError::Unavailable(_) | ReadError::Outage(_) | ReadError::RolledBack) => return,
+            Err(error) => panic!("entries could not be counted: before {stamp}: {error}"),
+        };
+        let place = self.place_before(stamp);
+        for (shard, counted) in (0..).map(Shard).zip(all) {
+            for origin in self.cluster.origins() {
+                if place[origin] < counted.floor[origin] {
+                    assert!(
+                        self.shape.may_trim(),
+                        "a count was called trimmed: shard {shard} before {stamp}"
+                    );
+                    continue;
+                }
+                let stream = Stream { lane: self.cluster.layout().of(origin).lane_of(shard), origin };
+                let chunks = self.checks.commits.records(stream).iter().flat_map(|record| record.chunks());
+                let entries =
+                    chunks.filter(|chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten();
+                let (truth, given) =
+                    (entries.filter(|it| it.stamp <= place[origin]).count() as u64, counted.entries[origin]);
+                assert!(
+                    given == truth,
+                    "N1: a count is wrong: shard {shard} of {stream:?} has {truth} before {stamp}, not {given}"
+                );
+            }
+        }
+    }
+}
