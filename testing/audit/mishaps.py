@@ -244,7 +244,7 @@ class Mishaps:
             self.ask("whether far is founded again", lambda: not self.cluster.run("admin", "found", "--region", "far").returncode, False)
             self.step("retire_far")
             self.kill_at_once(far)
-            self.admin("retire", "far", "--yes")
+            self.admin("retire", "far", "--accept-loss", "--yes")
             self.stop(posters[1:2])
             self.settle(REGIONS[:2])
             for book in BOOKS:
@@ -253,7 +253,7 @@ class Mishaps:
             self.step("retire_central")
             self.each("pause", central)
             self.pause(3)
-            self.admin("retire", "central", "--yes")
+            self.admin("retire", "central", "--accept-loss", "--yes")
             self.each("resume", central)
             self.until("central to stop", lambda: not self.takes_appends("central", [book + 10 * LANES for book in BOOKS]), 30)
             self.pause(5)

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use sennit::{
-    AdminCommand, Client, Cluster, Damage, Lane, NodeId, NodeInfo, Origin, RegionSettings, Report, Status,
+    AdminCommand, Client, Cluster, Damage, Lane, Loss, NodeId, NodeInfo, Origin, RegionSettings, Report,
+    RetireError, Retired, Status,
 };
 use sennit_node::provision;
 use sennit_wire::BucketMismatch;
@@ -58,10 +59,13 @@ enum Command {
     Overrule { lane: u16 },
     /// End a rolling upgrade: move every node to the newest protocol version. It cannot be rolled back after this
     Finalize,
-    /// Tell all the other regions that one is destroyed, so that retention stops waiting for it. It must not be running
+    /// Take a region out of the cluster for good: stop its appends, and wait until the others have all of its entries
     Retire {
         #[arg(value_name = "REGION")]
-        destroyed: String,
+        leaving: String,
+        /// Retire it even if it cannot be drained, as when it is destroyed. What only it has is lost
+        #[arg(long)]
+        accept_loss: bool,
     },
 }
 
@@ -146,18 +150,44 @@ impl Admin {
                 eprintln!("lane {lane} is serving");
             }
             Command::Finalize => self.finalize(target).await?,
-            Command::Retire { destroyed } => {
-                let origin = origin_named(&cluster, destroyed)?;
-                if cluster.regions.len() == 1 {
-                    return Err(Exit::usage(format!("{destroyed} is the only region")));
-                }
-                self.confirm(format!(
-                    "{destroyed} can never return, and whatever it has not shipped is lost. \
-                     Retire a region only if it is destroyed, and not just cut off"
-                ))?;
-                retire(target, origin).await?;
+            Command::Retire { leaving, accept_loss } => {
+                self.retire(target, leaving, if *accept_loss { Loss::Accept } else { Loss::Refuse }).await?
             }
         }
+        Ok(())
+    }
+
+    async fn retire(&self, target: &Target, name: &str, loss: Loss) -> anyhow::Result<()> {
+        let cluster = target.cluster()?;
+        let origin = origin_named(&cluster, name)?;
+        if cluster.regions.len() == 1 {
+            return Err(Exit::usage(format!("{name} is the only region")));
+        }
+        self.confirm(match loss {
+            Loss::Refuse => format!("{name} will take no more appends, and can never return"),
+            Loss::Accept => format!(
+                "{name} can never return, and whatever it has not shipped is lost. Accept that only if it is \
+                 destroyed, and not just cut off"
+            ),
+        })?;
+        let outcome = match sennit::retire(&target.start_all()?, origin, loss).await {
+            Ok(Retired::Drained) => "every other region has all of its entries".into(),
+            Ok(Retired::Earlier) => "some region had retired it before".into(),
+            Ok(Retired::WithLoss { since: None }) => "the other regions may have none of its entries".into(),
+            Ok(Retired::WithLoss { since: Some(time) }) => format!(
+                "the other regions have its entries until {}, and any later ones are lost",
+                humantime::format_rfc3339_millis(time)
+            ),
+            Err(
+                error @ (RetireError::Silent { .. }
+                | RetireError::CutOff { .. }
+                | RetireError::TwoHistories { .. }),
+            ) => bail!(
+                "{name} cannot be drained: {error}. Mend that, or to lose whatever only {name} has, add --accept-loss"
+            ),
+            Err(error) => return Err(error.into()),
+        };
+        eprintln!("{name} is retired; {outcome}");
         Ok(())
     }
 
@@ -477,46 +507,4 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
         ));
         tokio::time::sleep(POLL_EVERY).await;
     }
-}
-
-/// Whether the region may still acknowledge appends, which would never be shipped once it was retired.
-fn is_running(origin: Origin, reports: &Reports) -> bool {
-    let answers = |region: Origin| reports[usize::from(region.0)].1.iter().filter_map(|(_, it)| it.as_ref());
-    if answers(origin).next().is_some() {
-        return answers(origin).any(|it| it.controller.founded && it.routes.outage.is_none());
-    }
-    // It may be out of this machine's reach, and not out of theirs.
-    let mut views = reports.iter().flat_map(|(region, _)| answers(*region)).flat_map(|it| &it.regions);
-    views.any(|view| view.origin == origin && view.reachable && !view.is_recreated)
-}
-
-/// Tells every surviving region, even if one of them cannot be told.
-async fn retire(target: &Target, destroyed: Origin) -> anyhow::Result<()> {
-    let clients = target.start_all()?;
-    // The others take a moment to miss a region that has just been stopped.
-    let deadline = Instant::now() + target.timeout.unwrap_or(ADMIN_TIMEOUT);
-    let reports = loop {
-        let reports = reports_of_all(&clients).await?;
-        if !is_running(destroyed, &reports) {
-            break reports;
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "{} is running, and would go on acknowledging appends that no other region gets; stop its nodes first",
-            clients[0].region_name(destroyed)
-        );
-        tokio::time::sleep(POLL_EVERY).await;
-    };
-    // What it says of the others does not count.
-    let reports: Vec<_> = reports.into_iter().filter(|(origin, _)| *origin != destroyed).collect();
-    let regions = Status::from_reports(clients[0].cluster(), &reports).regions;
-    let others = clients.iter().filter(|client| client.origin() != destroyed);
-    let survivors = others.zip(&regions).filter(|(_, region)| !region.retired);
-    let orders = survivors.map(async |(client, region)| {
-        let outcome = client.order(AdminCommand::Retire(destroyed)).await;
-        outcome.with_context(|| format!("run this again when {} answers", region.name))?;
-        eprintln!("{} has retired {}", region.name, client.region_name(destroyed));
-        Ok(())
-    });
-    futures::future::join_all(orders).await.into_iter().collect()
 }

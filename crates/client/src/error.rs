@@ -692,6 +692,35 @@ impl StateError {
     }
 }
 
+/// A region was not [retired](crate::retire), or not by every survivor.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum RetireError {
+    #[error("the cluster has a region that this cluster file lacks, or that no client was given for")]
+    RegionMissing,
+    #[error("{region} is the only region that is neither retired nor being retired")]
+    LastRegion { region: String },
+    #[error("no node of {region} answers that has the region's data")]
+    Silent { region: String },
+    #[error("{region} has two histories; see `sennit status`")]
+    TwoHistories { region: String },
+    #[error("{survivor} cannot reach {region}")]
+    CutOff { region: String, survivor: String },
+    #[error("first end the upgrade, with `sennit admin finalize`")]
+    Unfinalized,
+    #[error(
+        "{region} takes no more appends, but some region has yet to get its last entries; see `sennit status`, and \
+         run this again"
+    )]
+    Undrained { region: String },
+    #[error(
+        "{region} is running and cannot be told to stop, so it would go on acknowledging appends that no other \
+         region gets; stop its nodes first"
+    )]
+    Running { region: String },
+    #[error("run this again when {region} answers: {cause}")]
+    Order { region: String, cause: OrderError },
+}
+
 /// A command of `sennit admin` failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum OrderError {
@@ -701,6 +730,8 @@ pub enum OrderError {
     NodeIsRunning,
     #[error("the node has been forgotten, which is for good; add the machine again under a new name")]
     NodeIsForgotten,
+    #[error("one region cannot tell whether a retirement loses entries; use `sennit::retire`")]
+    NeedsEveryRegion,
     #[error(transparent)]
     Settings(SettingsRefusal),
     #[error(transparent)]

@@ -44,6 +44,8 @@ mod metadata;
 mod offsets;
 mod options;
 mod reader;
+#[doc(hidden)]
+pub mod retirement;
 mod rich_entry;
 mod session;
 mod shared;
@@ -75,6 +77,8 @@ pub use metadata::{
 pub use offsets::{Backlog, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
+#[doc(inline)]
+pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,

@@ -92,6 +92,9 @@ pub struct ControllerReport {
     pub regions_ahead: Vec<Origin>,
     /// How many replicas each lane should have.
     pub replicas_wanted: u8,
+    /// The region takes no appends, because it is being retired.
+    #[wire(since = 6)]
+    pub is_retiring: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -181,6 +184,9 @@ pub struct ReplicaReport {
     pub trimmed: Vec<(Origin, StreamState)>,
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
+    /// At the head, in a region that is being retired: the epoch of the lane's last append, once it can have no other.
+    #[wire(since = 6)]
+    pub final_epoch: Option<Epoch>,
 }
 
 impl ReplicaReport {

@@ -317,7 +317,7 @@ pub enum AdminCommand {
     Forget(NodeId),
     /// Lets a waiting lane go on from the best log that it can find. This can lose entries.
     Overrule(Lane),
-    /// Declares another region destroyed, so that retention no longer waits for it.
+    /// Gives another region up for good, so that nothing waits for it. It is the last step of retiring one.
     Retire(Origin),
     /// Starts a new, empty region on nodes whose disks are all empty. Any other region ignores it.
     Found,
@@ -329,6 +329,9 @@ pub enum AdminCommand {
     /// [unrepairable](crate::BucketReport::unrepairable).
     #[wire(since = 5)]
     AcceptLoss(Damage),
+    /// Has this region take no more appends, while it goes on shipping. It is the first step of retiring it.
+    #[wire(since = 6)]
+    StopAppends,
 }
 
 /// Where a region's lanes are.

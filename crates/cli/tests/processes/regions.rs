@@ -165,7 +165,7 @@ async fn the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_p
     rig.flows(FAR, CENTRAL).await;
     rig.destroy(FAR);
     rig.shell.run("admin retire far").await.fails(2, "--yes");
-    rig.shell.run("admin retire far --yes").await.succeeds();
+    rig.shell.run("admin retire far --yes --accept-loss").await.succeeds();
     rig.apply(Fault::Heal);
     everything_flows(&rig, &[EAST, CENTRAL]).await;
     rig.shell.run("status --wait 50").await.succeeds();
@@ -225,4 +225,35 @@ async fn eight_regions_converge() {
     }
     everything_flows(&rig, &[first, last]).await;
     rig.finish().await;
+}
+
+/// BUG-347.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_region_is_drained_before_it_is_retired() {
+    let rig = Rig::three_regions(|plan| plan.nodes = 1).await;
+    let far = sennit::Client::connect(rig.options(FAR)).await.unwrap();
+    let unchecked = far.order(sennit::AdminCommand::Retire(EAST)).await;
+    assert_eq!(unchecked, Err(sennit::OrderError::NeedsEveryRegion));
+    rig.shell.run("status --wait 30").await.succeeds();
+    let session = far.session();
+    let mut acknowledged = vec![session.append(1, "last words").await.unwrap()];
+    let append = async {
+        while let Ok(stamp) = session.append(1, "last words").await {
+            acknowledged.push(stamp);
+        }
+    };
+    let retire = async { _ = rig.shell.run("admin retire far --yes").await.succeeds() };
+    tokio::join!(append, retire);
+    rig.nodes(FAR).iter().for_each(|node| rig.kill(node));
+    for region in [EAST, CENTRAL] {
+        let session = sennit::Client::connect(rig.options(region)).await.unwrap().session();
+        let mut reader = session.read([1], sennit::Start::Beginning, Until::End).await.unwrap();
+        let mut missing = std::collections::BTreeSet::from_iter(acknowledged.iter().copied());
+        while let Some(entry) = reader.next().await {
+            missing.remove(&entry.unwrap().stamp);
+        }
+        assert_eq!(missing.first(), None, "in {region}");
+    }
+    rig.shell.run("admin retire far --yes").await.succeeds();
+    rig.shell.run("status --wait 30").await.succeeds();
 }

@@ -145,7 +145,7 @@ async fn retention_waits_for_a_region_that_is_cut_off_until_it_is_retired() {
         pour(&rig, EAST).await;
     }
     assert!(largest_disk_bytes(&rig) >= 16 * MIB);
-    rig.shell.run("admin retire central --yes").await.succeeds();
+    rig.shell.run("admin retire central --yes --accept-loss").await.succeeds();
     until("the disks to shrink", async || largest_disk_bytes(&rig) <= 8 * MIB).await;
     rig.finish().await;
 }

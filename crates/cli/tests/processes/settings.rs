@@ -63,12 +63,18 @@ async fn an_order_that_cannot_be_carried_out_as_it_reads_is_refused() {
     let mut before = rig.cluster.cluster().clone();
     before.regions.truncate(1);
     std::fs::write(rig.shell.path("before.toml"), before.to_toml()).unwrap();
+    // With this file the operator cannot reach central, though east can.
+    let mut astray = rig.cluster.cluster().clone();
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    astray.regions[1].nodes[0].address = mute.local_addr().unwrap().to_string();
+    std::fs::write(rig.shell.path("astray.toml"), astray.to_toml()).unwrap();
     let mut answers = Vec::new();
     for (words, refusal) in [
         ("admin set --retain-age 7d --cluster before.toml", "a region that this cluster file lacks"),
         ("admin mark-bucket --yes", "--region"),
         ("admin overrule 0 --yes", "--region"),
-        ("admin retire central --yes --timeout 3s", "central is running"),
+        ("admin retire central --yes --timeout 3s --cluster astray.toml", "--accept-loss"),
+        ("admin retire central --yes --accept-loss --timeout 3s --cluster astray.toml", "central is running"),
     ] {
         let ran = rig.shell.run(words).await;
         answers.push((words, ran.status != Some(0) && ran.stderr.contains(refusal)));
@@ -76,7 +82,8 @@ async fn an_order_that_cannot_be_carried_out_as_it_reads_is_refused() {
     assert!(answers.iter().all(|(_, is_refused)| *is_refused), "{answers:?}");
     rig.shell.run("admin set --retain-age 7d --cluster before.toml --region east").await.succeeds();
     rig.destroy(CENTRAL);
-    rig.shell.run("admin retire central --yes").await.succeeds();
+    rig.shell.run("admin retire central --yes").await.fails(1, "--accept-loss");
+    rig.shell.run("admin retire central --yes --accept-loss").await.succeeds();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

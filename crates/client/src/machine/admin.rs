@@ -113,6 +113,7 @@ impl RunAdminCommand {
             AdminCommand::Retire(origin) => {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)
             }
+            AdminCommand::StopAppends => controller.is_retiring,
             AdminCommand::Overrule(lane) => report
                 .replicas
                 .iter()

@@ -228,6 +228,12 @@ impl<'a> RegionReports<'a> {
                 self.name
             ));
         }
+        if controller.is_retiring {
+            problems.push(format!(
+                "{0} is being retired, and takes no appends; to finish that, run `sennit admin retire {0} --yes`",
+                self.name
+            ));
+        }
         let bucket = self.describe_bucket(&mut problems, &mut status.warnings);
         if !retired {
             status.problems.append(&mut problems);

@@ -274,6 +274,16 @@ impl RemoteRegions {
             .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_pings >= MISSED_IF_RETIRED))
     }
 
+    /// C11: whether an operator has begun to retire this region. If it outlives all the others, it serves again.
+    pub fn is_home_retiring(ctx: &NodeContext) -> bool {
+        ctx.map.is_retiring && ctx.remote_origins().any(|origin| !ctx.map.retired.contains(&origin))
+    }
+
+    /// Whether this region must make no entry, since no other might ever get it.
+    pub fn is_home_closed(ctx: &NodeContext) -> bool {
+        Self::is_home_retiring(ctx) || Self::is_home_retired(ctx)
+    }
+
     /// Whether another region has retired this one, and so would never get what it acknowledged.
     pub fn is_home_retired(ctx: &NodeContext) -> bool {
         // If the map does not say which it was, it may be any that has yet to answer.

@@ -77,6 +77,7 @@ impl PendingCommands {
             AdminCommand::Drain(_)
             | AdminCommand::Overrule(_)
             | AdminCommand::Retire(_)
+            | AdminCommand::StopAppends
             | AdminCommand::AcceptLoss(_)
             | AdminCommand::Finalize(_) => {}
         }

@@ -29,7 +29,7 @@ use self::divergence::Divergence;
 use self::failure_detector::FailureDetector;
 use self::planner::Planner;
 use self::slow::{Prober, RecentWork};
-use crate::context::{NodeContext, RangeMap};
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
 use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, NodeState};
@@ -441,6 +441,7 @@ impl Controller {
             diverged: self.divergence.nodes().collect(),
             is_stopped: self.divergence.is_stopped(),
             regions_ahead: ctx.regions_ahead().collect(),
+            is_retiring: RemoteRegions::is_home_retiring(ctx),
             replicas_wanted: possible.min(ctx.tuning.replicas.into()) as u8,
         }
     }

@@ -185,6 +185,7 @@ impl Planner {
                 AdminCommand::Retire(origin) if ctx.remote_origins().any(|it| it == origin) => {
                     map.retired.insert(origin);
                 }
+                AdminCommand::StopAppends => map.is_retiring = ctx.version() >= 6,
                 AdminCommand::Forget(_)
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found

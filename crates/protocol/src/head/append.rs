@@ -323,6 +323,10 @@ impl WaitQueue {
         BlockedOn::ALL.map(size).into()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
     pub fn has_blocked_on(&self, blocked_on: BlockedOn) -> bool {
         !self.queues[blocked_on as usize].is_empty()
     }

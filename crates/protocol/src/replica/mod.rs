@@ -462,6 +462,7 @@ impl Replica {
             } else {
                 Vec::new()
             },
+            final_epoch: self.as_head().and_then(|head| head.final_epoch(ctx)),
             keys: self.log.state.keys.len(),
             key_capacity: ctx.key_capacity(),
             ..ReplicaReport::default()

@@ -236,8 +236,13 @@ impl Server {
             }
             // Its routes say why, and the client asks another node.
             _ if self.controller.divergence.is_stopped() => {}
-            Request::Append(Append { lane, .. }) if RemoteRegions::is_home_retired(ctx) => {
+            Request::Append(Append { lane, .. }) if RemoteRegions::is_home_closed(ctx) => {
                 ctx.respond(from, Response::Retry { lane })
+            }
+            Request::CreateTopic { .. } | Request::SetRetention { .. }
+                if RemoteRegions::is_home_closed(ctx) =>
+            {
+                ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() })
             }
             Request::Append(Append { lane, .. }) if ctx.now < self.verify_until && !ctx.is_verified() => {
                 reached!("an append waited for the other regions after a cold start");

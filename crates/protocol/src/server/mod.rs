@@ -280,7 +280,7 @@ impl Server {
     fn outage(&self) -> Option<Outage> {
         match self.controller.is_founded(&self.ctx) {
             _ if self.controller.divergence.is_stopped() => Some(Outage::Stopped),
-            true if RemoteRegions::is_home_retired(&self.ctx) => Some(Outage::Stopped),
+            true if RemoteRegions::is_home_closed(&self.ctx) => Some(Outage::Stopped),
             true => self.ctx.is_rolled_back().then_some(Outage::Stopped),
             false => Some(Outage::Unfounded),
         }

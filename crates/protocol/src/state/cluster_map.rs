@@ -239,6 +239,9 @@ pub(crate) struct ClusterMap {
     /// That of the first leader to plan at version 5.
     #[wire(since = 5)]
     pub signing_key: Option<SigningKey>,
+    /// An operator has begun to retire this region, so it takes no appends (C11).
+    #[wire(since = 6)]
+    pub is_retiring: bool,
 }
 
 /// Who decided to go on without a node.
@@ -281,6 +284,7 @@ impl ClusterMap {
         assert_eq!(next.version, version, "C2: the next map's version");
         assert!(next.lanes.len() >= self.lanes.len(), "C2: a map dropped a lane");
         assert!(next.retired.is_superset(&self.retired), "C2: a retired region came back");
+        assert!(next.is_retiring || !self.is_retiring, "C11: a map forgot that its region is being retired");
         assert!(
             self.nodes_in(NodeState::Forgotten).all(|it| next.is_forgotten(it)),
             "C2: a forgotten node came back"

@@ -206,6 +206,10 @@ impl World {
         self.now
     }
 
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
     pub fn shape(&self) -> &Shape {
         &self.shape
     }

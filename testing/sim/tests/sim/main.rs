@@ -40,6 +40,7 @@ mod overruled_keys;
 mod restored_regions;
 mod restores;
 mod retention_changes;
+mod retirement;
 mod scripts;
 mod seeds;
 mod settings;

@@ -289,13 +289,6 @@ fn what_a_retired_region_acknowledged_in_a_split_is_reported_and_can_be_read() {
     assert_eq!(visible(&mut world, FAR), [stranded]);
 }
 
-/// It cannot tell this from a split, in which it must take appends.
-#[test]
-#[ignore = "open bug: BUG-347"]
-fn open_bug_a_retired_region_that_is_cut_off_acknowledges_nothing() {
-    assert!(is_refused(&mut with_far_retired_in_a_split(), FAR));
-}
-
 #[test]
 fn a_region_that_is_retired_by_mistake_serves_again_once_the_other_is_retired() {
     let mut world = World::healthy(Shape::plain(3));

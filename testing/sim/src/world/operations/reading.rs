@@ -286,6 +286,7 @@ impl World {
                 servers.all(|server| !server.report().controller.founded)
                     || lines.all(|line| line.unfounded.is_some_and(|(first, last)| last - first >= ms(1000)))
             }
+            Outage::Stopped if servers.any(|server| server.report().controller.is_retiring) => true,
             Outage::Stopped if self.is_checked => {
                 let servers = self.all_nodes().filter_map(|node| self.server(node));
                 let mut views = servers.flat_map(|server| server.report().regions);

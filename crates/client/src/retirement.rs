@@ -1,0 +1,250 @@
+//! Retiring a region without losing what it has acknowledged.
+//!
+//! A region that is cut off goes on acknowledging appends (promise 8), so only the region itself can say that it has no
+//! more. It is therefore drained before the others are told:
+//!
+//! 1. Its controller commits the order to take no more appends.
+//! 2. Each of its heads finishes what it had begun, and then reports its lane's [final epoch](ReplicaReport::final_epoch).
+//! 3. Every survivor admits those epochs.
+//! 4. Every survivor retires it.
+//!
+//! The reports show how far this has got, so a second run takes up where the first was cut short. See journal/220.
+
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use sennit_wire::{AdminCommand, Cluster, Epoch, EpochVector, Origin, RegionReport, ReplicaReport, Report};
+use tokio::time::{Instant, sleep};
+
+use crate::machine::{RunAdminCommand, region_name};
+use crate::{Client, RetireError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Whether a region may be retired though it cannot be drained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Refuse,
+    /// What only that region has is then lost. So is what it acknowledges until it hears from a survivor.
+    Accept,
+}
+
+/// What the survivors have of a region that was retired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retired {
+    /// Every survivor has all of its entries.
+    Drained,
+    /// It was not drained. Its entries from about this time on may be lost, or all of them if there is no time.
+    WithLoss { since: Option<SystemTime> },
+    /// Some survivor had retired it before.
+    Earlier,
+}
+
+/// Stops a region's appends, waits until every other region has all of its entries, and then retires it for good.
+///
+/// `clients` has one client for each region of the cluster, with the admin grant. It fails once nothing has moved for
+/// their timeout, and can then be run again.
+pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Retired, RetireError> {
+    let client_of =
+        |origin| clients.iter().find(|it| it.origin() == origin).ok_or(RetireError::RegionMissing);
+    let leaving = client_of(region)?;
+    let order = async |origin, command| {
+        let outcome = client_of(origin)?.shared().run(RunAdminCommand::new(command)).await;
+        outcome.map_err(|cause| RetireError::Order { region: leaving.region_name(origin), cause })
+    };
+    let ask = async |origin| {
+        let reports = client_of(origin)?.reports().await;
+        Ok(reports.into_iter().filter_map(|(_, report)| report).collect())
+    };
+    let timeout = leaving.shared().with(|state, _| state.machine.timeout());
+    let (mut retirement, began) = (Retirement::new(leaving.cluster(), region, loss, timeout), Instant::now());
+    loop {
+        let reports = join_all(leaving.cluster().origins().map(&ask)).await;
+        let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
+        match retirement.decide(began.elapsed(), &reports)? {
+            Step::Wait => sleep(POLL_INTERVAL).await,
+            Step::StopAppends => order(region, AdminCommand::StopAppends).await?,
+            Step::Retire { survivors, outcome } => {
+                // Each is told, even if another cannot be.
+                let orders = survivors.into_iter().map(|it| order(it, AdminCommand::Retire(region)));
+                join_all(orders).await.into_iter().collect::<Result<(), _>>()?;
+                return Ok(outcome);
+            }
+        }
+    }
+}
+
+/// The decisions of [`retire`], apart from its I/O so that the simulator can make them too.
+pub struct Retirement {
+    cluster: Cluster,
+    region: Origin,
+    loss: Loss,
+    timeout: Duration,
+    /// The least that a survivor has admitted of each origin, and since when.
+    progress: (EpochVector, Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Wait,
+    StopAppends,
+    Retire { survivors: Vec<Origin>, outcome: Retired },
+}
+
+impl Retirement {
+    pub fn new(cluster: &Cluster, region: Origin, loss: Loss, timeout: Duration) -> Self {
+        Self { cluster: cluster.clone(), region, loss, timeout, progress: Default::default() }
+    }
+
+    /// `reports` has, for each origin, those of its nodes that answered.
+    pub fn decide(&mut self, elapsed: Duration, reports: &[Vec<Report>]) -> Result<Step, RetireError> {
+        if reports.iter().flatten().any(|it| usize::from(it.routes.origins) > reports.len()) {
+            return Err(RetireError::RegionMissing);
+        }
+        let survey = Survey::new(&self.cluster, self.region, reports);
+        let region = region_name(&self.cluster, self.region);
+        let finish = |outcome| Ok(Step::Retire { survivors: survey.survivors.clone(), outcome });
+        if !survey.has_successor() && (self.loss == Loss::Refuse || survey.survivors.is_empty()) {
+            return Err(RetireError::LastRegion { region });
+        } else if survey.survivors_views().any(|it| it.retired) {
+            return finish(Retired::Earlier);
+        }
+        if survey.admitted_by_all() != self.progress.0 && survey.is_retiring(self.region) {
+            self.progress = (survey.admitted_by_all(), elapsed);
+        }
+        let is_overdue = elapsed - self.progress.1 >= self.timeout;
+        match (survey.obstacle(), self.loss) {
+            (None, _) if !survey.is_retiring(self.region) => Ok(Step::StopAppends),
+            (None, _) if survey.is_drained() => finish(Retired::Drained),
+            (None, _) if !is_overdue => Ok(Step::Wait),
+            (None, Loss::Refuse) => Err(RetireError::Undrained { region }),
+            (Some(obstacle), Loss::Refuse) => Err(obstacle),
+            (_, Loss::Accept) if !survey.may_take_appends() => {
+                finish(Retired::WithLoss { since: survey.copied_until() })
+            }
+            (_, Loss::Accept) if survey.can_be_stopped() => Ok(Step::StopAppends),
+            // The others take a moment to miss a region that has just been shut down.
+            (_, Loss::Accept) if !is_overdue => Ok(Step::Wait),
+            (_, Loss::Accept) => Err(RetireError::Running { region }),
+        }
+    }
+}
+
+/// What one round of reports says of the region that is to be retired.
+struct Survey<'a> {
+    cluster: &'a Cluster,
+    region: Origin,
+    reports: &'a [Vec<Report>],
+    survivors: Vec<Origin>,
+}
+
+impl<'a> Survey<'a> {
+    fn new(cluster: &'a Cluster, region: Origin, reports: &'a [Vec<Report>]) -> Self {
+        let survey = Self { cluster, region, reports, survivors: Vec::new() };
+        // What the region itself says of the others does not count.
+        let others = || cluster.origins().filter(|it| *it != region);
+        let is_retired = |origin| others().flat_map(|it| survey.views(it, origin)).any(|it| it.retired);
+        Self { survivors: others().filter(|it| !is_retired(*it)).collect(), ..survey }
+    }
+
+    fn of(&self, region: Origin) -> &'a [Report] {
+        &self.reports[usize::from(region.0)]
+    }
+
+    fn replicas(&self, region: Origin) -> impl Iterator<Item = &'a ReplicaReport> {
+        self.of(region).iter().flat_map(|it| &it.replicas)
+    }
+
+    /// What the nodes of `region` say of `other`.
+    fn views(&self, region: Origin, other: Origin) -> impl Iterator<Item = &'a RegionReport> {
+        self.of(region).iter().flat_map(|it| &it.regions).filter(move |it| it.origin == other)
+    }
+
+    fn survivors_views(&self) -> impl Iterator<Item = &'a RegionReport> {
+        self.survivors.iter().flat_map(|it| self.views(*it, self.region))
+    }
+
+    fn is_retiring(&self, region: Origin) -> bool {
+        self.of(region).iter().any(|it| it.controller.is_retiring)
+    }
+
+    /// Whether some other region is there to stay.
+    fn has_successor(&self) -> bool {
+        self.survivors.iter().any(|it| !self.is_retiring(*it))
+    }
+
+    /// Why the region cannot be drained, if it cannot.
+    fn obstacle(&self) -> Option<RetireError> {
+        let name = |origin| region_name(self.cluster, origin);
+        let is_silent = |origin: Origin| !self.of(origin).iter().any(|it| it.controller.founded);
+        let has_two_histories = |origin: Origin| {
+            let mut controllers = self.of(origin).iter().map(|it| &it.controller);
+            let mut views = self.survivors.iter().flat_map(|it| self.of(*it)).flat_map(|it| &it.regions);
+            controllers.any(|it| it.is_stopped || !it.regions_ahead.is_empty())
+                || views.any(|it| it.origin == origin && it.is_recreated)
+        };
+        let is_cut_off = |survivor: &Origin| !self.views(*survivor, self.region).any(|it| it.reachable);
+        let everyone = || [self.region].into_iter().chain(self.survivors.iter().copied());
+        if let Some(silent) = everyone().find(|it| is_silent(*it)) {
+            Some(RetireError::Silent { region: name(silent) })
+        } else if let Some(forked) = everyone().find(|it| has_two_histories(*it)) {
+            Some(RetireError::TwoHistories { region: name(forked) })
+        } else if let Some(survivor) = self.survivors.iter().copied().find(is_cut_off) {
+            Some(RetireError::CutOff { region: name(self.region), survivor: name(survivor) })
+        } else {
+            (!self.can_be_stopped()).then_some(RetireError::Unfinalized)
+        }
+    }
+
+    /// Until an upgrade is finalized, a controller's map has no place for the order.
+    fn can_be_stopped(&self) -> bool {
+        self.of(self.region).iter().any(|it| it.controller.founded && it.version >= 6)
+    }
+
+    fn may_take_appends(&self) -> bool {
+        match self.of(self.region) {
+            // It may be out of this machine's reach, and not out of theirs.
+            [] => self.survivors_views().any(|it| it.reachable && !it.is_recreated),
+            reports => {
+                !self.is_retiring(self.region)
+                    && reports.iter().any(|it| it.controller.founded && it.routes.outage.is_none())
+            }
+        }
+    }
+
+    /// For each origin that will not survive, the newest epoch that every survivor has admitted.
+    fn admitted_by_all(&self) -> EpochVector {
+        let mut admitted = EpochVector::default();
+        for origin in self.cluster.origins().filter(|it| !self.survivors.contains(it)) {
+            let admitted_by = |region: &Origin| self.replicas(*region).map(|it| it.tip.deps[origin]).max();
+            admitted[origin] = self.survivors.iter().map(admitted_by).min().flatten().unwrap_or_default();
+        }
+        admitted
+    }
+
+    fn is_drained(&self) -> bool {
+        let admitted = self.admitted_by_all();
+        let is_shipped = |it: &ReplicaReport| it.final_epoch.is_some_and(|it| it <= admitted[self.region]);
+        let is_lane_drained = |lane| self.replicas(self.region).any(|it| it.lane == lane && is_shipped(it));
+        // It may be the only one to have the last entries of a region that was lost before.
+        let has_passed_on = |replica: &ReplicaReport| {
+            let mut copies = replica.copies.iter().filter(|it| !self.survivors.contains(&it.origin));
+            copies
+                .all(|it| Epoch::min(it.tip.newest_entry, replica.tip.deps[it.origin]) <= admitted[it.origin])
+        };
+        self.cluster.layout().all_lanes().all(is_lane_drained)
+            && self.replicas(self.region).all(has_passed_on)
+    }
+
+    /// The time up to which some survivor has every lane of the region. Each lane writes a record in each epoch.
+    fn copied_until(&self) -> Option<SystemTime> {
+        let newest_ms = |lane| {
+            let replicas =
+                self.survivors.iter().flat_map(|it| self.replicas(*it)).filter(|it| it.lane == lane);
+            let copies = replicas.flat_map(|it| &it.copies).filter(|it| it.origin == self.region);
+            copies.map(|it| it.tip.wall_ms).max().filter(|it| *it > 0)
+        };
+        let wall_ms = self.cluster.layout().all_lanes().map(newest_ms).min()??;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_millis(wall_ms))
+    }
+}

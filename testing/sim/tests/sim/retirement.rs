@@ -1,0 +1,180 @@
+//! BUG-347: retiring a region loses nothing that it acknowledged, unless the operator accepts that (C11).
+
+use std::time::Duration;
+
+use sennit::retirement::{Retirement, Step};
+use sennit::{AppendError, Loss, Outage, Refused, RetireError, Retired};
+use sennit_protocol::messages::HeadMessage;
+use sennit_sim::{AppendId, Death, Fate, Party, Shape, World};
+use sennit_wire::{AdminCommand, Lane, Origin, Report};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const FAR: Origin = Origin(2);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn reports(world: &World, region: Origin) -> Vec<Report> {
+    world.nodes_of(region).into_iter().filter_map(|node| Some(world.server(node)?.report())).collect()
+}
+
+/// Does what `sennit::retire` does, and calls `meanwhile` between its rounds. A drained region is shut down at once.
+fn retire(
+    world: &mut World,
+    region: Origin,
+    loss: Loss,
+    mut meanwhile: impl FnMut(&mut World, u32),
+) -> Result<Retired, RetireError> {
+    let (mut retirement, began) = (Retirement::new(world.cluster(), region, loss, 10 * SECOND), world.now());
+    let mut round = 0;
+    loop {
+        let reports = Vec::from_iter(world.cluster().origins().map(|it| reports(world, it)));
+        match retirement.decide(world.now() - began, &reports)? {
+            Step::Wait => {}
+            Step::StopAppends => world.order(region, AdminCommand::StopAppends),
+            Step::Retire { survivors, outcome } => {
+                if outcome == Retired::Drained {
+                    world.nodes_of(region).into_iter().for_each(|node| world.crash(node));
+                }
+                survivors.into_iter().for_each(|it| world.order(it, AdminCommand::Retire(region)));
+                world.run_for(2 * SECOND);
+                return Ok(outcome);
+            }
+        }
+        meanwhile(world, round);
+        world.run_for(Duration::from_millis(2));
+        round += 1;
+    }
+}
+
+fn cut(world: &mut World, one: Origin, other: Origin) {
+    for (from, to) in [(one, other), (other, one)] {
+        for sender in world.nodes_of(from) {
+            world.nodes_of(to).into_iter().for_each(|it| world.cut(Party::Node(sender), Party::Node(it)));
+        }
+    }
+}
+
+fn append(world: &mut World, region: Origin) -> Result<AppendId, AppendError> {
+    let session = world.new_session(region);
+    world.run_for(SECOND);
+    let append = world.append(session, &[0]);
+    world.await_append(append).map(|_| append)
+}
+
+const STOPPED: Result<AppendId, AppendError> = Err(AppendError::Refused(Refused::Outage(Outage::Stopped)));
+
+#[track_caller]
+fn assert_the_survivors_have_what_was_acknowledged(world: &mut World, appends: &[AppendId]) {
+    for region in [EAST, CENTRAL] {
+        let kept = world.replay(region, &[0, 1]);
+        let is_lost = |it: &&AppendId| world.is_committed(**it) && !kept.contains(it);
+        assert_eq!(appends.iter().find(is_lost), None, "in {region}");
+    }
+}
+
+#[test]
+fn a_busy_region_is_drained_though_a_head_dies_meanwhile() {
+    for fatal_round in [0, 2, 10, u32::MAX] {
+        let mut world = World::healthy(Shape::plain(3));
+        let (session, mut appends) = (world.new_session(FAR), Vec::new());
+        let mut load = |world: &mut World| {
+            appends.extend([&[0][..], &[1], &[0, 1]].map(|shards| world.append(session, shards)))
+        };
+        for _ in 0..100 {
+            load(&mut world);
+            world.run_for(SECOND / 500);
+        }
+        let outcome = retire(&mut world, FAR, Loss::Refuse, |world, round| {
+            if round < 50 {
+                load(world);
+            }
+            if round == fatal_round {
+                world.crash(world.replicas(FAR, Lane(0))[0]);
+            }
+        });
+        assert_eq!(outcome, Ok(Retired::Drained));
+        assert!(appends.iter().filter(|it| world.acknowledged_stamp(**it).is_some()).count() > 100);
+        assert_the_survivors_have_what_was_acknowledged(&mut world, &appends);
+    }
+}
+
+#[test]
+fn a_lane_that_has_reported_its_final_epoch_takes_no_late_proposal() {
+    let mut world = World::healthy(Shape::plain(3));
+    let session = world.new_session(FAR);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(3 * SECOND);
+    world.filter(|it| match it.to_head() {
+        Some((_, HeadMessage::ClockUpdate { .. })) => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let late = world.append(session, &[0, 1]);
+    world.run_for(SECOND / 50);
+    world.order(FAR, AdminCommand::StopAppends);
+    world.run_for(SECOND / 20);
+    let replicas = reports(&world, FAR).into_iter().flat_map(|it| it.replicas);
+    let finished = replicas.filter(|it| it.lane < Lane(2) && it.final_epoch.is_some());
+    assert_eq!(finished.count(), 1, "the participant has finished, and the coordinator has not");
+    world.clear_filter();
+    world.take_held().into_iter().for_each(|it| world.deliver(it));
+    world.run_for(5 * SECOND);
+    assert!(!world.is_committed(late));
+    assert_eq!(retire(&mut world, FAR, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
+}
+
+#[test]
+fn a_region_that_is_cut_off_or_silent_is_retired_only_if_the_loss_is_accepted() {
+    let mut world = World::healthy(Shape::plain(3));
+    append(&mut world, FAR).unwrap();
+    world.run_for(SECOND);
+    [EAST, CENTRAL].into_iter().for_each(|it| cut(&mut world, it, FAR));
+    world.run_for(10 * SECOND);
+    let refusal = retire(&mut world, FAR, Loss::Refuse, |_, _| {});
+    assert!(matches!(refusal, Err(RetireError::CutOff { .. })), "{refusal:?}");
+    append(&mut world, FAR).expect("a refusal changes nothing");
+
+    world.nodes_of(FAR).into_iter().for_each(|node| world.crash(node));
+    let refusal = retire(&mut world, FAR, Loss::Refuse, |_, _| {});
+    assert!(matches!(refusal, Err(RetireError::Silent { .. })), "{refusal:?}");
+    world.nodes_of(FAR).into_iter().for_each(|node| world.start(node));
+    world.run_for(5 * SECOND);
+
+    let outcome = retire(&mut world, FAR, Loss::Accept, |_, _| {});
+    assert!(matches!(outcome, Ok(Retired::WithLoss { since: Some(_) })), "{outcome:?}");
+    assert_eq!(append(&mut world, FAR), STOPPED, "the operator could reach it");
+}
+
+#[test]
+fn a_drain_that_stalls_outlasts_a_power_cut_and_is_finished_later() {
+    let mut world = World::healthy(Shape::plain(3));
+    let session = world.new_session(FAR);
+    world.append_in_turn(session, 0, 1);
+    world.run_for(3 * SECOND);
+    world.drop_messages(|it| it.shipment().is_some());
+    let unshipped = world.append_in_turn(session, 0, 3);
+    let failure = retire(&mut world, FAR, Loss::Refuse, |_, _| {});
+    assert!(matches!(failure, Err(RetireError::Undrained { .. })), "{failure:?}");
+
+    world.nodes_of(FAR).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+    world.nodes_of(FAR).into_iter().for_each(|node| world.start(node));
+    world.run_for(5 * SECOND);
+    assert_eq!(append(&mut world, FAR), STOPPED);
+    assert!(world.status().problems.iter().any(|it| it.contains("is being retired")), "{}", world.status());
+
+    world.clear_filter();
+    world.run_for(2 * SECOND);
+    assert_eq!(retire(&mut world, FAR, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
+    assert_the_survivors_have_what_was_acknowledged(&mut world, &unshipped);
+}
+
+#[test]
+fn a_region_that_outlives_the_one_that_it_was_draining_to_serves_again() {
+    let mut world = World::healthy(Shape::plain(2));
+    world.order(EAST, AdminCommand::StopAppends);
+    assert_eq!(append(&mut world, EAST), STOPPED);
+    let refusal = retire(&mut world, CENTRAL, Loss::Refuse, |_, _| {});
+    assert!(matches!(refusal, Err(RetireError::LastRegion { .. })), "{refusal:?}");
+    world.destroy_region(CENTRAL);
+    retire(&mut world, CENTRAL, Loss::Accept, |_, _| {}).unwrap();
+    append(&mut world, EAST).unwrap();
+}
