@@ -1,6 +1,6 @@
 # BUG-1004: a `Topic` from before a restore placed keys wrongly
 
-2027-01-02. Severity: high. Status: fixed, but for a shard that the program chooses itself.
+2027-01-02. Severity: high. Status: **fixed**.
 
 **How it showed.** In an independent review, in the simulator. East and west gave a topic 12 and 4 shards in a split, and the cluster was restored from east's bucket. West's program connected again and kept its `Topic`.
 Its withdrawal and another were both appended at one bookmark, and its plain entries were not on their key's shard.
@@ -14,5 +14,5 @@ Its withdrawal and another were both appended at one bookmark, and its plain ent
 **Cost.** A client's first append with another client's `Topic` takes a lookup, which waits while the epoch lane fails over, and `try_submit` refuses it. A reader of such a topic listens on every lane.
 Each append to a topic takes the client's lock once more. That has not been measured.
 
-**What is left.** A shard from the old `Topic`'s `shard_for` is still taken, so a guard there misses the key's other entries (`open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore`).
-A shard's id does not say what chose it, and the restored region has no trace of the other count. So that append is the very request of a program that chooses its own shards of an ordinary topic, which must succeed.
+**The rest (2027-01-08).** In 0.4.0, a shard from the old `Topic`'s `shard_for` was still taken, since a shard's id does not say what chose it. `shard_for` now gives [the key itself](226-programs-name-keys.md).
+The tests are the two with `before_a_restore` in `testing/sim/tests/sim/topic_keys.rs`, with planted bug 1004.

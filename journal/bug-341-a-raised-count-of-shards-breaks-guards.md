@@ -1,6 +1,6 @@
 # BUG-341: a raised count of shards broke guards and a key's order
 
-2027-01-02. Severity: critical. Status: fixed, but for the limits under "What is left".
+2027-01-02. Severity: critical. Status: **fixed**.
 
 **How it showed.** Two regions created one topic with 4 and 12 shards in a split. Two withdrawals guarded on `shard_for` then left a balance of -100, and a group committed "cancelled" before "created".
 
@@ -38,14 +38,9 @@ Refusing keys until a topic is settled was rejected: it would stop every new top
 - `tag_on` with a name that is no key is refused. An SDK of 0.3.0 can neither look such a topic up nor list topics or groups, and is told only that its request is malformed.
   A member of its that joined with the smaller count never learns of the other shards, which wait for a newer member.
 
-**What is left.**
-
-- A reader of `shard_for` alone does not get other regions' entries of the key (`open_bug_a_keys_shard_has_its_entries_from_every_region`). It gets all that its shard has, and a guard that rests on it is refused.
-  No shard can have them all. Each region places a key in the split, knowing only its own count (promises 8 and 12), and an entry's shards never change. Nor can only that read be refused:
-  it is the very request of a reader of one shard, or of a split bookmark, to whom promises 10 and 13 owe those entries.
-- Where only code of 0.3.0 decides, nothing has changed. An epoch lane whose replicas run it still moves keys, and until the upgrade is finalized a key can move when such a replica becomes the head. Guards meet all the same, at the key's first shard.
-- So it is with an SDK of 0.3.0 that looked the topic up before the counts met. Its members share the shards among themselves, which no node interprets, so they can split a key's, or leave the added ones unread (`open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards`). Its guards are refused only from when their lane has heard of the counts
-  at version 5. That is one message after the epoch lane, or a second if that is lost. Until then, nothing that the lane has tells them from guards on an ordinary topic.
+**The rest (2027-01-08).** In 0.4.0, a reader of `shard_for` alone did not get other regions' entries of the key. No shard can have them all, and that read was the very request of a reader of one shard.
+So `shard_for` now gives [the key itself](226-programs-name-keys.md), which the client turns into all of its shards. The tests are in `testing/sim/tests/sim/topic_keys.rs`, with planted bugs 341.
+All else that was left needed a node or an SDK of 0.3.0, which can no longer connect. The refusals of that SDK went too, with their tests and planted bugs 1203 and 1208.
 
 The real 0.3.0 was run against this by hand. Its keys stayed where it had moved them, a count raised before finalizing moved none, its command line was refused as described, and it could still open the data folders.
 

@@ -1,6 +1,6 @@
 # BUG-348: a retry under a key of the caller's choosing duplicated
 
-2027-01-02. Severity: critical. Status: fixed, but for what is left, below.
+2027-01-02. Severity: critical. Status: **fixed**.
 
 **How it showed.** An append under `order-17` was made again if it was retried after ten minutes, or in another region. So was one under any key, even from `new_key()`, if it was retried with another token.
 
@@ -27,8 +27,10 @@ For the old form, `before_an_upgrade_is_finalized_a_retry_with_another_token_app
 **Cost.** Callers that chose their own keys must change. Over HTTP a key costs one more request. A key must be made with the token that will use it. Programs of 0.3 call a new key damaged, so `POST /v1/keys` gives the old kind until an upgrade is finalized.
 They also take `undated:` for part of the name, so use keys from there while the nodes differ.
 
-**What is left.** An undated key, and any name given to a client of 0.3, can still duplicate. So can a retry with another token, if a program of 0.3 made the key (`open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key`) or sends the retry. In the second case only its code sees the key's text. In the first, nothing in the key says which token it is for,
-and one token's keys must not affect another's. To refuse all such keys would leave every append that was under way at an upgrade unknown. An append with no key is a new append each time that the caller makes it.
+**The rest (2027-01-08).** In 0.4.0, a retry with another token still duplicated if a program of 0.3 had made its key, which names no token. Such a key now fails with `KeyWithoutToken`, and its outcome is unknown.
+That costs only an append that was under way at an upgrade straight from 0.3. A marked key that 0.4.0 made still works, and no more are made. The test is `a_key_that_names_no_token_appends_nothing`, with planted bug 348.
+
+**Limits.** An undated key can duplicate, and a caller must ask for one by name. An append with no key is a new append each time that the caller makes it.
 
 **Review.** An independent review ran keys between the command line of 0.3.0, the new one and HTTP, before and after an upgrade was finalized. A name and its `undated:` form gave one entry.
 One ordinary retry still duplicated: with a key from `/v1/keys` before the upgrade is finalized, and another token. That is now fixed.

@@ -4,7 +4,7 @@ Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
 from ._base import GroupStatus
-from ._native import Entry, Snapshot, Stamp, Topic, join_bookmarks, split_bookmark
+from ._native import Entry, Snapshot, Stamp, Topic, TopicKey, join_bookmarks, split_bookmark
 from .blocking import Client, Member, Pending, Reader, Session, SnapshotReader, SnapshotWriter, StateMachine, Writer, connect
 from .errors import (
     Conflict,
@@ -54,6 +54,7 @@ __all__ = [
     "StateMachine",
     "Superseded",
     "Topic",
+    "TopicKey",
     "TopicError",
     "TrimError",
     "Trimmed",

@@ -12,9 +12,10 @@ from . import _native
 from ._native import Snapshot
 from .errors import SnapshotError
 
-Shards: TypeAlias = int | _native.Topic | Iterable[int | _native.Topic]
+Shard: TypeAlias = int | _native.TopicKey
+Shards: TypeAlias = Shard | _native.Topic | Iterable[Shard | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
-Tags: TypeAlias = str | tuple[int, str] | Iterable[str | tuple[int, str]]
+Tags: TypeAlias = str | tuple[Shard, str] | Iterable[str | tuple[Shard, str]]
 Guards: TypeAlias = str | Iterable[str]
 Headers: TypeAlias = Mapping[str, str]
 Start: TypeAlias = str | _native.Stamp | datetime

@@ -26,7 +26,7 @@ __all__ = [
 ]
 
 _T = TypeVar("_T")
-_Shards: TypeAlias = int | Topic | Iterable[int | Topic]
+_Shards: TypeAlias = int | Topic | TopicKey | Iterable[int | Topic | TopicKey]
 _Headers: TypeAlias = list[tuple[str, str]] | None
 _Data: TypeAlias = bytes | bytearray | memoryview | str
 
@@ -99,10 +99,22 @@ class Topic:
     def retain(self) -> str:
         """How long it keeps entries, as of when it was looked up: "default", "forever", or an age such as "30d"."""
     def shard(self, number: int) -> int: ...
-    def shard_for(self, key: _Data) -> int:
-        """The shard that entries with this key go to, in the region where the topic was looked up. It never changes there."""
-    def shards_for(self, key: _Data) -> tuple[int, ...]:
-        """The shards that can have this key's entries from any region: several if regions gave the topic different counts."""
+    def key(self, key: _Data) -> TopicKey:
+        """Stands for a key, in place of a shard. It stays right through splits and restores."""
+    def shard_for(self, key: _Data) -> TopicKey:
+        """The same as `key`."""
+    def shards_for(self, key: _Data) -> tuple[TopicKey]:
+        """The same, in a tuple."""
+
+@final
+class TopicKey:
+    """A key of a topic. It will do wherever a shard does, but for a trim.
+
+    An append goes to the key's shard in its own region. A read takes every shard that can have the key from any region,
+    with the other keys' entries that those have. It is no number: comparing, hashing or converting it raises TypeError.
+    """
+
+    def __int__(self) -> int: ...
 
 @final
 class Snapshot:

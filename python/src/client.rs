@@ -7,7 +7,7 @@ use futures::future::{FutureExt, Shared};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use sennit::{
-    AppendKey, ClientOptions, GroupOptions, Malformed, Shard, ShardSet, Start, StateOptions, Until,
+    AppendKey, ClientOptions, GroupOptions, Malformed, Shard, ShardOrKey, Start, StateOptions, Until,
 };
 
 use crate::error::{self, ConnectError, ContextError, WriterError};
@@ -296,13 +296,11 @@ impl Writer {
     }
 
     fn was_committed(&self, number: Number, shards: Shards) -> PyResult<Option<bool>> {
-        let shard = |set| match set {
-            ShardSet::One(shard) => Ok(shard),
-            ShardSet::Topic { .. } | ShardSet::Key(..) => {
-                Err(PyValueError::new_err("give the topic's shard_for(key), not the topic"))
-            }
-        };
-        Ok(self.0.was_committed(number.0, shards.0.into_iter().map(shard).collect::<PyResult<Vec<_>>>()?))
+        let shards: Option<Vec<_>> = shards.0.into_iter().map(ShardOrKey::of).collect();
+        let shards =
+            shards.ok_or_else(|| PyValueError::new_err("give the topic's shard_for(key), not the topic"))?;
+        self.1.check()?;
+        Ok(self.0.was_committed(number.0, shards))
     }
 
     fn session(&self) -> Session {

@@ -25,7 +25,7 @@ mod _native {
         snapshot::{Snapshot, SnapshotReader, SnapshotWriter},
         state_machine::StateMachine,
         task::{Bell, Task},
-        topic::{Topic, join_bookmarks, split_bookmark},
+        topic::{Topic, TopicKey, join_bookmarks, split_bookmark},
         value::{Entry, Stamp},
     };
 }

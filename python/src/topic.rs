@@ -1,8 +1,9 @@
 //! Topics, and splitting and joining bookmarks by shard.
 
-use pyo3::exceptions::{PyIndexError, PyValueError};
+use pyo3::exceptions::{PyIndexError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::pyclass::CompareOp;
+use pyo3::types::{PyBytes, PyTuple};
 use sennit::{Bookmark, BookmarkError};
 
 use crate::value::{Data, Shards, parse};
@@ -43,16 +44,55 @@ impl Topic {
         self.0.shard(number).map(|shard| shard.0).ok_or_else(missing)
     }
 
-    fn shard_for(&self, key: Data) -> u64 {
-        self.0.shard_for(key.0).0
+    fn key(&self, key: Data) -> TopicKey {
+        TopicKey { native: self.0.key(&key.0), topic: self.name().into(), key: key.0 }
     }
 
-    fn shards_for<'py>(&self, py: Python<'py>, key: Data) -> PyResult<Bound<'py, PyTuple>> {
-        PyTuple::new(py, self.0.shards_for(key.0).map(|shard| shard.0).collect::<Vec<_>>())
+    fn shard_for(&self, key: Data) -> TopicKey {
+        self.key(key)
+    }
+
+    fn shards_for(&self, key: Data) -> (TopicKey,) {
+        (self.key(key),)
     }
 
     fn __repr__(&self) -> String {
         format!("Topic('{}', shards={})", self.name(), self.shard_count())
+    }
+}
+
+/// A key of a topic. It will do wherever a shard does, but for a trim. It is no number, and cannot be compared or hashed.
+#[pyclass(frozen, module = "sennit")]
+pub struct TopicKey {
+    pub native: sennit::TopicKey,
+    topic: String,
+    key: Vec<u8>,
+}
+
+fn not_a_number<T>() -> PyResult<T> {
+    Err(PyTypeError::new_err(
+        "a TopicKey stands for a key and is not a shard's number, so it cannot be compared, hashed or used as an int; \
+         give it to an append or a read, and tell entries apart by entry.key",
+    ))
+}
+
+#[pymethods]
+impl TopicKey {
+    // Python would otherwise go by identity, and `key in entry.shards` would be false with no error.
+    fn __richcmp__(&self, _other: &Bound<'_, PyAny>, _operator: CompareOp) -> PyResult<bool> {
+        not_a_number()
+    }
+
+    fn __hash__(&self) -> PyResult<u64> {
+        not_a_number()
+    }
+
+    fn __int__(&self) -> PyResult<u64> {
+        not_a_number()
+    }
+
+    fn __repr__(&self, py: Python<'_>) -> String {
+        format!("TopicKey('{}', {:?})", self.topic, PyBytes::new(py, &self.key))
     }
 }
 

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyByteArray, PyBytes, PyDict, PyInt, PyMemoryView, PyString, PyTuple};
 use sennit::{BadEntry, Conditions, Metadata, NewEntry, Shard, ShardSet};
 
-use crate::topic::Topic;
+use crate::topic::{Topic, TopicKey};
 
 /// No cluster has more shards, so an endless iterator is cut short here.
 const MAX_SHARDS: usize = 1 << 20;
@@ -40,10 +40,15 @@ impl FromPyObject<'_, '_> for Shards {
     type Error = PyErr;
 
     fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
-        const RULE: &str = "shards must be an int, a Topic or an iterable of them";
-        let extract = |value: &Bound<'_, PyAny>| match value.cast::<Topic>() {
-            Ok(topic) => Some(ShardSet::from(&topic.get().0)),
-            Err(_) => value.extract().ok().and_then(shard).map(ShardSet::One),
+        const RULE: &str = "shards must be an int, a Topic, a TopicKey or an iterable of them";
+        let extract = |value: &Bound<'_, PyAny>| {
+            if let Ok(topic) = value.cast::<Topic>() {
+                Some(ShardSet::from(&topic.get().0))
+            } else if let Ok(key) = value.cast::<TopicKey>() {
+                Some(key.get().native.into())
+            } else {
+                value.extract().ok().and_then(shard).map(ShardSet::One)
+            }
         };
         let shard = |value: &Bound<'_, PyAny>| match extract(value) {
             Some(set) => Ok(set),
@@ -115,7 +120,10 @@ pub fn conditions(
         all = match (item.extract::<String>(), item.extract::<(u64, String)>()) {
             (Ok(name), _) => all.tag(name),
             (_, Ok((shard, name))) => all.tag_on(Shard(shard), name),
-            _ => return Err(mistyped(&item, "a tag must be a str or (shard, str)")),
+            _ => match item.extract::<(Bound<'_, TopicKey>, String)>() {
+                Ok((key, name)) => all.tag_on(key.get().native, name),
+                Err(_) => return Err(mistyped(&item, "a tag must be a str or (shard, str)")),
+            },
         };
     }
     for item in guard.map(items).transpose()?.into_iter().flatten() {
@@ -128,8 +136,8 @@ pub fn conditions(
 }
 
 fn items<'py>(value: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let names_a_shard =
-        value.is_instance_of::<PyTuple>() && value.get_item(0).is_ok_and(|it| it.is_instance_of::<PyInt>());
+    let names_a_shard = value.is_instance_of::<PyTuple>()
+        && value.get_item(0).is_ok_and(|it| it.is_instance_of::<PyInt>() || it.is_instance_of::<TopicKey>());
     if names_a_shard || value.is_instance_of::<PyString>() {
         return Ok(vec![value.clone()]);
     }

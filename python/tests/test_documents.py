@@ -80,7 +80,11 @@ def test_the_guides_counter_is_right_after_a_shard_goes_away_and_comes_back(dev)
         (result,) = results.batch(timeout=60)
         return int(result.data)
 
-    customers = {purchases.shard_for(name): name for name in "abcdefgh"}
+    # A topic with as many shards shows where each key goes.
+    alike = client.create_topic("like-purchases", purchases.shard_count)
+    for name in "abcdefgh":
+        session.append(alike, "", key=name)
+    customers = {purchases.shard(alike.shards.index(it.shards[0])): it.key for it in session.read(alike)}
     with worker():
         assert [count(name) for name in customers.values()] == [1, 1]
         (first,) = client.describe_group("counter").members

@@ -29,8 +29,9 @@ def test_a_key_picks_the_shard_and_comes_back_with_the_headers_and_the_time(clie
     session.append(topic, "a", key="alice", headers={"trace": "é"})
     session.append([topic, 0], "b")
     first, second = session.read(client.topic(topic.name))
-    assert (first.key, first.headers, first.shards) == (b"alice", {"trace": "é"}, (topic.shard_for("alice"),))
-    assert topic.shards_for("alice") == first.shards
+    assert (first.key, first.headers) == (b"alice", {"trace": "é"})
+    session.append(topic.shard_for("alice"), "c")
+    assert [it.shards for it in session.read(topic.shards_for("alice")) if it.data != b"b"] == [first.shards] * 2
     assert (second.key, second.headers, second.data, second.shards[0]) == (None, {}, b"b", 0)
     assert abs(first.time - datetime.now(timezone.utc)) < timedelta(minutes=5)
     assert client.shard_name(topic.shard(2)) == f"{topic.name}/2"

@@ -49,7 +49,7 @@ pub enum Topic {
     Describe {
         #[arg(value_parser = topic_name)]
         name: String,
-        /// Also show which shard this key goes to
+        /// Also show which shard this key goes to here, and which can have it from any region
         #[arg(long)]
         key: Option<OsString>,
         /// Print it all as one JSON object
@@ -73,10 +73,14 @@ impl Topic {
                 let (topic, layout) =
                     (client.topic(&name).await?, client.cluster().layout().of(client.origin()));
                 let lanes: Vec<_> = topic.shards().map(|shard| layout.lane_of(shard)).collect();
-                let key_shard = key.map(|key| client.shard_name(topic.shard_for(key.as_bytes())));
+                let location = key.map(|key| topic.locate(key.as_bytes()));
+                let key_shard = location.as_ref().map(|it| client.shard_name(it.here));
+                let key_shards = location
+                    .map(|it| Vec::from_iter(it.anywhere.into_iter().map(|it| client.shard_name(it))));
                 if json {
                     let mut described = json!(TopicJson::from(&topic));
                     (described["lanes"], described["key_shard"]) = (json!(lanes), json!(key_shard));
+                    described["key_shards"] = json!(key_shards);
                     println!("{described}");
                     return Ok(());
                 }
@@ -102,6 +106,9 @@ impl Topic {
                     .enumerate()
                     .for_each(|(number, lane)| println!("  {name}/{number}\tlane {lane}"));
                 key_shard.inspect(|shard| println!("the key goes to {shard}"));
+                if let Some(shards) = key_shards.filter(|shards| shards.len() > 1) {
+                    println!("its entries from all regions are on {}", shards.join(", "));
+                }
             }
         }
         Ok(())

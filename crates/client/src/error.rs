@@ -128,6 +128,10 @@ pub enum Refused {
     ForeignKey,
     #[error("the key was made with another token; a retry must use the same token")]
     OtherTokensKey,
+    #[error(
+        "the key was made by version 0.3, and does not say which token it is for; look for its entry in the log"
+    )]
+    KeyWithoutToken,
     #[error(transparent)]
     BadConditions(BadConditions),
     #[error(transparent)]
@@ -156,11 +160,11 @@ pub enum BadConditions {
     )]
     NoKey,
     #[error(
-        "regions created the topic with different counts of shards, and here this key's shard is {0}; give the topic, not a shard"
+        "regions created the topic with different counts of shards, and here this key's shard is {0}; give the topic or the key, not a shard"
     )]
     KeyElsewhere(Shard),
     #[error(
-        "regions created the topic with different counts of shards, so shard {0} may have entries of the same key; read the topic, or all of `shards_for(key)`"
+        "regions created the topic with different counts of shards, so shard {0} may have entries of the same key; read the topic or the key, not a shard"
     )]
     KeyPartlyRead(Shard),
     #[error(
@@ -291,6 +295,8 @@ impl ContextError {
 pub enum ReadError {
     #[error("a read must name at least one shard")]
     NoShards,
+    #[error("offsets and counts are of shards, and a key has none; name the topic, or shards of it")]
+    ByKey,
     #[error("the read names too many topics; share them among several readers")]
     TooManyShards,
     #[error("there is no shard {0}")]
@@ -386,6 +392,8 @@ impl From<Outage> for ReadError {
 pub enum TrimError {
     #[error("a trim must name at least one shard")]
     NoShards,
+    #[error("a key cannot be trimmed, since its shard has other keys; name the topic, or shards of it")]
+    ByKey,
     #[error("the bookmark is not for all of those shards, so it does not say how far to trim them")]
     OtherShards,
     #[error("the bookmark cannot be used: {0}")]

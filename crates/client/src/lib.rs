@@ -66,8 +66,8 @@ pub use discovery::ClusterUrl;
 pub use error::*;
 pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
 pub use machine::{
-    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyedPending, MemberId, NoRoom,
-    Pending, Start, Topic, Tuning, Until,
+    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation, KeyedPending,
+    MemberId, NoRoom, Pending, ShardOrKey, Start, Topic, TopicKey, Tuning, Until,
 };
 #[doc(hidden)]
 pub use metadata::Addressed;

@@ -184,13 +184,23 @@ impl<'a> Addressed<'a> {
 #[inline]
 pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry: &impl AsEntry) -> Shards {
     let key = entry.routing_key().unwrap_or(entry.data());
-    let choose = |set| match set {
-        ShardSet::One(shard) => shard,
-        // It was not replaced, and no node takes an entry for this.
-        ShardSet::Key(..) => sennit_wire::Shard::CATALOGUE,
-        ShardSet::Topic { id, key_modulus, .. } => id.shard_for(key, key_modulus),
-    };
-    sets.into_iter().map(|set| choose(set.into())).collect()
+    let (mut shards, mut of_keys) = (Shards::new(), Shards::new());
+    for set in sets {
+        match set.into() {
+            ShardSet::One(shard) => shards.push(shard),
+            ShardSet::Key(key) => of_keys.push(key.shard()),
+            ShardSet::Topic { id, key_modulus, .. } => shards.push(id.shard_for(key, key_modulus)),
+        }
+    }
+    // A shard that is named twice is a mistake, but the caller cannot know which keys share one.
+    if !of_keys.is_empty() {
+        shards.sort_unstable();
+        of_keys.sort_unstable();
+        of_keys.dedup();
+        of_keys.retain(|shard| shards.binary_search(shard).is_err());
+        shards.extend(of_keys);
+    }
+    shards
 }
 
 /// Splits the payload of a topic's entry into its encoded metadata and its data.

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
+use sennit_wire::{Malformed, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
-use crate::{AppendError, BadConditions, Client, Conditions, Refused, Topic, TopicError};
+use crate::{AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
@@ -69,7 +69,7 @@ impl Client {
         if ranges.is_all() {
             return Ok((0..count).map(ShardSet::from).collect());
         } else if ranges.has_repeats() {
-            return Err(TopicError::BadList(sennit_wire::Malformed("the list repeats shards")));
+            return Err(TopicError::BadList(Malformed("the list repeats shards")));
         }
         // Ranges are spelled out only after the last lookup, so that a list takes little memory while it waits.
         let mut parts = Vec::new();
@@ -146,10 +146,10 @@ impl Client {
     #[inline]
     fn replace_known(&self, sets: &mut [ShardSet]) -> Option<TopicId> {
         for set in sets {
-            if let ShardSet::Key(id, checksum) = *set {
+            if let ShardSet::Key(key) = set {
                 let machine = &self.shared().state.lock().machine;
-                let Some(known) = machine.known_topic(id) else { return Some(id) };
-                *set = ShardSet::One(id.shard(checksum % known.key_modulus()));
+                let Some(known) = machine.known_topic(key.topic) else { return Some(key.topic) };
+                *key = known.place(key.checksum);
             } else if let ShardSet::Topic { id, placed_in, first_shards, .. } = *set {
                 let is_foreign = placed_in & 1 << self.origin().0 == 0;
                 let machine = &self.shared().state.lock().machine;
@@ -163,12 +163,34 @@ impl Client {
     }
 
     /// What a reader takes for this set. Until a topic is settled, any shard may yet have any key.
-    pub(crate) async fn for_reader(&self, set: ShardSet) -> Result<Vec<ShardSet>, crate::ReadError> {
-        let ShardSet::Key(id, checksum) = set else { return Ok(vec![self.unsettle_unless_known(set)]) };
-        let found = self.shared().run(FindTopics::one(id)).await.ok().and_then(|mut topics| topics.pop());
-        let topic = found.ok_or(crate::ReadError::Unavailable(self.cluster().layout().epoch_lane()))?;
-        let class = topic.key_class(id.shard(checksum % topic.key_modulus())).map(ShardSet::One);
-        Ok(if topic.is_settled() { class.collect() } else { vec![(&topic).into()] })
+    pub(crate) async fn for_reader(&self, set: ShardSet) -> Result<Vec<ShardSet>, ReadError> {
+        let ShardSet::Key(key) = set else { return Ok(vec![self.unsettle_unless_known(set)]) };
+        let found = self.shared().run(FindTopics::one(key.topic)).await.map_err(|error| match error {
+            TopicError::Outage(outage) => outage.into(),
+            TopicError::Refused(refusal) => refusal.into(),
+            _ => ReadError::Unavailable(self.cluster().layout().epoch_lane()),
+        })?;
+        // The topic may be on its way from another region.
+        let Some(topic) = found.first() else {
+            return Ok(vec![ShardSet::Key(PlacedKey { settled_among: 0, ..key })]);
+        };
+        let key = topic.place(key.checksum);
+        let elsewhere = topic.key_class(key.shard()).filter(|shard| *shard != key.shard());
+        Ok(elsewhere.map(ShardSet::One).chain([ShardSet::Key(key)]).collect())
+    }
+
+    /// Puts this key of each whole topic in the place of that topic. It fails if there is none.
+    pub async fn narrow_to_key(&self, sets: &mut [ShardSet], key: &[u8]) -> Result<(), TopicError> {
+        let mut outcome = Err(TopicError::BadList(Malformed("a key needs a whole topic to be read from")));
+        for set in sets {
+            if let ShardSet::Topic { id, .. } = *set {
+                let topic = self.shared().run(FindTopics::one(id)).await?.pop();
+                *set =
+                    topic.ok_or_else(|| TopicError::Unknown(self.shard_name(id.shard(0))))?.key(key).into();
+                outcome = Ok(());
+            }
+        }
+        outcome
     }
 
     /// A topic that was settled before a restore may have been created again since, with more shards. So unless the

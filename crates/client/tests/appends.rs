@@ -447,7 +447,6 @@ fn no_text_is_taken_for_an_undated_key_by_accident() {
     let made = Script::new(eager()).client.new_key();
     let printed = made.to_string();
     assert_eq!(AppendKey::from_text(&printed), Ok(made));
-    assert!(printed.starts_with("k1-"), "version 0.3 would take {printed} for a name");
     for text in (0..printed.len()).map(|length| &printed[..length]).chain(["order-17", "undated:"]) {
         assert!(AppendKey::from_text(text).is_err(), "{text}");
     }

@@ -17,7 +17,6 @@ use crate::log::{Log, RegionAction, suspend_retention};
 use crate::messages::{ConnectionId, HeadMessage};
 use crate::replica::{Replica, WhileHead};
 use crate::settings::{mark_bucket, set_settings};
-use crate::timeouts::RIVAL_TOPICS_INTERVAL;
 
 /// Every node has one, which works while that node heads the epoch lane. `lane` is always its replica of that lane.
 #[derive(Default)]
@@ -145,13 +144,10 @@ impl Region {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, lane: &mut Replica) {
-        if let Some((region, head, log)) = self.head(ctx, lane)
+        if let Some((region, head, _)) = self.head(ctx, lane)
             && head.is_active(ctx)
         {
             region.old_leases.tick(ctx);
-            if ctx.is_period_start(RIVAL_TOPICS_INTERVAL) {
-                send_rival_topics(ctx, log, ..);
-            }
         }
     }
 
@@ -202,7 +198,6 @@ impl RegionHead {
                 for lane in (0..ctx.layout.lanes).map(Lane) {
                     ctx.send_to_head(lane, HeadMessage::ShardCounts(vec![(topic, shards)]));
                 }
-                send_rival_topics(ctx, log, topic..=topic);
             }
             // Retention does that.
             RegionAction::SendHorizons => {}
@@ -257,17 +252,6 @@ fn carry_out(
         Request::MarkBucket { id } => RegionAction::Respond(from, mark_bucket(ctx, builder, id)),
         _ => return None,
     })
-}
-
-/// No append waits for this, so it is repeated in case it is lost.
-fn send_rival_topics(ctx: &mut NodeContext, log: &Log, topics: impl RangeBounds<TopicId>) {
-    let rivals = log.state.catalogue.topics.range(topics).filter(|(_, it)| it.definition.key_stride != 0);
-    let rivals: Vec<_> = rivals.map(|(topic, _)| *topic).collect();
-    if !rivals.is_empty() && ctx.version() >= 5 {
-        for lane in (0..ctx.layout.lanes).map(Lane) {
-            ctx.send_to_head(lane, HeadMessage::RivalTopics(rivals.clone()));
-        }
-    }
 }
 
 fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl RangeBounds<TopicId>) {

@@ -61,9 +61,6 @@ pub struct Append {
     /// of any other says "retry", since its region may have been restored from a backup in between.
     pub controller_epoch: u64,
     pub body: Body,
-    /// Whether the client knows that a key can have several shards (K2). One of version 4 does not.
-    #[wire(since = 5)]
-    pub checks_counts: bool,
     /// The furthest record that the client has seen in each lane, unless it has sent that on this connection already.
     #[wire(since = 5)]
     pub seen: Vec<SignedCommit>,

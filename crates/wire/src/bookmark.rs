@@ -158,12 +158,23 @@ impl Bookmark {
 
     /// The same place, for only some of the shards. Readers of the pieces skip and repeat nothing on any
     /// shard, and each has its own shards in the region's order. An atomic entry comes to each that reads a
-    /// shard of it.
+    /// shard of it. For a key, the piece keeps all that this has of the topic, and the key's reader takes what it needs.
     pub fn split(
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Self, BookmarkError> {
-        self.split_ranges(&shards.into_iter().map(|set| set.into().range()).collect::<Vec<_>>())
+        let mut ranges = Vec::new();
+        for set in shards.into_iter().map(Into::into) {
+            let whole = [set.range()];
+            match set {
+                ShardSet::Key(_) => match difference(&whole, &difference(&whole, &self.shards)) {
+                    held if held.is_empty() => return Err(BookmarkError::OtherShards),
+                    held => ranges.extend(held),
+                },
+                _ => ranges.extend(whole),
+            }
+        }
+        self.split_ranges(&ranges)
     }
 
     /// Like [`Self::split`], for inclusive ranges in any order.

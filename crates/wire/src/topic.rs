@@ -97,16 +97,6 @@ pub struct TopicListing {
     pub key_modulus: u32,
 }
 
-impl TopicListing {
-    /// Whether an SDK of 0.3 may be given it, in a cluster at this version. That SDK places keys by the count of shards, and
-    /// neither its guards nor its groups know that a key can have several shards. Until an upgrade is finalized it is refused
-    /// only where it would move keys, so that what worked before the upgrade goes on working.
-    pub fn suits_old_clients(&self, version: u32) -> bool {
-        [0, self.definition.shards].contains(&self.key_modulus)
-            && (version < 5 || self.definition.key_stride == 0)
-    }
-}
-
 /// A name or a count of shards that no topic can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTopic {
@@ -301,12 +291,37 @@ impl TopicId {
     }
 }
 
-/// One shard, or a whole topic. An append to a topic goes to one of its shards, and a read takes them all.
+/// A key of a topic, and where one lookup puts it. A client goes only by its own lookup, so it places each key again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlacedKey {
+    pub topic: TopicId,
+    pub checksum: u32,
+    /// The number of the shard to which the lookup's region appends it.
+    pub number: u32,
+    /// That of the shard which it had there at first. They differ only if version 0.3 moved it.
+    pub first_number: u32,
+    /// As in [`TopicListing`].
+    pub settled_among: u8,
+}
+
+impl PlacedKey {
+    #[inline]
+    pub fn shard(self) -> Shard {
+        self.topic.shard(self.number)
+    }
+
+    /// The same key, on the shard that it had first.
+    pub fn as_at_first(self) -> Self {
+        Self { number: self.first_number, ..self }
+    }
+}
+
+/// One shard, a key or a whole topic. An append to a topic goes to one of its shards, and a read takes them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardSet {
     One(Shard),
-    /// A key of a topic, by its checksum. The client puts shards in its place, going by its own lookup.
-    Key(TopicId, u32),
+    /// While its topic is not settled, any shard may yet have it.
+    Key(PlacedKey),
     /// The fields are as in [`TopicListing`], but `key_modulus` is never zero.
     Topic {
         id: TopicId,
@@ -324,7 +339,7 @@ impl ShardSet {
     pub fn range(self) -> (Shard, Shard) {
         match self {
             Self::One(shard) => (shard, shard),
-            Self::Topic { id, .. } | Self::Key(id, _) => id.shard_range(),
+            Self::Topic { id, .. } | Self::Key(PlacedKey { topic: id, .. }) => id.shard_range(),
         }
     }
 
@@ -333,15 +348,32 @@ impl ShardSet {
         self.possible_shards(0)
     }
 
-    /// The shards that can have entries, in a cluster with this many origins.
+    /// Those of all the sets, ascending and each once. None if one is a key, whose shards only a client can tell.
+    pub fn all_known_shards(sets: impl IntoIterator<Item = impl Into<Self>>) -> Option<Vec<Shard>> {
+        let mut shards = Vec::new();
+        for set in sets {
+            match set.into() {
+                Self::Key(_) => return None,
+                set => shards.extend(set.known_shards()),
+            }
+        }
+        shards.sort_unstable();
+        shards.dedup();
+        Some(shards)
+    }
+
+    /// The shards that can have entries, in a cluster with this many origins. For a key of a settled topic that is only
+    /// its own region's shard, and a reader adds those of the others.
     pub fn possible_shards(self, origins: u8) -> impl Iterator<Item = Shard> {
-        let count = match self {
-            Self::One(_) => 1,
-            Self::Key(..) => 0,
-            Self::Topic { shards, settled_among, .. } if settled_among >= origins => shards,
-            Self::Topic { .. } => MAX_TOPIC_SHARDS,
+        let (first, count) = match self {
+            Self::One(shard) => (shard, 1),
+            Self::Key(key) if key.settled_among >= origins => (key.shard(), 1),
+            Self::Topic { id, shards, settled_among, .. } if settled_among >= origins => {
+                (id.shard(0), shards)
+            }
+            Self::Key(_) | Self::Topic { .. } => (self.range().0, MAX_TOPIC_SHARDS),
         };
-        (0..count).map(move |number| Shard(self.range().0.0 + u64::from(number)))
+        (0..count).map(move |number| Shard(first.0 + u64::from(number)))
     }
 }
 

@@ -40,6 +40,8 @@ async fn a_topic_is_created_appended_to_by_key_and_read_apart_from_numbered_shar
     assert_eq!(fields(&entries[1]), json!(["alice", null, 3]));
     assert!(entries[1]["shards"].as_array().unwrap().contains(&json!("ledger/0")));
     assert_eq!(data(&rig, "--shard 0-23").await, "bc");
+    assert_eq!(data(&rig, "--topic orders --key alice").await, "ab");
+    assert_eq!(data(&rig, "--topic orders --key account-17").await, "");
     assert_eq!(data(&rig, "--topic orders,ledger --shard 3").await, "abc");
 
     run("topic create orders --shards 3").await.fails(1, "exists, with 12 shards");

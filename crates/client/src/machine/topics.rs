@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, NewTopic, Origin, Request, Response, Retain, Selection, Shard, ShardSet, Stamp,
+    BadTopic, NewTopic, Origin, PlacedKey, Request, Response, Retain, Selection, Shard, ShardSet, Stamp,
     TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing, gcd,
 };
 
 use super::calls::{CallId, Target};
-use super::{ClientCore, OpContext, Operation};
+use super::{ClientCore, KeyLocation, OpContext, Operation, TopicKey};
 use crate::TopicError;
 
 /// How often [`AwaitTopic`] asks again.
@@ -52,20 +52,30 @@ impl Topic {
 
     /// Stands for a key. An append goes to the key's shard in its own region, and a read takes every shard that can have
     /// the key in any region, with whatever other entries those have. It stays right through splits and restores.
-    pub fn key(&self, key: impl AsRef<[u8]>) -> ShardSet {
-        ShardSet::Key(self.id, sennit_wire::checksum(key.as_ref()))
+    pub fn key(&self, key: impl AsRef<[u8]>) -> TopicKey {
+        TopicKey(self.place(sennit_wire::checksum(key.as_ref())))
     }
 
-    /// The shard that entries with this key go to, in the region where the topic was looked up. It never changes there.
-    /// To read the key's entries from all regions, use [`Self::shards_for`].
-    pub fn shard_for(&self, key: impl AsRef<[u8]>) -> Shard {
-        self.id.shard_for(key.as_ref(), self.key_modulus())
+    /// The same as [`Self::key`].
+    pub fn shard_for(&self, key: impl AsRef<[u8]>) -> TopicKey {
+        self.key(key)
     }
 
-    /// The shards that can have entries with this key, from any region. That is only [`Self::shard_for`], unless
-    /// regions created the topic with different counts of shards. It is final once the topic [is settled](Self::is_settled).
-    pub fn shards_for<K: AsRef<[u8]>>(&self, key: K) -> impl Iterator<Item = Shard> + use<K> {
-        self.key_class(self.shard_for(key))
+    /// [The key](Self::key), for a call that takes several shards.
+    pub fn shards_for(&self, key: impl AsRef<[u8]>) -> std::iter::Once<TopicKey> {
+        std::iter::once(self.key(key))
+    }
+
+    /// The key's shards as of this lookup.
+    pub fn locate(&self, key: impl AsRef<[u8]>) -> KeyLocation {
+        let here = self.key(key).0.shard();
+        KeyLocation { here, anywhere: self.key_class(here).collect() }
+    }
+
+    pub(crate) fn place(&self, checksum: u32) -> PlacedKey {
+        let TopicListing { first_shards, settled_among, .. } = self.listing;
+        let (number, first_number) = (checksum % self.key_modulus(), checksum % first_shards);
+        PlacedKey { topic: self.id, checksum, number, first_number, settled_among }
     }
 
     /// The shards that may have a key in common with this one, itself included.
@@ -100,15 +110,9 @@ impl Topic {
         self.listing.first_shards
     }
 
-    /// The shard that this key had when the region first heard of the topic. It differs from [`Self::shard_for`] only
-    /// if the count was raised at version 4, which moved keys.
-    pub(crate) fn first_shard_for(&self, key: &[u8]) -> Shard {
-        self.id.shard_for(key, self.listing.first_shards)
-    }
-
-    /// The same, for the key that has this checksum.
+    /// The shard that the key with this checksum had when the region first heard of the topic.
     pub(crate) fn first_shard_of(&self, checksum: u32) -> Shard {
-        self.id.shard(checksum % self.listing.first_shards)
+        self.place(checksum).as_at_first().shard()
     }
 
     /// Whether every region had heard of it when it was looked up. Until then another may create it with

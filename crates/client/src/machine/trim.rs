@@ -20,7 +20,8 @@ const MAX_SHARDS_TO_FIND: usize = 1 << 20;
 /// Everything is checked before any lane is told, so a mistake changes nothing.
 pub struct TrimShards {
     session: SessionState,
-    shards: Vec<Shard>,
+    /// None if the caller named a key, whose trim would take other keys' entries too.
+    shards: Option<Vec<Shard>>,
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
     lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
@@ -37,16 +38,14 @@ enum TrimStage {
 
 impl TrimShards {
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
-        let mut shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
-        shards.sort_unstable();
-        shards.dedup();
+        let shards = ShardSet::all_known_shards(shards);
         let stage = TrimStage::Following(Box::new(Follow::bookmark(session, &before)));
         Self { session: session.clone(), shards, before, lanes: BTreeMap::new(), stage }
     }
 
     fn prepare(&mut self, view: &View) -> Result<(), TrimError> {
         let parts = self.before.parts();
-        for &shard in &self.shards {
+        for &shard in self.shards.as_ref().ok_or(TrimError::ByKey)? {
             view.layout.check_entry(shard, &[])?;
             let part =
                 parts.iter().find(|part| has_shard(&part.shards, shard)).ok_or(TrimError::OtherShards)?;

@@ -49,7 +49,7 @@ impl Session {
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Offsets, ReadError> {
-        let shards = &listed(shards);
+        let shards = &listed(shards)?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
             let first = search.first_offset().await?;
@@ -66,7 +66,7 @@ impl Session {
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<u64, ReadError> {
-        let shards = &listed(shards);
+        let shards = &listed(shards)?;
         despite_trims(|| Search::new(self, shards)).await.map(|search| sum(&search.at_end))
     }
 
@@ -77,7 +77,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         stamp: Stamp,
     ) -> Result<Option<u64>, ReadError> {
-        let (shards, client) = (&listed(shards), self.client());
+        let (shards, client) = (&listed(shards)?, self.client());
         if stamp.origin() == client.origin() {
             return client.offset_of_stretch(shards, &client.links(stamp).await?, stamp, 1).await;
         }
@@ -101,7 +101,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         bookmark: &Bookmark,
     ) -> Result<u64, ReadError> {
-        let (shards, client) = (&listed(shards), self.client());
+        let (shards, client) = (&listed(shards)?, self.client());
         let places = &client.places_in(bookmark, shards)?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
@@ -127,7 +127,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         offset: u64,
     ) -> Result<Bookmark, ReadError> {
-        let shards = &listed(shards);
+        let shards = &listed(shards)?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
             if search.at_end.iter().any(|it| it.may_have_uncounted) {
@@ -161,7 +161,7 @@ impl Session {
         bookmark: &Bookmark,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Vec<Backlog>, ReadError> {
-        let (shards, client) = (&listed(shards), self.client());
+        let (shards, client) = (&listed(shards)?, self.client());
         let places = &client.places_in(bookmark, shards)?;
         despite_trims(|| async move {
             let Search { end, at_end, .. } = Search::new(self, shards).await?;
@@ -276,11 +276,8 @@ fn sum(counted: &[Counted]) -> u64 {
 }
 
 /// Ascending, and each once.
-fn listed(sets: impl IntoIterator<Item = impl Into<ShardSet>>) -> Vec<Shard> {
-    let mut shards = Vec::from_iter(sets.into_iter().flat_map(|set| set.into().known_shards()));
-    shards.sort_unstable();
-    shards.dedup();
-    shards
+fn listed(sets: impl IntoIterator<Item = impl Into<ShardSet>>) -> Result<Vec<Shard>, ReadError> {
+    ShardSet::all_known_shards(sets).ok_or(ReadError::ByKey)
 }
 
 async fn despite_trims<T, F: Future<Output = Result<T, ReadError>>>(

@@ -164,7 +164,7 @@ impl Session {
         name: &str,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Option<Snapshot>, SnapshotError> {
-        let shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
+        let shards = ShardSet::all_known_shards(shards).ok_or(TrimError::ByKey)?;
         if shards.is_empty() {
             return Err(TrimError::NoShards.into());
         }

@@ -1,7 +1,6 @@
 //! `POST /v1/append`, and the keys that make it safe to repeat.
 
 use std::error::Error;
-use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
@@ -77,8 +76,6 @@ pub async fn append(
 
 pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     let key = caller.client().await?.new_key();
-    // Until an upgrade is finalized, the key may go to a node of 0.3, which could not read it.
-    let key = if caller.state.shared.version.load(Ordering::Relaxed) >= 5 { key } else { key.in_old_form() };
     Ok(Json(json!({ "key": key.to_string() })))
 }
 

@@ -113,7 +113,8 @@ impl HttpCaller {
         let sets = self.client().await?.resolve(&list).await?;
         let is_granted = |set: &ShardSet| match *set {
             ShardSet::One(shard) => granted.contains(shard),
-            ShardSet::Topic { id, .. } | ShardSet::Key(id, _) => granted.contains_topic(id),
+            ShardSet::Key(key) => granted.contains_topic(key.topic),
+            ShardSet::Topic { id, .. } => granted.contains_topic(id),
         };
         if !sets.iter().all(is_granted) {
             return Err(Refusal::Forbidden.into());

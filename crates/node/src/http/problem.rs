@@ -182,6 +182,7 @@ impl From<ReadError> for Problem {
             ReadError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
             ReadError::NoShards
+            | ReadError::ByKey
             | ReadError::TooManyShards
             | ReadError::NoSuchOffset { .. }
             | ReadError::MisplacedOffset
@@ -228,7 +229,7 @@ impl From<TrimError> for Problem {
         let (status, code) = match &error {
             TrimError::Refused(refusal) => return (*refusal).into(),
             TrimError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
-            TrimError::NoShards => (StatusCode::BAD_REQUEST, "bad_request"),
+            TrimError::NoShards | TrimError::ByKey => (StatusCode::BAD_REQUEST, "bad_request"),
             TrimError::BeyondEnd => (StatusCode::BAD_REQUEST, "beyond_end"),
             TrimError::Bookmark(ContextError::NotYetHere { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")

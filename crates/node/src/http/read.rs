@@ -39,6 +39,7 @@ const SMALL_ENTRY_BYTES: usize = 32 << 10;
 pub struct ReadQuery {
     shards: Option<String>,
     topic: Option<String>,
+    key: Option<String>,
     start: Option<String>,
     last: Option<u64>,
     bookmark: Option<String>,
@@ -162,8 +163,11 @@ impl Reading {
             (None, Some(start), None) => start.parse()?,
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
-        let shards =
+        let mut shards =
             caller.shards(parameters.shards, parameters.topic, &caller.authorization().grants.read).await?;
+        if let Some(key) = parameters.key {
+            caller.client().await?.narrow_to_key(&mut shards, key.as_bytes()).await?;
+        }
         let permit = caller.reader_permit()?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;

@@ -9,7 +9,6 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -20,8 +19,8 @@ use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{ConnectionId, Input, PART_BYTES};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
-    Layout, MAX_BATCH_BYTES, Malformed, Principal, Refusal, Request, Response, Shares, TOPICS_PER_PAGE,
-    WRITER_WINDOW, Wire, page_parts,
+    Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares, TOPICS_PER_PAGE, WRITER_WINDOW,
+    Wire, page_parts,
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::task::{spawn_local, yield_now};
@@ -91,8 +90,6 @@ pub struct Clients {
     answered: RefCell<Vec<Rc<ClientConnection>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
     headroom_bytes: Cell<usize>,
-    /// It says so only once.
-    has_withheld_topic: Cell<bool>,
 }
 
 struct ClientConnection {
@@ -117,7 +114,6 @@ impl Clients {
             open: RefCell::default(),
             answered: RefCell::default(),
             headroom_bytes: Cell::new(THREAD_UNSENT_BYTES),
-            has_withheld_topic: Cell::new(false),
         })
     }
 
@@ -162,7 +158,6 @@ impl Clients {
             }
             if client.version < 5 {
                 response.remove_peaks();
-                self.withhold_rival_topics(&mut response);
             }
             if let Some(flow) = response.bulk_flow() {
                 pages.push((flow, response));
@@ -175,21 +170,6 @@ impl Clients {
             for frame in self.frame_page(client.version, flow, page) {
                 self.queue(client, frame, |outbox, frame| outbox.push_bulk_quietly(flow, frame));
             }
-        }
-    }
-
-    /// K2, for a client of version 4, which knows of no refusal that would say why.
-    fn withhold_rival_topics(&self, response: &mut Response) {
-        let Response::Topics { id, topics, .. } = response else { return };
-        let version = self.worker.shared.version.load(Ordering::Relaxed);
-        if let Some(topic) = topics.iter().find(|it| !it.suits_old_clients(version)) {
-            if !self.has_withheld_topic.replace(true) {
-                warn!(
-                    topic = topic.definition.name,
-                    "regions created a topic with different counts of shards, so clients of 0.3 are refused it; upgrade them"
-                );
-            }
-            *response = Response::Refused { id: *id, refusal: Refusal::Malformed };
         }
     }
 

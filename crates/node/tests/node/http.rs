@@ -366,34 +366,46 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
     let fixture = fixture.started();
     let admin = Port::ready(&fixture, "east-1").await;
     let ports = tokens.map(|token| Port::of(&fixture, "east-1", &token));
-    let minted = success(ports[0].request(Method::POST, "/v1/keys")).await;
-    // As version 0.3 printed it, with no mark of its token.
-    let dated = text(&minted["key"]).parse::<sennit::AppendKey>().unwrap().without_token().to_string();
-    for key in [&dated, "undated:order-17"] {
-        let stamp = async |port: &Port| {
-            success(port.append("shards=1", "paid").header("idempotency-key", key)).await["stamp"].clone()
-        };
-        let (ours, theirs) = (stamp(&ports[0]).await, stamp(&ports[1]).await);
-        assert_ne!(ours, theirs);
-        assert_eq!((stamp(&ports[0]).await, stamp(&ports[1]).await), (ours, theirs));
-    }
-    assert_eq!(success(admin.get("/v1/read?shards=1")).await["entries"].as_array().unwrap().len(), 4);
+    let stamp = async |port: &Port| {
+        let append = port.append("shards=1", "paid").header("idempotency-key", "undated:order-17");
+        success(append).await["stamp"].clone()
+    };
+    let (ours, theirs) = (stamp(&ports[0]).await, stamp(&ports[1]).await);
+    assert_ne!(ours, theirs);
+    assert_eq!((stamp(&ports[0]).await, stamp(&ports[1]).await), (ours, theirs));
+    assert_eq!(success(admin.get("/v1/read?shards=1")).await["entries"].as_array().unwrap().len(), 2);
+}
+
+/// BUG-348. Version 0.3 made such keys, and nothing could tell a retry with another token from a first attempt.
+#[tokio::test]
+async fn a_key_that_names_no_token_appends_nothing() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let minted = success(port.request(Method::POST, "/v1/keys")).await;
+    let ["k1", _, origin, since, hash] = Vec::from_iter(text(&minted["key"]).split('-'))[..] else {
+        panic!("{minted}")
+    };
+    let key = format!("k1-{hash}-{origin}-{since}");
+    let (_, problem) = answer(port.append("shards=1", "paid").header("idempotency-key", key)).await;
+    assert!(problem.to_string().contains("does not say which token"), "{problem}");
+    assert_eq!(problem["outcome"], "unknown");
+    assert_eq!(success(port.get("/v1/read?shards=1")).await["entries"], json!([]));
 }
 
 #[tokio::test]
-#[ignore = "open bug: BUG-348"]
-async fn open_bug_a_retry_with_another_token_appends_nothing_though_0_3_made_its_key() {
-    let fixture = Fixture::secure(&[("east", 1)]);
-    let tokens = ["old", "new"].map(|name| fixture.add_token(name, "all", "none"));
-    let fixture = fixture.started();
-    let admin = Port::ready(&fixture, "east-1").await;
-    let [old, new] = tokens.map(|token| Port::of(&fixture, "east-1", &token));
-    let minted = success(old.request(Method::POST, "/v1/keys")).await;
-    let key = text(&minted["key"]).parse::<sennit::AppendKey>().unwrap().without_token().to_string();
-    success(old.append("shards=1", "paid").header("idempotency-key", &key)).await;
-    new.append("shards=1", "paid").header("idempotency-key", &key).send().await.unwrap();
-    let page = success(admin.get("/v1/read?shards=1")).await;
-    assert_eq!(page["entries"].as_array().unwrap().len(), 1, "the retry was appended");
+async fn a_read_by_key_takes_only_that_keys_shard() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=64")).await;
+    for key in ["alice", "account-17"] {
+        success(port.append(&format!("topic=orders&key={key}"), key)).await;
+    }
+    let page = success(port.get("/v1/read?topic=orders&key=alice")).await;
+    assert_eq!(
+        Vec::from_iter(page["entries"].as_array().unwrap().iter().map(|it| text(&it["key"]))),
+        ["alice"]
+    );
+    assert_eq!(answer(port.get("/v1/read?shards=1&key=alice")).await.0, 400);
 }
 
 #[tokio::test]

@@ -10,7 +10,6 @@ mod groups;
 mod http;
 mod http_fields;
 mod links;
-mod old_clients;
 mod raw;
 mod relay;
 mod security;

@@ -28,7 +28,6 @@ fn append(sequence: Sequence, body: Body) -> Request {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body,
     })

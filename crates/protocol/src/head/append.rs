@@ -209,7 +209,6 @@ impl Head {
                 tagging.map_or(Ok(()), |tagging| tagging.check(shards))?;
                 require(layout.coordinator(append.id.writer, *key, tagging, shards) == self.lane)?;
                 require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
-                require(append.checks_counts || tagging.is_none_or(|it| !self.guards_a_rival_topic(it)))?;
                 // An append that is bound to conflict should trouble no other lane.
                 tagging.map_or(Ok(()), |tagging| self.builder.check_guards(tagging))?;
                 require(key.is_none_or(|key| key.since <= append.after))?;

@@ -12,7 +12,7 @@
 //! the append came. Otherwise it is told to retry. A trim always is, since its other lanes may have carried it out.
 //! See journal/192 and journal/bug-1082.
 
-use sennit_wire::{Lane, Origin, Shard, Tagging, Time, TopicId};
+use sennit_wire::{Lane, Origin, Shard, Time, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
@@ -99,20 +99,6 @@ impl Head {
                 self.wait_queue.wake(BlockedOn::Lane);
             }
         }
-    }
-
-    pub(super) fn handle_rival_topics(&mut self, ctx: &NodeContext, topics: Vec<TopicId>) {
-        for topic in topics {
-            if !self.builder.state.rival_topics.contains(&topic) {
-                self.builder.change(ctx, Change::RivalTopic(topic));
-            }
-        }
-    }
-
-    /// K2: a guard on such a topic may rest on only one of its key's shards, and only its client can tell.
-    pub(super) fn guards_a_rival_topic(&self, tagging: &Tagging) -> bool {
-        let mut topics = tagging.guards.iter().filter_map(|guard| guard.tag.shard.topic());
-        topics.any(|topic| self.builder.state.rival_topics.contains(&topic))
     }
 }
 

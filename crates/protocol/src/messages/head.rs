@@ -31,9 +31,6 @@ pub enum HeadMessage {
     TopicQuery(Lane, TopicId),
     /// From the epoch lane: topics that it has committed, with their counts of shards.
     ShardCounts(Vec<(TopicId, u32)>),
-    /// From the epoch lane: topics to which regions gave different counts.
-    #[wire(since = 5)]
-    RivalTopics(Vec<TopicId>),
     /// To the epoch lane, from that of a region whose retention waits to read this one's log.
     #[wire(since = 5)]
     CatalogueQuery(Origin, HeadTime),

@@ -45,7 +45,7 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
-    /// Those to which regions are known to have given different counts.
+    /// Only version 0.4 used this, and it is kept so that its states decode.
     #[wire(since = 5)]
     pub rival_topics: BTreeSet<TopicId>,
     #[wire(since = 5)]
@@ -98,6 +98,7 @@ pub(crate) enum Change {
     /// The topic has at least this many shards.
     #[wire(tag = 14)]
     ShardCount(TopicId, u32),
+    /// Only version 0.4 wrote this.
     #[wire(tag = 15, since = 5)]
     RivalTopic(TopicId),
     /// The restores that this origin's stream went through before this region joined.
@@ -182,7 +183,7 @@ impl LaneState {
                 }
                 self.settings = *settings;
             }
-            Change::RivalTopic(topic) => _ = self.rival_topics.insert(topic),
+            Change::RivalTopic(_) => {}
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {

@@ -25,7 +25,6 @@ pub fn batch(lane: u16, serial: u64) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body: Body::Batch(batch.into()),
     }
@@ -48,7 +47,6 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body,
     }
@@ -71,7 +69,6 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body,
     }
@@ -101,7 +98,6 @@ pub fn conditional(
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body,
     }

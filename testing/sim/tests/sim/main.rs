@@ -53,6 +53,7 @@ mod stale_routes;
 mod status;
 mod surplus_copies;
 mod timeouts;
+mod topic_keys;
 mod topics;
 mod torn_snapshots;
 mod trims;

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::{Conditions, Entry, NewEntry, Session, Shard, ShardSet, Start, Topic, Until};
-use sennit_sim::{Fate, Message, Process, Shape, World};
-use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Request, Response};
+use sennit_sim::{Fate, Process, Shape, World};
+use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Response};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
 const RESULTS: u32 = 1;
 
-fn ms(count: u64) -> Duration {
+pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-fn run<T: 'static>(
+pub fn run<T: 'static>(
     world: &mut World,
     process: &Process,
     task: impl AsyncFnOnce(Session) -> T + 'static,
@@ -28,7 +28,7 @@ fn run<T: 'static>(
 }
 
 /// Two regions in a split, each with a process that has created the topic with its own count.
-fn split(shape: Shape, counts: [u32; 2]) -> (World, [Process; 2], [Topic; 2]) {
+pub fn split(shape: Shape, counts: [u32; 2]) -> (World, [Process; 2], [Topic; 2]) {
     let mut world = World::healthy(shape);
     let processes = [EAST, WEST].map(|region| world.new_process(region));
     world.isolate(WEST);
@@ -40,7 +40,7 @@ fn split(shape: Shape, counts: [u32; 2]) -> (World, [Process; 2], [Topic; 2]) {
     (world, processes, topics)
 }
 
-fn heal(world: &mut World) {
+pub fn heal(world: &mut World) {
     world.mend_all();
     world.run_for(ms(3000));
 }
@@ -62,12 +62,12 @@ fn finalize(world: &mut World, processes: &[Process]) {
     world.run_for(ms(3000));
 }
 
-fn describe(world: &mut World, process: &Process) -> Topic {
+pub fn describe(world: &mut World, process: &Process) -> Topic {
     run(world, process, async |it| it.client().describe_topic("bank").await.unwrap())
 }
 
 /// Keys whose shards differ under these two counts.
-fn keys_apart(topic: &Topic, [one, other]: [u32; 2]) -> impl Iterator<Item = String> + use<> {
+pub fn keys_apart(topic: &Topic, [one, other]: [u32; 2]) -> impl Iterator<Item = String> + use<> {
     let id = topic.id();
     let is_apart =
         move |key: &String| id.shard_for(key.as_bytes(), one) != id.shard_for(key.as_bytes(), other);
@@ -75,7 +75,7 @@ fn keys_apart(topic: &Topic, [one, other]: [u32; 2]) -> impl Iterator<Item = Str
 }
 
 /// How many of these withdrawals are appended, all of which are guarded at one bookmark.
-async fn withdraw(session: &Session, key: &str, targets: [ShardSet; 2]) -> usize {
+pub async fn withdraw(session: &Session, key: &str, targets: [ShardSet; 2]) -> usize {
     let topic = session.client().topic("bank").await.unwrap();
     let read = session.read([&topic], Start::End, Until::End).await.unwrap();
     let (unchanged, mut appended) = (Conditions::new().tag(key).unless_changed(&read.bookmark()), 0);
@@ -98,9 +98,9 @@ fn a_guard_holds_whichever_lookup_of_the_topic_chose_its_shard() {
         let topics = topics.clone();
         run(&mut world, process, async move |session| {
             let key = keys_apart(&topics[0], [4, 12]).next().unwrap();
-            let own = session.client().topic("bank").await.unwrap().shard_for(&key);
+            let own = session.client().topic("bank").await.unwrap().locate(&key).here;
             for topic in &topics {
-                for other in [topic.into(), topic.shard_for(&key).into()] {
+                for other in [topic.into(), topic.locate(&key).here.into()] {
                     assert_eq!(withdraw(&session, &key, [own.into(), other]).await, 1, "{other:?}");
                     assert_eq!(withdraw(&session, &key, [other, own.into()]).await, 1, "{other:?}");
                 }
@@ -123,8 +123,8 @@ fn a_key_stays_on_its_shard_when_another_region_raises_the_count() {
         let after = describe(&mut world, process);
         assert_eq!(after.shard_count(), 12);
         for key in keys_apart(&after, [4, 12]).take(20) {
-            assert_eq!(after.shard_for(&key), before.shard_for(&key));
-            assert!(created.iter().all(|it| after.shards_for(&key).any(|shard| shard == it.shard_for(&key))));
+            assert_eq!(after.locate(&key).here, before.locate(&key).here);
+            assert!(created.iter().all(|it| after.locate(&key).anywhere.contains(&it.locate(&key).here)));
         }
     }
 }
@@ -140,7 +140,7 @@ fn a_restore_from_one_regions_bucket_moves_no_key_of_another() {
     for (region, before) in [EAST, WEST].into_iter().zip(created) {
         let process = world.new_process(region);
         let (after, key) = (describe(&mut world, &process), keys_apart(&before, [4, 12]).next().unwrap());
-        assert_eq!(after.shard_for(&key), before.shard_for(&key));
+        assert_eq!(after.locate(&key).here, before.locate(&key).here);
     }
 }
 
@@ -152,7 +152,7 @@ fn an_append_with_another_regions_lookup_waits_for_the_topic_and_uses_its_own_re
     run(&mut world, &stranger, async move |session| {
         session.append(&wide, NewEntry::new("1").key(&key)).await.unwrap();
         let mut reader = session.read([&wide], Start::Beginning, Until::End).await.unwrap();
-        assert_eq!(reader.next().await.unwrap().unwrap().shards(), [narrow.shard_for(&key)]);
+        assert_eq!(reader.next().await.unwrap().unwrap().shards(), [narrow.locate(&key).here]);
     });
 
     let later = run(&mut world, &creator, async |it| it.client().create_topic("later", 3).await.unwrap());
@@ -183,7 +183,7 @@ fn hire(world: &mut World, region: Origin) -> Process {
     process
 }
 
-async fn read_all(session: &Session, shards: ShardSet) -> Vec<Entry> {
+pub async fn read_all(session: &Session, shards: ShardSet) -> Vec<Entry> {
     let (mut reader, mut entries) =
         (session.read([shards], Start::Beginning, Until::End).await.unwrap(), vec![]);
     while let Some(entry) = reader.next().await {
@@ -192,7 +192,7 @@ async fn read_all(session: &Session, shards: ShardSet) -> Vec<Entry> {
     entries
 }
 
-fn number(entry: &Entry) -> usize {
+pub fn number(entry: &Entry) -> usize {
     str::from_utf8(&entry.data).unwrap().parse().unwrap()
 }
 
@@ -271,11 +271,11 @@ fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_k
     finalize(&mut world, &processes);
     let (after, narrow) = (describe(&mut world, &processes[0]), topics[0].clone());
     let key = keys_apart(&after, [4, 6]).next().unwrap();
-    assert_eq!([before.shard_for(&key), after.shard_for(&key)], [topics[1].shard_for(&key); 2]);
+    assert_eq!([before.locate(&key).here, after.locate(&key).here], [topics[1].locate(&key).here; 2]);
     run(&mut world, &processes[0], async move |session| {
         assert_eq!(withdraw(&session, &key, [(&narrow).into(), (&after).into()]).await, 1);
         assert_eq!(
-            withdraw(&session, &key, [narrow.shard_for(&key).into(), after.shard_for(&key).into()]).await,
+            withdraw(&session, &key, [narrow.locate(&key).here.into(), after.locate(&key).here.into()]).await,
             1
         );
     });
@@ -293,7 +293,7 @@ fn before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
     let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
     heal(&mut world);
     let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
-    assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
+    assert_eq!(wide.locate(&key).here, narrow.locate(&key).here);
 }
 
 #[test]
@@ -313,8 +313,8 @@ fn a_count_that_is_raised_before_an_upgrade_is_finalized_moves_no_key_at_a_resta
         for (process, before) in processes.iter().zip(&topics) {
             let after = describe(&mut world, process);
             for key in keys_apart(&after, [4, 6]).take(20) {
-                assert_eq!(after.shard_for(&key), before.shard_for(&key));
-                assert_eq!(after.shards_for(&key).count(), 3);
+                assert_eq!(after.locate(&key).here, before.locate(&key).here);
+                assert_eq!(after.locate(&key).anywhere.len(), 3);
             }
         }
     }
@@ -357,16 +357,16 @@ fn move_an_account(shape: Shape) {
         it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
     });
     heal(&mut world);
-    let (all, account) = (Vec::from_iter(describe(&mut world, &east).shards_for(&key)), key.clone());
+    let (all, account) = (describe(&mut world, &east).locate(&key).anywhere, key.clone());
     assert!(run(&mut world, &east, async move |it| spend(&it, &account, all, (&narrow).into()).await));
     world.run_for(ms(1000));
     run(&mut world, &west, async move |session| {
-        let own = wide.shard_for(&key);
+        let own = wide.locate(&key).here;
         for target in [(&wide).into(), own.into()] {
             assert!(!spend(&session, &key, vec![own], target).await, "100 was spent twice");
         }
         session.append(&wide, NewEntry::new("100").key(&key)).await.unwrap();
-        let all = session.client().topic("bank").await.unwrap().shards_for(&key).collect();
+        let all = session.client().topic("bank").await.unwrap().locate(&key).anywhere;
         assert!(spend(&session, &key, all, own.into()).await);
     });
 }
@@ -378,7 +378,7 @@ fn withdraw_on_both_shards(conditions: fn(Shard, &str) -> Conditions, has_key: b
     run(&mut world, &west, async move |session| {
         let (key, mut appended) = (keys_apart(&topics[0], [4, 12]).next().unwrap(), 0);
         let read = session.read([&topics[1]], Start::End, Until::End).await.unwrap();
-        for shard in topics.each_ref().map(|topic| topic.shard_for(&key)) {
+        for shard in topics.each_ref().map(|topic| topic.locate(&key).here) {
             let entry = if has_key { NewEntry::new("-100").key(&key) } else { NewEntry::new("-100") };
             let unchanged = conditions(shard, &key).unless_changed(&read.bookmark());
             appended += usize::from(is_appended(session.append_if([shard], entry, &unchanged).await));
@@ -409,13 +409,13 @@ fn a_guard_holds_though_a_transfer_has_another_regions_shard_for_its_second_acco
     heal(&mut world);
     run(&mut world, &west, async move |session| {
         let payer = keys_apart(&wide, [4, 12]).next().unwrap();
-        let is_unrelated = |key: &String| narrow.shard_for(key) != narrow.shard_for(&payer);
+        let is_unrelated = |key: &String| narrow.locate(key).here != narrow.locate(&payer).here;
         let payee = keys_apart(&wide, [4, 12]).find(is_unrelated).unwrap();
         let (read, mut appended) = (session.read([&wide], Start::End, Until::End).await.unwrap(), 0);
         let unchanged = Conditions::new().tag(&payer).unless_changed(&read.bookmark());
         for (key, shards) in [
-            (&payee, vec![wide.shard_for(&payee), narrow.shard_for(&payer)]),
-            (&payer, vec![wide.shard_for(&payer)]),
+            (&payee, vec![wide.locate(&payee).here, narrow.locate(&payer).here]),
+            (&payer, vec![wide.locate(&payer).here]),
         ] {
             let entry = NewEntry::new("-100").key(key);
             appended += usize::from(is_appended(session.append_if(shards, entry, &unchanged).await));
@@ -430,7 +430,8 @@ fn an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettle
     for is_settled in [false, true] {
         let topic = topic.clone();
         run(&mut world, &east, async move |session| {
-            for (read, is_whole) in [(ShardSet::from(&topic), true), (topic.shard_for("ann").into(), false)] {
+            for (read, is_whole) in [(ShardSet::from(&topic), true), (topic.locate("ann").here.into(), false)]
+            {
                 let read = session.read([read], Start::End, Until::End).await.unwrap();
                 let unchanged = Conditions::new().tag("ann").unless_changed(&read.bookmark());
                 let pending = session.try_submit_if([&topic], NewEntry::new("0").key("ann"), &unchanged);
@@ -440,31 +441,6 @@ fn an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettle
         heal(&mut world);
         describe(&mut world, &east);
     }
-}
-
-#[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_a_keys_shard_has_its_entries_from_every_region() {
-    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
-    heal(&mut world);
-    let key = keys_apart(&wide, [4, 12]).next().unwrap();
-    let of_key = narrow.key(&key);
-    run(&mut world, &west, async move |it| it.append(&wide, NewEntry::new("1").key(key)).await.unwrap());
-    world.run_for(ms(1000));
-    assert_eq!(run(&mut world, &east, async move |it| read_all(&it, of_key).await).len(), 1);
-}
-
-/// BUG-341. The reader is opened before its region has heard of the other count.
-#[test]
-fn a_reader_of_a_key_that_was_opened_in_a_split_gets_it_from_every_region() {
-    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 7]);
-    let key = keys_apart(&wide, [4, 7]).next().unwrap();
-    let of_key = narrow.key(&key);
-    let open = async move |it: Session| it.read([of_key], Start::Beginning, Until::Forever).await.unwrap();
-    let mut reader = run(&mut world, &east, open);
-    run(&mut world, &west, async move |it| it.append(of_key, NewEntry::new("1").key(key)).await.unwrap());
-    heal(&mut world);
-    assert_eq!(run(&mut world, &east, async move |_| number(&reader.next().await.unwrap().unwrap())), 1);
 }
 
 /// Two of east's clients hold the topic from before and after its keys moved. Each guards only the shard that it has for the key.
@@ -480,7 +456,7 @@ fn guards_meet_though_a_count_was_raised_before_an_upgrade_was_finalized() {
         }
         let (wide, key) = (describe(&mut world, &late), keys_apart(&narrow, [4, 12]).next().unwrap());
         let attempts = [(&processes[0], narrow), (&late, wide)].map(|(process, topic)| {
-            let shard = topic.shard_for(&key);
+            let shard = topic.locate(&key).here;
             let read =
                 async move |it: Session| it.read([shard], Start::End, Until::End).await.unwrap().bookmark();
             let target = if is_by_id { shard.into() } else { ShardSet::from(&topic) };
@@ -512,7 +488,7 @@ fn after_a_restore_a_tagged_entry_goes_only_to_its_keys_shard() {
                 let (entry, tagged) = (NewEntry::new("1").key(&key), Conditions::new().tag(&key));
                 session.append_if([&after], entry, &tagged).await.unwrap();
                 let entries = read_all(&session, (&after).into()).await;
-                assert_eq!(entries.last().unwrap().shards(), [before.shard_for(&key)]);
+                assert_eq!(entries.last().unwrap().shards(), [before.locate(&key).here]);
             });
         }
     }
@@ -597,7 +573,8 @@ fn survive(seed: u64) {
                 members[member] = hire(&mut world, home);
             }
             8 => {
-                let [one, other] = [(); 2].map(|()| random.choice(&lookups[&index]).unwrap().shard_for(&key));
+                let [one, other] =
+                    [(); 2].map(|()| random.choice(&lookups[&index]).unwrap().locate(&key).here);
                 assert_eq!(one, other, "a key moved");
             }
             _ => orders.append(&mut world, writer, &topic, &key, random.bool()),
@@ -614,7 +591,7 @@ fn survive(seed: u64) {
         let topic = random.choice(&lookups[&owner]).unwrap().clone();
         let (key, own) = (random.u32(..).to_string(), lookups[&index][0].clone());
         run(&mut world, writer, async move |session| {
-            let targets = [(&topic).into(), own.shard_for(&key).into()];
+            let targets = [(&topic).into(), own.locate(&key).here.into()];
             assert_eq!(withdraw(&session, &key, targets).await, 1);
         });
     }
@@ -646,7 +623,7 @@ fn guards_on_one_shard_of_an_ordinary_topic_are_never_refused() {
         for stage in 0..3 {
             for (process, topic) in processes.iter().zip(topics.clone()) {
                 run(&mut world, process, async move |session| {
-                    let own = topic.shard_for("alice");
+                    let own = topic.locate("alice").here;
                     for target in [ShardSet::from(&topic), own.into()] {
                         session.append(&topic, NewEntry::new("100").key("alice")).await.unwrap();
                         assert!(spend(&session, "alice", vec![own], target).await, "stage {stage}");
@@ -676,11 +653,11 @@ fn an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
         it.append(&topic, NewEntry::new("100").key(account)).await.unwrap()
     });
     heal(&mut world);
-    let (all, account) = (Vec::from_iter(describe(&mut world, &east).shards_for(&key)), key.clone());
+    let (all, account) = (describe(&mut world, &east).locate(&key).anywhere, key.clone());
     assert!(run(&mut world, &east, async move |it| spend(&it, &account, all, (&narrow).into()).await));
     world.run_for(ms(1000));
     run(&mut world, &west, async move |session| {
-        let mut reader = session.read([wide.shard_for(&key)], Start::Beginning, Until::End).await.unwrap();
+        let mut reader = session.read([wide.locate(&key).here], Start::Beginning, Until::End).await.unwrap();
         while let Some(entry) = reader.next().await {
             assert_eq!(entry.unwrap().data, "100");
         }
@@ -688,44 +665,6 @@ fn an_append_that_cannot_wait_does_not_overdraw_an_account_that_has_moved() {
         let pending = session.try_submit_if([&wide], NewEntry::new("-100").key(&key), &unchanged).unwrap();
         assert!(!is_appended(pending.await), "100 was spent twice");
     });
-}
-
-/// Whether a guarded append is made, if it reaches its lane as one from an SDK of 0.3 does.
-fn is_guard_of_0_3_accepted(world: &mut World, process: &Process, topic: Topic) -> bool {
-    world.filter(
-        |it| if matches!(it.request(), Some(Request::Append(_))) { Fate::Hold } else { Fate::Deliver },
-    );
-    let session = process.client().session();
-    let appended = world.spawn(process, async move {
-        let read = session.read([&topic], Start::End, Until::End).await.unwrap();
-        let unchanged = Conditions::new().tag("ann").unless_changed(&read.bookmark());
-        is_appended(session.append_if([&topic], NewEntry::new("-100").key("ann"), &unchanged).await)
-    });
-    world.outwait(|world| {
-        for mut envelope in world.take_held() {
-            if let Message::Request(_, Request::Append(append)) = &mut envelope.message {
-                append.checks_counts = false;
-            }
-            world.deliver(envelope);
-        }
-        (!appended.is_ready()).then(|| "the append has no answer".into())
-    });
-    world.clear_filter();
-    appended.take().unwrap()
-}
-
-/// It has looked the topic up in the split, and nothing says which shards it has read.
-#[test]
-fn a_lane_refuses_the_guards_of_an_sdk_of_0_3_once_it_hears_of_rival_counts() {
-    for (shape, counts) in
-        [(Shape::plain(2), [6, 6]), (Shape::plain(2), [4, 12]), (before_the_upgrade(), [4, 12])]
-    {
-        let (mut world, processes, [_, topic]) = split(shape, counts);
-        assert!(is_guard_of_0_3_accepted(&mut world, &processes[1], topic.clone()));
-        heal(&mut world);
-        finalize(&mut world, &processes);
-        assert_eq!(is_guard_of_0_3_accepted(&mut world, &processes[1], topic), counts[0] == counts[1]);
-    }
 }
 
 /// West is paid 100. Its program moves that to another topic twice, and reads the account where east's lookup has it.
@@ -741,7 +680,7 @@ fn a_transfer_between_topics_is_refused_if_it_read_only_another_regions_shard() 
     run(&mut world, &west, async move |session| {
         let (savings, mut spent) = (session.client().create_topic("savings", 1).await.unwrap(), 0);
         for _ in 0..2 {
-            let shards = [narrow.shard_for(&key), savings.shard_for(&key)];
+            let shards = [narrow.locate(&key).here, savings.locate(&key).here];
             let (mut reader, mut balance) =
                 (session.read(shards, Start::Beginning, Until::End).await.unwrap(), 0);
             while let Some(entry) = reader.next().await.transpose().unwrap() {
@@ -793,7 +732,7 @@ fn a_late_answer_to_an_old_lookup_lets_no_guard_through() {
     world.run_for(ms(1500));
     let session = west.client().session();
     let appended = world.spawn(&west, async move {
-        let shards = [wide.shard_for(&key), savings.shard_for(&key)];
+        let shards = [wide.locate(&key).here, savings.locate(&key).here];
         let read = session.read(shards, Start::End, Until::End).await.unwrap();
         let unchanged = Conditions::new().tag(&key).unless_changed(&read.bookmark());
         is_appended(session.append_if([&wide, &savings], NewEntry::new("-100").key(&key), &unchanged).await)
@@ -807,7 +746,7 @@ fn a_late_answer_to_an_old_lookup_lets_no_guard_through() {
 }
 
 /// The cluster is restored from a backup that east made in the split. West's program connects again, and keeps its topic.
-fn keep_a_topic_through_a_restore() -> (World, Process, Topic, String) {
+pub fn keep_a_topic_through_a_restore() -> (World, Process, Topic, String) {
     let mut shape = Shape::plain(2);
     (shape.storage.has_bucket, shape.tuning.upload_after) = (true, ms(100));
     let (mut world, _, [_, kept]) = split(shape, [12, 4]);
@@ -847,7 +786,7 @@ fn a_topic_from_before_a_restore_puts_a_plain_entry_on_its_keys_shard() {
     let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
     run(&mut world, &process, async move |session| {
         session.append(&kept, NewEntry::new("100").key(&key)).await.unwrap();
-        let shard = session.client().topic("bank").await.unwrap().shard_for(&key);
+        let shard = session.client().topic("bank").await.unwrap().locate(&key).here;
         assert_eq!(read_all(&session, shard.into()).await.len(), 1, "the entry is not on its key's shard");
     });
 }
@@ -879,7 +818,7 @@ fn a_guard_on_one_shard_is_refused_once_an_added_region_has_given_another_count(
     world.run_until("three healthy regions", |world| world.status().healthy);
     heal(&mut world);
     run(&mut world, &founder, async move |session| {
-        assert!(!spend(&session, &key, vec![narrow.shard_for(&key)], (&narrow).into()).await);
+        assert!(!spend(&session, &key, vec![narrow.locate(&key).here], (&narrow).into()).await);
     });
 }
 
@@ -908,62 +847,4 @@ fn a_reader_and_a_member_miss_no_shard_of_a_topic_that_was_settled_before_a_rest
         let mut member = session.join_group("mailer", &kept, Default::default()).await.unwrap();
         assert_eq!((read, number(&member.next().await.unwrap().unwrap())), (2, 1));
     });
-}
-
-#[test]
-#[ignore = "open bug: BUG-1004"]
-fn open_bug_a_guard_holds_on_a_shard_that_was_chosen_before_a_restore() {
-    let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
-    let targets = [kept.key(&key), (&kept).into()];
-    assert_eq!(run(&mut world, &process, async move |it| withdraw(&it, &key, targets).await), 1);
-}
-
-#[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_an_epoch_lane_of_0_3_moves_no_key() {
-    let (mut world, processes, [narrow, _]) = split(before_the_upgrade(), [4, 12]);
-    heal(&mut world);
-    let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
-    assert_eq!(wide.shard_for(&key), narrow.shard_for(&key));
-}
-
-#[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_the_guards_of_an_sdk_of_0_3_are_refused_before_an_upgrade_is_finalized() {
-    let (mut world, processes, [_, topic]) = split(unfinalized(), [4, 12]);
-    heal(&mut world);
-    assert!(!is_guard_of_0_3_accepted(&mut world, &processes[1], topic), "its guard was accepted");
-}
-
-/// Such an SDK is refused the topic once the counts have met, and goes on with its last lookup. So does this member, whose answers are changed.
-#[test]
-#[ignore = "open bug: BUG-341"]
-fn open_bug_a_group_of_an_sdk_of_0_3_reads_the_added_shards() {
-    let (mut world, [east, west], [_, wide]) = split(Shape::plain(2), [4, 6]);
-    let member = sennit_sim::Party::Client(hire(&mut world, EAST).id);
-    world.run_for(ms(1000));
-    world.filter(move |it| match it.response() {
-        Some(Response::Topics { .. }) if it.to == member => Fate::Hold,
-        _ => Fate::Deliver,
-    });
-    run(&mut world, &west, async move |session| {
-        for number in [0, 5] {
-            session.append(wide.id().shard(number), number.to_string()).await.unwrap();
-        }
-    });
-    world.mend_all();
-    for _ in 0..2000 {
-        world.run_for(ms(10));
-        for mut envelope in world.take_held() {
-            let Message::Response(_, Response::Topics { topics, .. }) = &mut envelope.message else {
-                unreachable!()
-            };
-            for it in topics.iter_mut().filter(|it| it.definition.name == "bank") {
-                (it.definition.shards, it.definition.key_stride, it.key_modulus) = (4, 0, 0);
-            }
-            world.deliver(envelope);
-        }
-    }
-    let results = run(&mut world, &east, async |it| read_all(&it, RESULTS.into()).await);
-    assert_eq!(Vec::from_iter(results.iter().map(number)), [0, 5]);
 }

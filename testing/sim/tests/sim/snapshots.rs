@@ -414,7 +414,7 @@ fn check_machines_with_different_counts(is_unfinalized: bool, moves_keys: bool) 
     let newcomer = world.new_process(EAST);
     let (late, wide) = run(&mut world, &newcomer, open);
     let is_apart =
-        |key: &String| narrow.shard_for(key) != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+        |key: &String| narrow.locate(key).here != wide.id().shard_for(key.as_bytes(), wide.shard_count());
     let key = (0..).map(|it: u32| it.to_string()).find(is_apart).unwrap();
 
     // Both decide on the full balance before either append arrives.

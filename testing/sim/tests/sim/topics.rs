@@ -233,7 +233,7 @@ fn check_guards_by_key(is_unfinalized: bool) {
     world.block_on(&processes[0], async move {
         let wide = session.client().describe_topic("bank").await.unwrap();
         let is_apart =
-            |key: &String| narrow.shard_for(key) != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+            |key: &String| narrow.locate(key).here != wide.id().shard_for(key.as_bytes(), wide.shard_count());
         let mut keys = (0..).map(|it: u32| it.to_string()).filter(is_apart);
         for [first, second] in [[&narrow, &wide], [&wide, &narrow]] {
             let (key, read) =

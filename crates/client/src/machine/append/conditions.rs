@@ -1,14 +1,16 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
+use std::borrow::Cow;
+
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, Origin, Shard, ShardSet, SignedCommit, Stamp, Tag, Tagging, TopicId,
-    checksum, has_shard,
+    Anchor, Bookmark, ClusterId, Guard, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp, Tag,
+    Tagging, TopicId, checksum, has_shard,
 };
 
 use super::key;
 use crate::BadConditions;
-use crate::machine::Topic;
 use crate::machine::view::View;
+use crate::machine::{ShardOrKey, Topic};
 
 /// The tags of an entry, and the guards under which it is appended.
 ///
@@ -43,6 +45,8 @@ use crate::machine::view::View;
 pub struct Conditions {
     /// A name without a shard is on all of the entry's.
     tags: Vec<(Option<Shard>, TagName)>,
+    /// Each is on its key's shard, which is [found last](Self::with_keys_placed). So it cannot be on a wrong one.
+    tags_by_key: Vec<(PlacedKey, TagName)>,
     /// Guarded at the bookmark, as the tags are.
     guards: Vec<TagName>,
     bookmark: Option<Box<Bookmark>>,
@@ -85,9 +89,13 @@ impl Conditions {
 
     /// Tags the entry on one of its shards. A bookmark for [`Self::unless_changed`] must then have that shard.
     ///
-    /// If regions created the shard's topic with different counts, the name must be a key, and be on that key's shard.
-    pub fn tag_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>) -> Self {
-        self.tags.push((Some(shard.into()), hash(name)));
+    /// For a topic, give [the key](Topic::key). If regions created it with different counts, a name on a shard that is given
+    /// by its id must be a key, and be on that key's shard.
+    pub fn tag_on(mut self, shard: impl Into<ShardOrKey>, name: impl AsRef<[u8]>) -> Self {
+        match shard.into() {
+            ShardOrKey::Shard(shard) => self.tags.push((Some(shard), hash(name))),
+            ShardOrKey::Key(key) => self.tags_by_key.push((key.0, hash(name))),
+        }
         self
     }
 
@@ -109,7 +117,21 @@ impl Conditions {
 
     /// Whether there are none, so that an append under them is like any other.
     pub fn is_empty(&self) -> bool {
-        self.tags.is_empty() && self.guards.is_empty() && self.bookmark.is_none()
+        self.tags.is_empty()
+            && self.tags_by_key.is_empty()
+            && self.guards.is_empty()
+            && self.bookmark.is_none()
+    }
+
+    /// The same, with shards for keys. An entry has no shard of a topic that its client has not looked up, so a tag there is
+    /// refused wherever it is put.
+    pub(super) fn with_keys_placed(&self, view: &View) -> Cow<'_, Self> {
+        let mut placed = Cow::Borrowed(self);
+        for &(key, name) in &self.tags_by_key {
+            let key = view.topics.get(&key.topic).map_or(key, |topic| topic.place(key.checksum));
+            placed.to_mut().tags.extend([key, key.as_at_first()].map(|key| (Some(key.shard()), name)));
+        }
+        placed
     }
 
     /// What says which history the bookmark's places in the region `here` are in.
@@ -134,13 +156,19 @@ impl Conditions {
     /// If the topic's count of shards was raised at version 4, writers may disagree on a key's shard. So the entry
     /// also goes to the one that the key had at first, where they all meet.
     pub(crate) fn place(&self, sets: &mut Vec<ShardSet>, key: Option<&[u8]>) -> Result<(), BadConditions> {
-        let is_conditional =
-            |(first, last): (Shard, Shard)| {
-                let read = self.bookmark.iter().flat_map(|bookmark| &bookmark.shards);
-                self.tags.iter().any(|(shard, _)| shard.is_none_or(|shard| (first..=last).contains(&shard)))
-                    || { read }.any(|range| range.0 <= last && first <= range.1)
-            };
+        let is_conditional = |(first, last): (Shard, Shard)| {
+            let read = self.bookmark.iter().flat_map(|bookmark| &bookmark.shards);
+            self.tags.iter().any(|(shard, _)| shard.is_none_or(|shard| (first..=last).contains(&shard)))
+                || self.tags_by_key.iter().any(|(key, _)| (first..=last).contains(&key.shard()))
+                || { read }.any(|range| range.0 <= last && first <= range.1)
+        };
         for index in 0..sets.len() {
+            if let set @ ShardSet::Key(key) = sets[index]
+                && key.first_number != key.number
+                && is_conditional(set.range())
+            {
+                sets.push(ShardSet::Key(key.as_at_first()));
+            }
             let set @ ShardSet::Topic {
                 id,
                 shards: shards @ 2..,

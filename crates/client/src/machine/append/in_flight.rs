@@ -187,7 +187,6 @@ impl InFlight {
             number: batch.number,
             controller_epoch: view.routes.version.0,
             body: batch.body.clone(),
-            checks_counts: true,
             seen,
         };
         view.outbox.push_back((head, Request::Append(append)));

@@ -29,7 +29,7 @@ pub struct AppendKey {
 struct Made {
     origin: Origin,
     since: Stamp,
-    /// None in a key that version 0.3 can read. Its hash may then [have the mark](marked).
+    /// None in a key of the old form, which is taken only if its hash [has the mark](marked).
     token: Option<TokenTag>,
 }
 
@@ -53,7 +53,8 @@ pub fn hash(bytes: &[u8]) -> (u64, u64) {
 /// The length of each of the two checks that end a marked hash. That leaves 80 bits to tell keys apart.
 const MARK_BITS: u32 = 24;
 
-/// Ends a hash with two checks of the rest. The first tells it from one that version 0.3 made, and the second is of the token.
+/// Version 0.4 made keys of the old form, which has no field for a token, until its upgrade from 0.3 was finalized.
+/// It ended their hashes with two checks of the rest. The first tells them from 0.3's, and the second is of the token.
 fn marked((high, low): (u64, u64), token: TokenTag) -> (u64, u64) {
     let kept = low >> (2 * MARK_BITS);
     let check = |words: &[u64]| {
@@ -62,9 +63,12 @@ fn marked((high, low): (u64, u64), token: TokenTag) -> (u64, u64) {
     (high, (kept << MARK_BITS | check(&[high, kept])) << MARK_BITS | check(&[high, kept, token.0]))
 }
 
-fn is_marked_for_another(hash: (u64, u64), token: TokenTag) -> bool {
-    let own = marked(hash, token).1;
-    own >> MARK_BITS == hash.1 >> MARK_BITS && own != hash.1
+fn check_mark(hash: (u64, u64), token: TokenTag) -> Result<(), Refused> {
+    match marked(hash, token).1 ^ hash.1 {
+        0 => Ok(()),
+        difference if difference >> MARK_BITS == 0 => Err(Refused::OtherTokensKey),
+        _ => Err(Refused::KeyWithoutToken),
+    }
 }
 
 impl AppendKey {
@@ -89,19 +93,6 @@ impl AppendKey {
         }
     }
 
-    /// The key as version 0.3 would have made it, with no mark of its token.
-    #[doc(hidden)]
-    pub fn without_token(self) -> Self {
-        Self { made: self.made.map(|made| Made { token: None, ..made }), ..self }
-    }
-
-    /// Another new key, in a form that version 0.3 can read. That has no field for a token, so the hash has its mark.
-    #[doc(hidden)]
-    pub fn in_old_form(self) -> Self {
-        let token = self.made.and_then(|made| made.token);
-        Self { hash: token.map_or(self.hash, |token| marked(self.hash, token)), ..self.without_token() }
-    }
-
     /// The lane that remembers the key. An append under it needs that lane, as well as its shards' lanes.
     pub fn lane(&self, layout: Layout) -> Lane {
         layout.home(self.hash.0)
@@ -116,16 +107,16 @@ impl AppendKey {
         match self.made {
             Some(made) if made.origin != local => Err(Refused::ForeignKey),
             Some(made) if made.token.is_some_and(|it| it != token) => Err(Refused::OtherTokensKey),
-            Some(Made { token: None, .. }) if is_marked_for_another(self.hash, token) => {
-                Err(Refused::OtherTokensKey)
+            Some(Made { token: None, since, .. }) => {
+                check_mark(self.hash, token).map(|()| Key { hash: self.hash, since })
             }
             made => Ok(Key { hash: self.hash, since: made.map_or(UNDATED, |it| it.since) }),
         }
     }
 }
 
-/// `k1-TOKEN-ORIGIN-SINCE-HASH`, or the older `k1-HASH-ORIGIN-SINCE` and `k1-HASH`. The hash is last so that a key which is cut
-/// short is no key. The prefix must stay, or version 0.3 would take a key for a name, and append its retry again.
+/// `k1-TOKEN-ORIGIN-SINCE-HASH`. The hash is last so that a key which is cut short is no key. An undated key is `k1-HASH`, and
+/// the old form is `k1-HASH-ORIGIN-SINCE`.
 impl fmt::Display for AppendKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let hash = format!("{:016x}{:016x}", self.hash.0, self.hash.1);
@@ -168,16 +159,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_key_in_the_old_form_serves_only_its_token_unless_version_0_3_made_it() {
+    fn a_key_in_the_old_form_serves_only_the_token_that_it_is_marked_for() {
         let (own, other, here) = (TokenTag::of("own"), TokenTag::of("other"), Origin(0));
-        for number in 0..100 {
-            let new = AppendKey::new(hash(&[number]), here, Stamp::ZERO, own);
-            let printed = new.in_old_form().to_string();
-            assert_eq!(printed.split('-').count(), 4, "{printed}");
-            let old: AppendKey = printed.parse().unwrap();
-            assert!(old.for_client(here, own).is_ok());
-            assert_eq!(old.for_client(here, other), Err(Refused::OtherTokensKey));
-            assert!(new.without_token().for_client(here, other).is_ok());
+        let old = |(high, low)| AppendKey::from_text(&format!("k1-{high:016x}{low:016x}-0-1.5.0.0")).unwrap();
+        for hash in (0..100).map(|number| hash(&[number])) {
+            assert_eq!(old(marked(hash, own)).for_client(here, own).unwrap().hash, marked(hash, own));
+            assert_eq!(old(marked(hash, own)).for_client(here, other), Err(Refused::OtherTokensKey));
+            assert_eq!(old(hash).for_client(here, own), Err(Refused::KeyWithoutToken));
         }
     }
 }

@@ -252,7 +252,8 @@ impl ClientCore {
     }
 
     fn resolve(&self, conditions: &Conditions, shards: &[Shard]) -> Result<Tagging, AppendError> {
-        let resolved = conditions.resolve(self.view.cluster.id, self.view.origin, shards);
+        let resolved =
+            conditions.with_keys_placed(&self.view).resolve(self.view.cluster.id, self.view.origin, shards);
         let tagging = resolved.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         tagging.check(shards)?;
         Ok(tagging)

@@ -391,6 +391,9 @@ impl ReaderCore {
         // The client sees each page's dependencies before the reader does, so no new region is ever missed.
         let mut has_news = ctx.view.origins > self.merge.origins;
         if has_news {
+            if self.scope.unsettle_keys(ctx.view.origins) {
+                self.bookmark.shards = self.scope.ranges();
+            }
             self.lanes = self.scope.lanes(ctx.view)?;
             self.begin_again(ctx, self.merge.position);
         }

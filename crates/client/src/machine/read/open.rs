@@ -180,6 +180,9 @@ impl OpenReader {
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<ReaderCore>, ReadError> {
+        if self.scope.unsettle_keys(ctx.view.origins) {
+            self.place.shards = self.scope.ranges();
+        }
         if self.lanes.is_empty() {
             self.began = ctx.now;
             self.prepare(ctx.view)?;

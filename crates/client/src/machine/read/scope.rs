@@ -25,7 +25,24 @@ pub struct Group {
 impl Scope {
     /// As a bookmark has them.
     pub fn ranges(&self) -> Ranges {
-        union(self.0.iter().map(|set| set.range()))
+        union(self.0.iter().map(|set| match *set {
+            ShardSet::Key(key) if key.settled_among > 0 => (key.shard(), key.shard()),
+            _ => set.range(),
+        }))
+    }
+
+    /// A region that has joined since a key's topic was settled may put the key on any shard. Returns whether the ranges
+    /// may have grown.
+    pub fn unsettle_keys(&mut self, origins: u8) -> bool {
+        let mut has_grown = false;
+        for set in &mut self.0 {
+            if let ShardSet::Key(key) = set
+                && (1..origins).contains(&key.settled_among)
+            {
+                (key.settled_among, has_grown) = (0, true);
+            }
+        }
+        has_grown
     }
 
     fn shards(&self, origins: u8) -> Vec<Shard> {
@@ -60,14 +77,25 @@ impl Scope {
 
     /// The bookmark, with exactly this scope's ranges. One that was joined from a topic's shards will do for
     /// the topic. If the topic may have other shards, it says nothing of those, so they start at their beginning.
+    ///
+    /// A key's shards change as its topic settles, so any bookmark that has its shard in this region will do for a key.
     pub fn adopt(&self, view: &View, bookmark: &Bookmark) -> Result<Bookmark, ReadError> {
-        let (ranges, own) = (self.ranges(), union(bookmark.shards.iter().copied()));
-        let known: Vec<_> = self.0.iter().flat_map(|set| set.known_shards()).collect();
+        let (keys, others): (Vec<ShardSet>, Vec<_>) =
+            self.0.iter().partition(|set| matches!(set, ShardSet::Key(_)));
+        let (ranges, keys_topics) = (self.ranges(), union(keys.iter().map(|key| key.range())));
+        let mut known: Vec<_> = others.iter().flat_map(|set| set.known_shards()).collect();
+        known.retain(|shard| !has_shard(&keys_topics, *shard));
+        known.extend(keys.iter().flat_map(|key| key.known_shards()));
+
+        let own = difference(&union(bookmark.shards.iter().copied()), &difference(&keys_topics, &ranges));
         if !difference(&own, &ranges).is_empty() || !known.iter().all(|shard| has_shard(&own, *shard)) {
             return Err(ReadError::OtherShards);
         }
         let shards = difference(&shard_ranges(&self.shards(view.origins)), &own);
-        let mut adopted = Bookmark { shards: own, ..bookmark.clone() };
+        let mut adopted = match keys.is_empty() {
+            true => Bookmark { shards: own, ..bookmark.clone() },
+            false => bookmark.split_ranges(&own).map_err(|_| ReadError::OtherShards)?,
+        };
         if !shards.is_empty() {
             let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
             adopted = Bookmark::join([&adopted, &unread]).expect("they share no shard");

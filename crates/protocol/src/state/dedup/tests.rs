@@ -29,7 +29,6 @@ fn batch(key: u64, serial: u64) -> Append {
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body: Body::Batch(Bytes::new()),
     }

@@ -26,7 +26,6 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         after: Stamp::ZERO,
         number: 0,
         controller_epoch: 0,
-        checks_counts: true,
         seen: Vec::new(),
         body,
     };

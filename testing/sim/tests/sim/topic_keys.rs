@@ -1,0 +1,181 @@
+//! Programs that name a key, by `shard_for` and `shards_for`, stay right under rival counts and restores (BUG-341, BUG-1004).
+
+use sennit::{
+    Bookmark, Conditions, GroupOptions, NewEntry, ReadError, Session, Start, TopicKey, TrimError, Until,
+};
+use sennit_sim::{Shape, World};
+use sennit_wire::Origin;
+
+use crate::shard_counts::{
+    describe, heal, keep_a_topic_through_a_restore, keys_apart, ms, number, read_all, run, split, withdraw,
+};
+
+const EAST: Origin = Origin(0);
+
+async fn read_key(
+    session: &Session,
+    key: TopicKey,
+    start: Start,
+) -> Result<(Vec<usize>, Bookmark), ReadError> {
+    let (mut reader, mut numbers) = (session.read([key], start, Until::End).await?, Vec::new());
+    while let Some(entry) = reader.next().await {
+        numbers.push(number(&entry?));
+    }
+    Ok((numbers, reader.bookmark()))
+}
+
+#[test]
+fn a_reader_of_a_key_gets_its_entries_from_every_region() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    let key = keys_apart(&wide, [4, 12]).next().unwrap();
+    let of_key = narrow.shard_for(&key);
+    run(&mut world, &west, async move |it| it.append(&wide, NewEntry::new("1").key(key)).await.unwrap());
+    world.run_for(ms(1000));
+    assert_eq!(run(&mut world, &east, async move |it| read_all(&it, of_key.into()).await).len(), 1);
+}
+
+/// The reader is opened before its region has heard of the other count.
+#[test]
+fn a_reader_of_a_key_that_was_opened_in_a_split_gets_it_from_every_region() {
+    let (mut world, [east, west], [narrow, wide]) = split(Shape::plain(2), [4, 7]);
+    let key = keys_apart(&wide, [4, 7]).next().unwrap();
+    let (of_key, all) = (narrow.shard_for(&key), narrow.shards_for(&key));
+    let open = async move |it: Session| it.read(all, Start::Beginning, Until::Forever).await.unwrap();
+    let mut reader = run(&mut world, &east, open);
+    run(&mut world, &west, async move |it| it.append(of_key, NewEntry::new("1").key(key)).await.unwrap());
+    heal(&mut world);
+    assert_eq!(run(&mut world, &east, async move |_| number(&reader.next().await.unwrap().unwrap())), 1);
+}
+
+#[test]
+fn a_reader_of_a_settled_key_gets_it_from_a_region_that_is_added_with_another_count() {
+    let mut world = World::with_regions(1, Shape::plain(2), 1);
+    world.run_until("a healthy region", |world| world.status().healthy);
+    let east = world.new_process(EAST);
+    let topic = run(&mut world, &east, async |it| it.client().create_topic("bank", 4).await.unwrap());
+    assert!(topic.is_settled());
+    let key = topic.key(keys_apart(&topic, [4, 7]).next().unwrap());
+    let open = async move |it: Session| it.read([key], Start::Beginning, Until::Forever).await.unwrap();
+    let mut reader = run(&mut world, &east, open);
+
+    let added = world.add_region();
+    world.run_for(ms(3000));
+    let west = world.new_process(added);
+    run(&mut world, &west, async move |session| {
+        session.client().create_topic("bank", 7).await.unwrap();
+        session.append(key, "1").await.unwrap();
+    });
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(ms(3000));
+    }
+    let first = async move |_| (number(&reader.next().await.unwrap().unwrap()), reader.bookmark());
+    let (got, place) = run(&mut world, &east, first);
+    assert_eq!(got, 1);
+    let rest = run(&mut world, &east, async move |it| read_key(&it, key, Start::Bookmark(place)).await);
+    assert_eq!(rest.unwrap().0, [0; 0]);
+}
+
+#[test]
+fn a_keys_bookmark_from_a_split_resumes_in_either_region_once_the_topic_is_settled() {
+    let (mut world, processes, [narrow, _]) = split(Shape::plain(2), [4, 12]);
+    let name = keys_apart(&narrow, [4, 12]).next().unwrap();
+    let key = narrow.key(&name);
+    for (process, data) in processes.iter().zip(["1", "2"]) {
+        run(&mut world, process, async move |it| it.append(key, data).await.unwrap());
+    }
+    let (first, place) =
+        run(&mut world, &processes[0], async move |it| read_key(&it, key, Start::Beginning).await.unwrap());
+    assert_eq!(first, [1]);
+    heal(&mut world);
+    let settled = describe(&mut world, &processes[0]);
+    let is_unrelated = |it: &String| settled.locate(it).anywhere != settled.locate(&name).anywhere;
+    let unrelated = settled.key(keys_apart(&narrow, [4, 12]).find(is_unrelated).unwrap());
+    for process in &processes {
+        let place = place.split([key]).unwrap();
+        run(&mut world, process, async move |session| {
+            let (rest, place) = read_key(&session, key, Start::Bookmark(place)).await.unwrap();
+            assert_eq!((rest, place.shards.len()), (vec![2], 3));
+            let mistaken = read_key(&session, unrelated, Start::Bookmark(place)).await;
+            assert_eq!(mistaken, Err(ReadError::OtherShards));
+        });
+    }
+}
+
+/// As a reader of 0.4.0's `shard_for` left it.
+#[test]
+fn a_bookmark_of_one_of_a_keys_shards_resumes_with_what_it_had_missed() {
+    let (mut world, processes, [narrow, _]) = split(Shape::plain(2), [4, 12]);
+    let name = keys_apart(&narrow, [4, 12]).next().unwrap();
+    let (key, shard) = (narrow.key(&name), narrow.locate(&name).here);
+    for (process, data) in processes.iter().zip(["1", "2"]) {
+        run(&mut world, process, async move |it| it.append(key, data).await.unwrap());
+    }
+    heal(&mut world);
+    run(&mut world, &processes[0], async move |session| {
+        let place = session.read([shard], Start::End, Until::End).await.unwrap().bookmark();
+        assert_eq!(read_key(&session, key, Start::Bookmark(place)).await.unwrap().0, [2]);
+    });
+}
+
+#[test]
+fn a_guard_holds_on_a_key_that_was_named_before_a_restore() {
+    let (mut world, process, kept, key) = keep_a_topic_through_a_restore();
+    let targets = [kept.shard_for(&key).into(), (&kept).into()];
+    assert_eq!(run(&mut world, &process, async move |it| withdraw(&it, &key, targets).await), 1);
+}
+
+#[test]
+fn a_tag_and_a_reader_on_a_key_from_before_a_restore_meet_those_from_after_it() {
+    let (mut world, process, kept, name) = keep_a_topic_through_a_restore();
+    let old = kept.shard_for(&name);
+    run(&mut world, &process, async move |session| {
+        let (_, place) = read_key(&session, old, Start::Beginning).await.unwrap();
+        let unchanged = |key| Conditions::new().tag_on(key, "not the key").unless_changed(&place);
+        let new = session.client().topic("bank").await.unwrap().key(&name);
+        session.append_if([new], "1", &unchanged(new)).await.unwrap();
+        assert!(session.append_if([old], "2", &unchanged(old)).await.unwrap_err().conflict().is_some());
+        assert_eq!(read_key(&session, old, Start::Bookmark(place)).await.unwrap().0, [1]);
+    });
+}
+
+#[test]
+fn a_transfer_is_guarded_under_rival_counts_whether_or_not_its_keys_share_a_shard() {
+    let (mut world, [east, _], [_, wide]) = split(Shape::plain(2), [2, 3]);
+    heal(&mut world);
+    run(&mut world, &east, async move |session| {
+        for payee in ["a", "b", "c", "d", "e", "f"] {
+            let keys = [wide.key("payer"), wide.key(payee)];
+            let place = session.read(keys, Start::End, Until::End).await.unwrap().bookmark();
+            let unchanged =
+                Conditions::new().tag_on(keys[0], "payer").tag_on(keys[1], payee).unless_changed(&place);
+            session.append_if(keys, "1", &unchanged).await.unwrap();
+            assert!(session.append_if(keys, "2", &unchanged).await.unwrap_err().conflict().is_some());
+        }
+        let widths =
+            Vec::from_iter(read_all(&session, (&wide).into()).await.iter().map(|it| it.shards().len()));
+        assert!(widths.len() == 6 && widths.contains(&1) && widths.contains(&2), "{widths:?}");
+    });
+}
+
+#[test]
+fn a_result_can_be_committed_to_a_key_and_a_key_cannot_be_trimmed() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |session| {
+        let orders = session.client().create_topic("orders", 1).await.unwrap();
+        let key = session.client().create_topic("bank", 4).await.unwrap().key("ann");
+        session.append(&orders, "0").await.unwrap();
+        let mut member = session.join_group("billing", &orders, GroupOptions::default()).await.unwrap();
+        member.next().await.unwrap().unwrap();
+        member.commit_with([key], "1").await.unwrap();
+
+        let (_, place) = read_key(&session, key, Start::Beginning).await.unwrap();
+        assert_eq!(session.trim([key], &place).await, Err(TrimError::ByKey));
+        session.save_snapshot("books", &place, "state").await.unwrap();
+        assert!(session.trim_behind_snapshot("books", [key]).await.is_err());
+        assert_eq!(read_key(&session, key, Start::Beginning).await.unwrap().0, [1]);
+    });
+}
