@@ -183,13 +183,19 @@ pub enum BadConditions {
 
 impl Refused {
     fn is_retryable(&self) -> bool {
-        matches!(self, Self::NeverSent(_) | Self::Because(Refusal::DiskFull | Refusal::TooManyKeys))
+        matches!(
+            self,
+            Self::NeverSent(_)
+                | Self::Because(Refusal::DiskFull | Refusal::TooManyKeys | Refusal::TooManyProducers)
+        )
     }
 }
 
 /// A key or headers that no entry can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum BadEntry {
+    #[error("a run needs at least one entry")]
+    EmptyRun,
     #[error(
         "only an entry of a topic can have a key or headers; an idempotency key is given apart from those"
     )]

@@ -67,7 +67,8 @@ pub use error::*;
 pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
 pub use machine::{
     AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation, KeyedPending,
-    MemberId, NoRoom, Pending, ShardOrKey, Start, Topic, TopicKey, Tuning, Until,
+    MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt, ShardOrKey, Start, Topic, TopicKey, Tuning,
+    Until,
 };
 #[doc(hidden)]
 pub use metadata::Addressed;
@@ -82,8 +83,8 @@ pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,
-    Malformed, NodeId, NodeInfo, Origin, Outage, Refusal, RegionSettings, Report, Retain, SettingsRefusal,
-    Shard, ShardSet, Stamp, TopicId,
+    Malformed, NodeId, NodeInfo, Origin, Outage, ProducerId, RecordSequence, Refusal, RegionSettings, Report,
+    Retain, SettingsRefusal, Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};

@@ -7,7 +7,7 @@ use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 use crate::machine::{self, Follow, OpenReader, TrimShards};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
-    NoRoom, Pending, ReadError, Reader, Refused, Start, TrimError, Until,
+    NoRoom, Pending, PendingRun, ReadError, Reader, Refused, Run, RunReceipt, Start, TrimError, Until,
 };
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
@@ -130,6 +130,23 @@ impl Session {
             return Ok(Pending::failed(error));
         }
         self.client.shared().with(|state, now| state.machine.submit(now, &self.seen, shards[0], payload))
+    }
+
+    /// Appends all of a run's entries or none, and returns once they are durable.
+    pub async fn append_run(&self, run: Run) -> Result<RunReceipt, AppendError> {
+        self.submit_run(run).await.await
+    }
+
+    /// Begins to append a run, waiting only for room. Runs and entries submitted to one shard keep their order.
+    pub async fn submit_run(&self, run: Run) -> PendingRun {
+        let (header, encoded) = run.into_parts();
+        if let Err(error) = self.client.expect_shards(&[header.shard]).await {
+            return PendingRun::failed(header, error);
+        }
+        self.client
+            .shared()
+            .submit(|machine, now| machine.submit_run(now, &self.seen, header, &encoded))
+            .await
     }
 
     /// Appends one entry to up to 16 shards: to all of them or to none.

@@ -70,6 +70,15 @@ impl Region {
         }
     }
 
+    /// A client's barrier needs an epoch after this one.
+    pub fn open_epoch(&mut self, ctx: &NodeContext, lane: &mut Replica, after: Epoch) {
+        if let Some((region, head, _)) = self.head(ctx, lane)
+            && head.draft().clock.epoch() == after
+        {
+            region.epochs.want_epoch();
+        }
+    }
+
     /// Looks at each message for the epoch lane, before its head or its retention does.
     pub fn handle(&mut self, ctx: &mut NodeContext, lane: &mut Replica, message: &HeadMessage) {
         let Some((region, head, log)) = self.head(ctx, lane) else { return };

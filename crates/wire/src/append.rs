@@ -3,7 +3,8 @@
 use bytes::{BufMut, Bytes};
 
 use crate::{
-    Lane, Malformed, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint, take_number, take_slice,
+    Lane, Malformed, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint, take_number,
+    take_slice,
 };
 
 /// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
@@ -79,19 +80,32 @@ pub enum Body {
         tagging: Option<Box<Tagging>>,
         data: Bytes,
     },
+    /// A batch of one shard's entries, which its client never joins to another or splits.
+    Run(RunHeader, Bytes),
 }
 
 impl Body {
+    pub fn run(&self) -> Option<&RunHeader> {
+        if let Self::Run(header, _) = self { Some(header) } else { None }
+    }
+
+    pub fn sequence(&self) -> Sequence {
+        match self {
+            Self::Batch(_) | Self::Run(..) => Sequence::Batches,
+            Self::Atomic { .. } => Sequence::Atomics,
+        }
+    }
+
     pub fn key(&self) -> Option<Key> {
         match self {
-            Self::Batch(_) => None,
+            Self::Batch(_) | Self::Run(..) => None,
             Self::Atomic { key, .. } => *key,
         }
     }
 
     pub fn tagging(&self) -> Option<&Tagging> {
         match self {
-            Self::Batch(_) => None,
+            Self::Batch(_) | Self::Run(..) => None,
             Self::Atomic { tagging, .. } => tagging.as_deref(),
         }
     }
@@ -182,6 +196,21 @@ pub enum Refusal {
     #[error("the trim goes beyond the end of this region's log")]
     #[wire(tag = 17)]
     BeyondEnd,
+    /// It has the stamp of that run's first entry, if the lane remembers it. The SDK reports a success.
+    #[error("the producer has appended this run before")]
+    #[wire(tag = 30)]
+    Repeated(Option<Stamp>),
+    #[error("the producer's next entry on this shard must have the number {expected}")]
+    #[wire(tag = 31)]
+    OutOfSequence { expected: u32 },
+    #[error("the producer has since appended under a later epoch")]
+    #[wire(tag = 32)]
+    StaleProducer,
+    #[error(
+        "the lane has no room for another producer; try again as idle ones expire, or raise `remembered`"
+    )]
+    #[wire(tag = 33)]
+    TooManyProducers,
 }
 
 impl Refusal {

@@ -15,6 +15,7 @@
 //!
 //! See journal/106.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -210,6 +211,9 @@ pub struct ChunksBuilder {
     /// The same in half the space, which sorts faster. It holds the shards that fit in 32 bits.
     narrow_order: Vec<u64>,
     data_bytes: usize,
+    /// Each shard's entries among the first so many of `narrow_order` and of `order`. It is kept only on demand.
+    counts: BTreeMap<Shard, u64>,
+    counted: (usize, usize),
 }
 
 #[derive(Debug)]
@@ -228,9 +232,28 @@ struct PendingEntry {
     atomic_header: Option<u32>,
 }
 
+/// The shard in a key of a [`ChunksBuilder`]'s order.
+#[inline]
+fn shard_of<K: Copy + Into<u128>>(key: &K) -> Shard {
+    Shard(((*key).into() >> 32) as u64)
+}
+
 impl ChunksBuilder {
     pub fn data_bytes(&self) -> usize {
         self.data_bytes
+    }
+
+    /// How many entries the shard has so far. It looks only at those that were added since the last call.
+    pub fn count_of(&mut self, shard: Shard) -> u64 {
+        fn count<K: Copy + Into<u128>>(keys: &[K], counts: &mut BTreeMap<Shard, u64>) {
+            for same in keys.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
+                *counts.entry(shard_of(&same[0])).or_default() += same.len() as u64;
+            }
+        }
+        count(&self.narrow_order[self.counted.0..], &mut self.counts);
+        count(&self.order[self.counted.1..], &mut self.counts);
+        self.counted = (self.narrow_order.len(), self.order.len());
+        self.counts.get(&shard).copied().unwrap_or(0)
     }
 
     /// Adds a checked batch's entries, with consecutive stamps from `first`.
@@ -310,6 +333,7 @@ impl ChunksBuilder {
         self.narrow_order.clear();
         self.order.clear();
         self.data_bytes = 0;
+        (self.counts, self.counted) = Default::default();
         topics_at
     }
 
@@ -320,12 +344,11 @@ impl ChunksBuilder {
         out: &mut Vec<u8>,
         mut total_of: impl TotalOf,
     ) {
-        let shard_of = |key: &K| ((*key).into() >> 32) as u64;
         let entry_of = |key: &K| &self.entries[(*key).into() as u32 as usize];
         let time_of = |entry: &PendingEntry| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
         for chunk in order.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
             let newest = chunk.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
-            let (shard, time_ms) = (Shard(shard_of(&chunk[0])), time_of(entry_of(&chunk[0])));
+            let (shard, time_ms) = (shard_of(&chunk[0]), time_of(entry_of(&chunk[0])));
             let mut last = DeltaBase::at_start(newest, time_ms);
             let total = total_of(shard, newest, chunk.len() as u64);
             ChunkParts { shard, newest, total, time_ms, entries: &[] }.put(out, |out| {

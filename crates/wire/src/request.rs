@@ -118,6 +118,10 @@ pub enum Request {
         shards: Vec<crate::Shard>,
         at: Stamp,
     },
+    /// To the epoch lane's head: opens the next epoch, if this one is still the newest. No answer.
+    OpenEpoch {
+        after: crate::Epoch,
+    },
 }
 
 impl Request {
@@ -213,6 +217,13 @@ pub enum Response {
         counts: Vec<crate::Counting>,
         /// The last record that retention has dropped from the stream.
         last_dropped: Box<StreamState>,
+    },
+    /// The offset of a run's first entry, which the others follow. It comes just before the run's receipt, if the head
+    /// could tell at once.
+    RunOffset {
+        lane: Lane,
+        id: AppendId,
+        offset: u64,
     },
     /// The trim is committed.
     Trimmed {

@@ -18,6 +18,7 @@ const FLOOD_ENTRY_BYTES: usize = 1 << 20;
 enum Work {
     Append,
     Pipeline,
+    Run,
     Atomic,
     Keyed,
     RepeatKey,
@@ -68,6 +69,7 @@ impl Workload {
             PassContext,
             FindDeps,
             Abandon,
+            Run,
         ]) {
             mix.extend(std::iter::repeat_n(work, random.pick(&[0, 1, 1, 3])));
         }
@@ -182,6 +184,10 @@ impl Workload {
                 for _ in 0..self.random.u8(2..8) {
                     world.append(session, &[self.random.pick(&shards)]);
                 }
+            }
+            Work::Run => {
+                world.repeat_run(session);
+                world.append_run(session, self.shards(world, 1)[0], self.random.usize(1..5));
             }
             Work::Atomic => {
                 let count = self.random.pick(&[2, 2, 3, 5]);

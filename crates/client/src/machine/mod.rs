@@ -12,6 +12,7 @@
 
 mod admin;
 mod append;
+mod barrier;
 mod calls;
 mod follow;
 mod framed;
@@ -42,6 +43,8 @@ pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
 use self::append::Appends;
 pub(crate) use self::append::Chooser;
 pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
+pub use self::append::{PendingRun, Run, RunReceipt};
+use self::barrier::Barriers;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::follow::Follow;
@@ -68,13 +71,19 @@ pub struct ClientCore {
     view: View,
     appends: Appends,
     calls: Calls,
+    barriers: Barriers,
 }
 
 impl ClientCore {
     /// The seed chooses the client's writer, so no two clients may have the same one.
     pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
         let mut view = View::new(cluster, origin, tuning, seed);
-        Self { appends: Appends::new(&mut view), calls: Calls::new(&mut view), view }
+        Self {
+            appends: Appends::new(&mut view),
+            calls: Calls::new(&mut view),
+            barriers: Barriers::default(),
+            view,
+        }
     }
 
     /// Has a trim of any other shard fail before some lanes have carried it out.
@@ -136,6 +145,7 @@ impl ClientCore {
             Response::Verified { id, .. } | Response::End { id, .. } => {
                 self.calls.answer(id, response, view);
                 self.handle_verified(now);
+                self.advance_barriers(now);
             }
             Response::Retry { lane } if view.head(lane) == Some(from) => {
                 view.signed_commits.resend(from);
@@ -143,6 +153,7 @@ impl ClientCore {
                 self.calls.back_off(now, lane, view);
             }
             Response::Retry { .. } | Response::PagePart { .. } => {}
+            Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
             Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)
@@ -193,6 +204,7 @@ impl ClientCore {
     fn update_outage(&mut self, now: Time) {
         if self.view.update_outage() {
             self.wake_everything(now);
+            self.advance_barriers(now);
         }
     }
 
@@ -234,6 +246,7 @@ impl ClientCore {
         self.appends.advance(now, &mut self.view);
         self.verify_guards(now);
         self.calls.advance(now, &mut self.view);
+        self.advance_barriers(now);
     }
 
     /// When [`Self::advance`] next has work. It is in the past if there is some already.

@@ -11,7 +11,7 @@ use sennit_wire::{
 
 use self::search::{Goal, Search};
 use crate::machine::{CountEntries, Counted, OpenReader};
-use crate::{Client, ContextError, ReadError, Reader, Session, Start, Until};
+use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Until};
 
 type Place = PerOrigin<Stamp>;
 
@@ -92,6 +92,16 @@ impl Session {
             client.offset_between(shards, before, found.at, 1).await
         })
         .await
+    }
+
+    /// The offset of a run's first entry, which the others follow. It waits for no other region, and usually asks no node.
+    /// None if the receipt has no stamp, or in the rare case that an atomic entry was stamped inside the run.
+    pub async fn offset_of_run(&self, receipt: &RunReceipt) -> Result<Option<u64>, ReadError> {
+        let (Some(first), None) = (receipt.first, receipt.known_offset) else {
+            return Ok(receipt.known_offset);
+        };
+        let links = self.client().links(first).await?;
+        self.client().offset_of_stretch(&[receipt.shard], &links, first, receipt.entries.into()).await
     }
 
     /// The first offset that the bookmark's reader has not had. A bookmark from another region may cover some later
@@ -180,7 +190,7 @@ impl Session {
 impl Client {
     /// The offset of the first of some local entries with consecutive ticks. None unless the shards have just so many
     /// entries from the first to the last.
-    pub(crate) async fn offset_of_stretch(
+    async fn offset_of_stretch(
         &self,
         shards: &[Shard],
         links: &EpochVector,

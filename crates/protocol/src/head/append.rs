@@ -12,9 +12,9 @@ use sennit_wire::{
 use super::Head;
 use crate::context::NodeContext;
 use crate::diagnostics::QueueSize;
-use crate::log::PendingAppend;
+use crate::log::{OnCommit, PendingAppend};
 use crate::messages::ConnectionId;
-use crate::state::DedupStatus;
+use crate::state::{Change, DedupStatus};
 use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
 
 /// How far back the wait queue looks to tell which kind of append is crowding it.
@@ -33,7 +33,7 @@ impl Head {
     pub(super) fn submit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
         let Append { id, confirmed, body, .. } = &pending.append;
         let in_window = id.serial.checked_sub(*confirmed).is_some_and(|lead| lead <= WRITER_WINDOW);
-        if !in_window || matches!(body, Body::Batch(_)) != (id.sequence == Sequence::Batches) {
+        if !in_window || body.sequence() != id.sequence {
             return pending.reply_to().respond(ctx, Receipt::Refused(Refusal::Malformed));
         }
         if self.wait_queue.has_blocked_on(BlockedOn::Room) {
@@ -124,7 +124,7 @@ impl Head {
         self.builder.state.dedup.prepare_for((pending.principal, append.id.writer));
         // A duplicate is looked for before any refusal.
         let reused = match pending.lookup(&self.builder) {
-            DedupStatus::New => None,
+            DedupStatus::New => self.check_producer(ctx, &pending).err(),
             DedupStatus::KeyReused(stamp) => Some(Refusal::KeyReused(stamp)),
             DedupStatus::KeysUnavailable => {
                 reached!("a keyed append waited for its head to fetch the lane's keys");
@@ -147,7 +147,9 @@ impl Head {
                 reached!("a retry was answered from memory");
                 ctx.totals.duplicates += 1;
                 match append.body {
-                    Body::Batch(_) => self.builder.on_commit(pending.reply_to().on_commit(receipt)),
+                    Body::Batch(_) | Body::Run(..) => {
+                        self.builder.on_commit(pending.reply_to().on_commit(receipt))
+                    }
                     Body::Atomic { .. } => {
                         self.coordinator.answer_retry(ctx, &mut self.builder, &pending, receipt)
                     }
@@ -165,7 +167,7 @@ impl Head {
                 self.query_shard(ctx, shard);
                 return Err((BlockedOn::Lane, pending));
             }
-            (Ok(Validated { count, .. }), Body::Batch(batch)) => {
+            (Ok(Validated { count, .. }), Body::Batch(batch) | Body::Run(_, batch)) => {
                 self.write_batch(ctx, &pending, count, batch)
             }
             (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
@@ -182,6 +184,16 @@ impl Head {
         Ok(())
     }
 
+    /// Checks that an idempotent producer's run is its next.
+    fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
+        let Some(run) = pending.produced_run() else { return Ok(()) };
+        let (capacity, now_ms) = (ctx.tuning.remembered as usize, self.builder.producer_time_ms(ctx.now));
+        if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
+            self.builder.change(ctx, Change::SweepProducers { now_ms });
+        }
+        self.builder.state.producers.check(&run, capacity)
+    }
+
     /// Checks an append against the limits, its writer's fence and the space on disk.
     fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<Validated, Refusal> {
         let append = &pending.append;
@@ -189,11 +201,13 @@ impl Head {
             (ctx.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
         let bytes = match &append.body {
-            Body::Batch(batch) => {
+            Body::Batch(batch) | Body::Run(_, batch) => {
+                let run = append.body.run();
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
                     layout.check_entry(shard, data)?;
                     require(layout.lane_of(shard) == self.lane)?;
+                    require(run.is_none_or(|run| run.shard == shard))?;
                     // The node may have checked the token's grants against the first entry alone.
                     require(count == 0 || !shard.holds_snapshots())?;
                     if known.lacks(shard) {
@@ -201,6 +215,7 @@ impl Head {
                     }
                     count += 1;
                 }
+                require(run.is_none_or(|run| run.entries as usize == count))?;
                 batch.len()
             }
             Body::Atomic { shards, key, tagging, data } => {
@@ -227,13 +242,24 @@ impl Head {
 
     /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
     fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
+        let place = pending.append.body.run().and_then(|run| self.builder.place_of_run(run.shard));
         let first = self.builder.stamp(ctx.now, pending.append.after, count);
         assert!(pending.claim.is_none(), "D5: a key went past its coordinator");
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
-        self.builder.on_commit(
-            pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived)),
-        );
+        if let Some(run) = pending.produced_run() {
+            self.builder.change(
+                ctx,
+                Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms(ctx.now) },
+            );
+        }
+        let answer = pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived));
+        self.builder.on_commit(match (answer, place) {
+            (OnCommit::Respond(to, receipt), Some(place)) => {
+                OnCommit::RespondToRun(to, receipt, place.into())
+            }
+            (answer, _) => answer,
+        });
         ctx.interval.record_batch(count);
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;

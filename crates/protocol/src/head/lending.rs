@@ -1,9 +1,12 @@
 //! What a head offers to the parts that keep their own state in its lane's log: the region's head, retention and the
 //! archive. They put changes into its draft, and the head commits those like any append.
 
+use sennit_wire::Response;
+
 use super::Head;
 use crate::context::NodeContext;
-use crate::log::{RecordBuilder, RegionAction};
+use crate::log::{RecordBuilder, RegionAction, RunPlace};
+use crate::messages::ConnectionId;
 
 /// How a generation began.
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +14,14 @@ pub(crate) struct Opening {
     /// Its log may lack records that an earlier controller's generations committed.
     pub is_fork: bool,
     pub is_overruled: bool,
+}
+
+/// A run whose receipt has yet to be sent.
+#[derive(Debug)]
+pub(crate) struct CommittedRun {
+    pub to: ConnectionId,
+    pub receipt: Response,
+    pub place: Box<RunPlace>,
 }
 
 impl Head {
@@ -59,6 +70,11 @@ impl Head {
     pub fn send_draft(&mut self, ctx: &mut NodeContext) {
         self.builder.finish(ctx);
         self.pipeline.send(ctx, &mut self.builder);
+    }
+
+    /// The caller must send their receipts.
+    pub fn take_committed_runs(&mut self) -> Vec<CommittedRun> {
+        std::mem::take(&mut self.committed_runs)
     }
 
     /// Those whose records have been committed since the last call, in order.

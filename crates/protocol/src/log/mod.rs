@@ -21,7 +21,7 @@ pub(crate) use self::catch_up_parts::CatchUpParts;
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
 pub(crate) use self::record_builder::record_time;
-pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
+pub(crate) use self::record_builder::{OnCommit, RecordBuilder, RunPlace};
 pub(crate) use self::region_action::RegionAction;
 use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
 pub(crate) use self::trims::{has_uncommitted_trim, suspend_retention, undo_uncommitted_trim};

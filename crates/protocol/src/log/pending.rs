@@ -8,7 +8,7 @@ use sennit_wire::{
 use super::record_builder::{OnCommit, RecordBuilder};
 use crate::context::NodeContext;
 use crate::messages::ConnectionId;
-use crate::state::{AppendOutcome, Change, DedupStatus, KeyClaim};
+use crate::state::{AppendOutcome, Change, DedupStatus, KeyClaim, ProducedRun};
 
 /// An append, and where it came from.
 #[derive(Debug)]
@@ -28,10 +28,14 @@ impl PendingAppend {
 
     pub fn bytes(&self) -> usize {
         let body_bytes = match &self.append.body {
-            Body::Batch(batch) => batch.len(),
+            Body::Batch(batch) | Body::Run(_, batch) => batch.len(),
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
         };
         body_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
+    }
+
+    pub fn produced_run(&self) -> Option<ProducedRun> {
+        ProducedRun::of(self.principal, self.append.body.run()?)
     }
 
     pub fn lookup(&self, builder: &RecordBuilder) -> DedupStatus {

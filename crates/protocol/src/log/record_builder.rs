@@ -49,12 +49,23 @@ pub(crate) fn record_time(last: &StreamState, wall_ms: u64, version: u32) -> (u6
 #[derive(Debug)]
 pub(crate) enum OnCommit {
     Respond(ConnectionId, Response),
+    /// Hand on a run's receipt, so that its offset can be sent first.
+    RespondToRun(ConnectionId, Response, Box<RunPlace>),
     /// Encoded steps for another lane.
     SendSteps(Lane, Bytes),
     /// Tell a lane that this one never issued the stamp.
     SendStampUnknown(Lane, Stamp),
     /// Only the epoch lane has these. Its head hands them on without looking at them.
     Region(RegionAction),
+}
+
+/// Where an unbroken run stands in its region's order.
+#[derive(Debug)]
+pub(crate) struct RunPlace {
+    pub shard: Shard,
+    /// How many of the shard's local entries come before it.
+    pub local_entries: u64,
+    pub deps: EpochVector,
 }
 
 impl OnCommit {
@@ -78,6 +89,8 @@ pub(crate) struct RecordBuilder {
     pub agreements: AgreementWriter,
     tags: TagIndex,
     pub clock: Clock,
+    /// The producers' clock when this head began, and when that was.
+    producer_clock: (u64, Time),
     /// The last record's stream state, with the draft's entries and dependencies added.
     stream_state: StreamState,
     changes: Encoder,
@@ -111,6 +124,7 @@ impl RecordBuilder {
             generation,
             agreements: AgreementWriter::new(&inherited, stream_state.position.index + 1),
             tags: TagIndex::of(&state.tags),
+            producer_clock: (state.producers.clock_ms, ctx.now),
             state,
             clock,
             stream_state,
@@ -150,6 +164,11 @@ impl RecordBuilder {
 
     pub fn unsent_bytes(&self) -> usize {
         self.draft_bytes() + self.finished.iter().map(|(record, _)| record.bytes().len()).sum::<usize>()
+    }
+
+    pub fn producer_time_ms(&self, now: Time) -> u64 {
+        let (began_ms, began) = self.producer_clock;
+        began_ms + (now - began).as_millis() as u64
     }
 
     pub fn deps(&self) -> &EpochVector {
@@ -211,6 +230,17 @@ impl RecordBuilder {
         assert_eq!(first.plus(count - 1), self.clock.newest(), "L1: a batch has the newest stamps");
         self.chunks.add_batch(first, batch);
         self.count_entries(first, count);
+    }
+
+    /// The place of a run that is stamped next. None while a reservation is open on the shard, since its entry may yet
+    /// be stamped before the run or inside it.
+    pub fn place_of_run(&mut self, shard: Shard) -> Option<RunPlace> {
+        if self.agreements.has_reservation_on(shard) {
+            return None;
+        }
+        let local_entries =
+            self.state.totals.of(self.stream.origin, shard).entries + self.chunks.count_of(shard);
+        Some(RunPlace { shard, local_entries, deps: self.stream_state.deps })
     }
 
     /// Writes an entry to those of its shards that are in this lane, ending `reservation` if it had one.

@@ -308,6 +308,9 @@ impl Server {
                 });
                 self.reads.read(ctx, from, principal, *read, is_serving);
             }
+            Request::OpenEpoch { after } => {
+                self.region.open_epoch(ctx, epoch_lane_mut(&mut self.replicas), after)
+            }
             Request::Count { id, stream, shards, at } => {
                 let response = self.counter.count(ctx, &mut self.replicas, id, stream, &shards, at);
                 ctx.respond(from, response);

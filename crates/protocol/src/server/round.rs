@@ -99,6 +99,7 @@ impl Server {
             }
             let was_active = replica.is_active(&self.ctx);
             replica.advance(&mut self.ctx, self.mirrors.closed(lane).unwrap_or(&EpochVector::default()));
+            self.counter.answer_runs(&mut self.ctx, replica);
             has_opened |= !was_active && replica.is_active(&self.ctx);
         }
         self.region.advance(&mut self.ctx, epoch_lane_mut(&mut self.replicas));

@@ -290,6 +290,10 @@ impl AgreementWriter {
         self.bytes += CHANGE_BYTES;
     }
 
+    pub fn has_reservation_on(&self, shard: Shard) -> bool {
+        self.open_reservations.get(&shard).is_some_and(|open| !open.is_empty())
+    }
+
     /// Each shard's oldest reservation, oldest first. Listing every reservation would make records larger the further
     /// behind the lane was.
     pub fn oldest_reservations(&mut self) -> Vec<OpenReservation> {

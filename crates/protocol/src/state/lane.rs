@@ -16,6 +16,7 @@ use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::hard_state::{SeenCommits, raise_commit};
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+use super::producers::{ProducedRun, Producers};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
 use super::successions::{Succession, Successions};
@@ -61,6 +62,8 @@ pub(crate) struct LaneState {
     pub commits: SeenCommits,
     #[wire(since = 6)]
     pub totals: Totals,
+    #[wire(since = 6)]
+    pub producers: Producers,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -123,6 +126,11 @@ pub(crate) enum Change {
     /// How many entries shards have had in this origin's stream.
     #[wire(tag = 40)]
     Totals(Origin, Box<Tally>),
+    /// An idempotent producer's run was appended, from this stamp on.
+    #[wire(tag = 41)]
+    Produced { run: ProducedRun, stamp: Stamp, now_ms: u64 },
+    #[wire(tag = 42)]
+    SweepProducers { now_ms: u64 },
 }
 
 impl Change {
@@ -193,6 +201,8 @@ impl LaneState {
             Change::BucketIsNew(is_new) => self.is_bucket_new = is_new,
             Change::RestorePoints(origin, points) => drop(self.restore_points.insert(origin, points)),
             Change::Totals(origin, tally) => self.totals.apply(origin, *tally),
+            Change::Produced { run, stamp, now_ms } => self.producers.record(&run, stamp, now_ms),
+            Change::SweepProducers { now_ms } => self.producers.sweep(now_ms),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),

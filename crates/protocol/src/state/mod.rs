@@ -21,6 +21,7 @@ mod keys;
 mod lane;
 mod paged_map;
 mod paged_queue;
+mod producers;
 mod restore_point;
 mod retention;
 mod seeded_map;
@@ -45,6 +46,7 @@ pub(crate) use self::hard_state::{
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
+pub(crate) use self::producers::ProducedRun;
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState,

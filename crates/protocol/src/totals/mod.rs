@@ -12,6 +12,7 @@ use sennit_wire::{
 
 use self::tallier::{MAX_ROWS, Tallier};
 use crate::context::NodeContext;
+use crate::head::CommittedRun;
 use crate::messages::{HeadMessage, TotalsPage};
 use crate::replica::Replica;
 use crate::state::{ShardTotal, Tallied, Tally, Totals};
@@ -74,16 +75,57 @@ impl Counter {
         shards: &[Shard],
         at: Stamp,
     ) -> Response {
-        let retry = Response::Retry { lane: stream.lane };
         let is_in_lane = |shard: &Shard| ctx.layout.of(stream.origin).lane_of(*shard) == stream.lane;
         if shards.len() > MAX_COUNTED_SHARDS || !shards.iter().all(is_in_lane) {
             return Response::Refused { id, refusal: Refusal::Malformed };
         }
-        let Some((head, log)) = replicas.get_mut(usize::from(stream.lane.0)).and_then(Replica::head) else {
-            return retry;
-        };
+        let replica = replicas.get_mut(usize::from(stream.lane.0));
+        match replica.and_then(|replica| self.begin_counts(ctx, replica, stream, shards, at)) {
+            Some(counts) => {
+                Response::Counts { id, counts, last_dropped: Box::new(ctx.store.trim(stream).through) }
+            }
+            None => Response::Retry { lane: stream.lane },
+        }
+    }
+
+    /// Sends the receipts of the runs that the lane has just committed. Each follows its run's offset, if memory has all
+    /// that it takes to count the remote entries before it.
+    pub fn answer_runs(&mut self, ctx: &mut NodeContext, replica: &mut Replica) {
+        let Some((head, _)) = replica.head() else { return };
+        // A record may have many runs of one shard.
+        let mut known = BTreeMap::new();
+        for CommittedRun { to, receipt, place } in head.take_committed_runs() {
+            let Response::Receipt { lane, id, .. } = receipt else {
+                unreachable!("a run is answered by a receipt")
+            };
+            let mut offset = Some(place.local_entries);
+            for (origin, epoch) in place.deps.iter() {
+                let entries = known.entry((place.shard, origin, epoch)).or_insert_with(|| {
+                    let (stream, at) = (Stream { lane, origin }, Stamp::end_of(epoch));
+                    let counting = self.begin_counts(ctx, replica, stream, &[place.shard], at)?.pop()?;
+                    (counting.next.is_none() && counting.floor <= at).then(|| counting.entries())
+                });
+                offset = offset.zip(*entries).map(|(offset, entries)| offset + entries);
+            }
+            if let Some(offset) = offset {
+                ctx.respond(to, Response::RunOffset { lane, id, offset });
+            }
+            ctx.respond(to, receipt);
+        }
+    }
+
+    /// Counts as far as memory allows. None if this node cannot count the stream now.
+    fn begin_counts(
+        &mut self,
+        ctx: &mut NodeContext,
+        replica: &mut Replica,
+        stream: Stream,
+        shards: &[Shard],
+        at: Stamp,
+    ) -> Option<Vec<Counting>> {
+        let (head, log) = replica.head()?;
         if !head.is_active(ctx) || ctx.is_rolled_back() || ctx.cluster.region(stream.origin).is_none() {
-            return retry;
+            return None;
         }
         let committed;
         let (logged, unlogged) = if stream.origin == ctx.origin {
@@ -92,7 +134,7 @@ impl Counter {
             (&log.state.totals, &committed)
         } else {
             let tallier = self.talliers.entry(stream).or_default();
-            let Some(unlogged) = tallier.catch_up(ctx, stream, head.draft()) else { return retry };
+            let unlogged = tallier.catch_up(ctx, stream, head.draft())?;
             (&head.draft().state.totals, unlogged)
         };
         let (mut counts, mut pages) = (Vec::new(), MAX_PAGES);
@@ -107,7 +149,7 @@ impl Counter {
             }
             counts.push(counting);
         }
-        Response::Counts { id, counts, last_dropped: Box::new(ctx.store.trim(stream).through) }
+        Some(counts)
     }
 }
 

@@ -116,6 +116,7 @@ impl World {
     /// Judges all that the clients saw against the promises.
     #[track_caller]
     pub fn finish(self) -> Report {
+        self.judge_runs();
         let report = self.history.finish();
         assert!(report.is_clean(), "{report}");
         report

@@ -192,8 +192,18 @@ impl InFlight {
         view.outbox.push_back((head, Request::Append(append)));
     }
 
+    fn unanswered(&self, serial: u64) -> Option<&SentBatch> {
+        self.sent.get(usize::try_from(serial.checked_sub(self.first)?).ok()?)?.as_ref()
+    }
+
+    pub fn handle_run_offset(&self, serial: u64, offset: u64) {
+        if let Some(sent) = self.unanswered(serial) {
+            sent.batch.completion.run_offset.get_or_init(|| offset);
+        }
+    }
+
     pub fn sent_at(&self, serial: u64) -> Option<Time> {
-        self.sent.get(usize::try_from(serial.checked_sub(self.first)?).ok()?)?.as_ref()?.once_at
+        self.unanswered(serial)?.once_at
     }
 
     /// Stops sending `serial`, and returns its batch unless it was complete before.

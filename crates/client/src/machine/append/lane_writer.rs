@@ -18,7 +18,7 @@ use crate::machine::view::View;
 use crate::machine::{SessionState, Tuning};
 
 /// The most that a shard and a length take in a batch.
-const ENTRY_PREFIX_BYTES: usize = 13;
+pub const ENTRY_PREFIX_BYTES: usize = 13;
 
 /// The room that an entry takes beyond its data.
 pub const ENTRY_OVERHEAD_BYTES: usize = 16;

@@ -15,12 +15,15 @@ mod key;
 mod lane_writer;
 mod named;
 mod pending;
+mod run;
 mod submit;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Anchor, AppendId, Grants, Lane, Outage, Receipt, Refusal, Sequence, Time, WriterId};
+use sennit_wire::{
+    Anchor, AppendId, Grants, Lane, Outage, Receipt, Refusal, Sequence, Stamp, Time, WriterId,
+};
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
@@ -32,7 +35,9 @@ pub use self::key::AppendKey;
 use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
 use self::pending::BatchOutcome;
+pub(super) use self::pending::Completion;
 pub use self::pending::{KeyedPending, Pending};
+pub use self::run::{PendingRun, Run, RunReceipt};
 use super::view::View;
 use crate::{AppendError, BadConditions, Refused, Unknown};
 
@@ -134,6 +139,12 @@ impl Appends {
         }
     }
 
+    pub fn handle_run_offset(&mut self, lane: Lane, id: AppendId, offset: u64) {
+        if let Some(lane_writer) = self.lane_writer(id.writer, lane) {
+            lane_writer.window(id.sequence).handle_run_offset(id.serial, offset);
+        }
+    }
+
     /// When an append that is still unanswered was sent, unless it has been sent again.
     pub fn sent_at(&mut self, lane: Lane, id: AppendId) -> Option<Time> {
         self.lane_writer(id.writer, lane)?.window(id.sequence).sent_at(id.serial)
@@ -171,6 +182,9 @@ impl Appends {
             }
             _ => {}
         }
+        if let Receipt::Refused(Refusal::Repeated(Some(first))) = receipt {
+            see_appended(&batch, first, anchor, signature, view);
+        }
         // A key's lane also refuses for the disks of lanes that its own appends never touch.
         if receipt == Receipt::Refused(Refusal::DiskFull) && batch.body.key().is_none() {
             self.budget.lane(lane).disk_full_until = now + DISK_FULL_PAUSE;
@@ -184,11 +198,7 @@ impl Appends {
     fn finish(&mut self, writer: WriterId, lane: Lane, batch: Batch, outcome: BatchOutcome, view: &mut View) {
         match outcome {
             Ok((first, anchor, signature)) => {
-                view.see(first.plus(u64::from(batch.entries) - 1));
-                view.see_record(first, anchor);
-                for (session, place) in &batch.sessions {
-                    session.see(first.plus((*place).into()), anchor, signature);
-                }
+                see_appended(&batch, first, anchor, signature, view);
                 // A keyed append may have been a repeat, which made no record.
                 if batch.body.key().is_none() {
                     batch.hearsay.iter().for_each(|it| it.settle());
@@ -261,5 +271,14 @@ impl Appends {
 
     pub fn wake_at(&self) -> Time {
         if self.dirty.is_empty() { self.next_due } else { Time::default() }
+    }
+}
+
+/// Has the client and the batch's sessions go on after its entries.
+fn see_appended(batch: &Batch, first: Stamp, anchor: Anchor, signature: Option<u64>, view: &mut View) {
+    view.see(first.plus(u64::from(batch.entries) - 1));
+    view.see_record(first, anchor);
+    for (session, place) in &batch.sessions {
+        session.see(first.plus((*place).into()), anchor, signature);
     }
 }

@@ -16,6 +16,8 @@ pub type BatchOutcome = Result<(Stamp, Anchor, Option<u64>), AppendError>;
 pub struct Completion {
     outcome: OnceLock<BatchOutcome>,
     waiting: Mutex<Vec<Waker>>,
+    /// A run's, if it came before the outcome.
+    pub(super) run_offset: OnceLock<u64>,
 }
 
 impl Completion {
@@ -38,12 +40,16 @@ pub struct Pending {
 
 impl Pending {
     #[inline]
-    pub(super) fn new(completion: &Arc<Completion>, place: u32) -> Self {
+    pub(in crate::machine) fn new(completion: &Arc<Completion>, place: u32) -> Self {
         Self { completion: completion.clone(), place, waker: None }
     }
 
     pub(crate) fn failed(error: impl Into<AppendError>) -> Self {
         Self::new(&Arc::new(Completion { outcome: Err(error.into()).into(), ..Completion::default() }), 0)
+    }
+
+    pub(super) fn run_offset(&self) -> Option<u64> {
+        self.completion.run_offset.get().copied()
     }
 
     /// The outcome, if it is known.

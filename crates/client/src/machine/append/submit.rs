@@ -260,7 +260,7 @@ impl ClientCore {
     }
 
     #[inline]
-    fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
+    pub(super) fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
         self.view.layout.check_entry(shard, data)?;
         if self.appends.grants.may_append(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
     }

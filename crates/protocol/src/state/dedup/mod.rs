@@ -176,7 +176,9 @@ impl DedupTable {
         match &append.body {
             // An interrupted or fenced writer's batch is refused in any order. It must not wait, because
             // the refused one before it may have been forgotten, and will not be sent again.
-            Body::Batch(_) if serial > receipts.map_or(0, Receipts::next).max(append.confirmed) => {
+            Body::Batch(_) | Body::Run(..)
+                if serial > receipts.map_or(0, Receipts::next).max(append.confirmed) =>
+            {
                 match self.check_fence((principal, append.id.writer)) {
                     Err(Refusal::Interrupted | Refusal::Fenced) => DedupStatus::New,
                     _ => DedupStatus::OutOfOrder,

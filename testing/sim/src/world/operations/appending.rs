@@ -1,9 +1,12 @@
 //! Appends of every kind: plain, atomic, keyed, conditional, and from named writers.
 
+use std::rc::Rc;
+
 use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
 use sennit::{
     Addressed, AppendError, AppendKey, BadConditions, Conditions, Entry, KeyedError, KeyedPending,
-    KeyedUnknown, Metadata, Pending, Refused, Unknown, WithMetadata,
+    KeyedUnknown, Metadata, Pending, PendingRun, ProducerId, RecordSequence, Refused, Run, Unknown,
+    WithMetadata,
 };
 use sennit_checker::{self as history, Event as Mark, Outcome};
 use sennit_wire::{ChunkEntry, Lane, Origin, Refusal, Shard, ShardSet, Stamp, Tag, Time, checksum};
@@ -28,6 +31,7 @@ pub(super) struct Append {
     acknowledged_at: Time,
     key: Option<AppendKey>,
     conditions: Conditions,
+    is_sequenced: bool,
     writer: Option<sennit_checker::Writer>,
     /// The latest answer to any attempt.
     answer: Option<Answer>,
@@ -37,6 +41,8 @@ pub(super) struct Append {
 pub(in crate::world) enum Attempt {
     Plain(Pending),
     Keyed(KeyedPending),
+    /// With the entry's place in the run.
+    InRun(Rc<PendingRun>, u64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +56,10 @@ impl Attempt {
         match self {
             Self::Plain(pending) => pending.try_result().map(Answer::Plain),
             Self::Keyed(pending) => pending.try_result().map(Answer::Keyed),
+            Self::InRun(pending, place) => {
+                let stamp = pending.try_result()?.map(|it| it.first.expect("the run is new").plus(*place));
+                Some(Answer::Plain(stamp))
+            }
         }
     }
 }
@@ -79,6 +89,42 @@ impl World {
         let id = self.draft(session, shards);
         self.operations.appends[id.0 as usize].data = payload(id, bytes);
         self.attempt(id, session, None)
+    }
+
+    /// Begins a run. Every other one is the first of an idempotent producer.
+    pub fn append_run(&mut self, session: SessionId, shard: u32, entries: usize) {
+        let (ids, mut run) =
+            (Vec::from_iter((0..entries).map(|_| self.draft(session, &[shard]))), Run::new(shard));
+        let is_sequenced = self.operations.runs.len().is_multiple_of(2);
+        if is_sequenced {
+            run = run.sequenced(RecordSequence { producer: ProducerId(ids[0].0), epoch: 0, first: 0 });
+        }
+        for id in &ids {
+            let append = &mut self.operations.appends[id.0 as usize];
+            append.is_sequenced = is_sequenced;
+            assert_eq!(run.push(&append.data), Ok(true));
+        }
+        let Some(pending) = self.submit_run(session, run.clone()).map(Rc::new) else { return };
+        let (client, region) = (self.client_of(session), self.home_of(session));
+        for (id, place) in ids.into_iter().zip(0..) {
+            self.record(Mark::AppendBegun {
+                id: id.0,
+                session: session.0 as u64,
+                client: client.0 as u64,
+                region: region.0,
+                shards: [u64::from(shard)].into_iter().collect(),
+                digest: checksum(&self.operations.appends[id.0 as usize].data).into(),
+                keyed: false,
+                writer: None,
+            });
+            self.clients[client.0].appends.push((id, session, Attempt::InRun(pending.clone(), place)));
+        }
+        self.operations.runs.push(super::runs::SentRun {
+            region,
+            repeatable: is_sequenced.then_some(run),
+            pending,
+            repeats: Vec::new(),
+        });
     }
 
     /// Begins a conditional append, perhaps under a key that no other has.
@@ -220,6 +266,7 @@ impl World {
             metadata: Metadata::default(),
             acknowledged_at: Time::NEVER,
             key: None,
+            is_sequenced: false,
             conditions,
             writer: None,
             answer: None,
@@ -384,6 +431,7 @@ fn is_deserved(refused: Refused, append: &Append, was_rolled_back: bool) -> bool
     match refused {
         Refused::NeverSent(_) | Refused::Outage(_) | Refused::Because(Refusal::DiskFull) => true,
         Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
+        Refused::Because(Refusal::TooManyProducers) => append.is_sequenced,
         Refused::Because(Refusal::TooManyKeys) => append.key.is_some(),
         Refused::BadConditions(BadConditions::OtherHistory) => was_rolled_back,
         // The history's checker judges the entry that it names.

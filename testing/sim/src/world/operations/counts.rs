@@ -2,7 +2,7 @@
 
 use sennit::ReadError;
 use sennit::machine::{CountEntries, Counted};
-use sennit_wire::{PerOrigin, Shard, Stamp, Stream};
+use sennit_wire::{Origin, PerOrigin, Shard, Stamp, Stream};
 
 use super::{AppendId, Operation, SessionId};
 use crate::World;
@@ -22,12 +22,19 @@ impl World {
         }
     }
 
-    fn place_before(&self, stamp: Stamp) -> PerOrigin<Stamp> {
+    pub(super) fn place_before(&self, stamp: Stamp) -> PerOrigin<Stamp> {
         let (mut place, deps) =
             (PerOrigin::default(), self.checks.admissions.deps_at(stamp.origin(), stamp.epoch()));
         deps.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
         place[stamp.origin()] = stamp.just_before();
         place
+    }
+
+    pub(super) fn true_count(&self, shard: Shard, origin: Origin, through: Stamp) -> u64 {
+        let stream = Stream { lane: self.cluster.layout().of(origin).lane_of(shard), origin };
+        let chunks = self.checks.commits.records(stream).iter().flat_map(|record| record.chunks());
+        let entries = chunks.filter(|chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten();
+        entries.filter(|entry| entry.stamp <= through).count() as u64
     }
 
     pub(super) fn judge_counts(&self, stamp: Stamp, answer: Result<Vec<Counted>, ReadError>) {
@@ -47,15 +54,10 @@ impl World {
                     );
                     continue;
                 }
-                let stream = Stream { lane: self.cluster.layout().of(origin).lane_of(shard), origin };
-                let chunks = self.checks.commits.records(stream).iter().flat_map(|record| record.chunks());
-                let entries =
-                    chunks.filter(|chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten();
-                let (truth, given) =
-                    (entries.filter(|it| it.stamp <= place[origin]).count() as u64, counted.entries[origin]);
+                let (truth, given) = (self.true_count(shard, origin, place[origin]), counted.entries[origin]);
                 assert!(
                     given == truth,
-                    "N1: a count is wrong: shard {shard} of {stream:?} has {truth} before {stamp}, not {given}"
+                    "N1: a count is wrong: shard {shard} of origin {origin} has {truth} before {stamp}, not {given}"
                 );
             }
         }

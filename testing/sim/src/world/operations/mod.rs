@@ -4,6 +4,7 @@ mod appending;
 mod counts;
 mod deps;
 mod reading;
+mod runs;
 pub(crate) mod topics;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub struct SessionId(pub usize);
 pub(super) struct Operations {
     sessions: Vec<(ClientId, machine::SessionState)>,
     appends: Vec<Append>,
+    runs: Vec<runs::SentRun>,
     readings: Vec<Reading>,
     /// Each opening's session and name, and the writer once it is open.
     writers: Vec<(SessionId, u64, Option<NamedWriter>)>,

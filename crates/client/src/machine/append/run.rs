@@ -1,0 +1,166 @@
+//! Runs. Each travels as one batch of the client's own writer, so it keeps its order among that client's other entries.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use sennit_wire::{
+    Body, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, Sequence, Shard, Stamp,
+    Time, put_batch_entry,
+};
+
+use super::lane_writer::ENTRY_PREFIX_BYTES;
+use super::{Batch, NoRoom, Pending};
+use crate::machine::{ClientCore, SessionState};
+use crate::{Addressed, AppendError, AsEntry, BadEntry};
+
+/// The room that a run takes beyond its entries.
+const RUN_OVERHEAD_BYTES: usize = 256;
+
+/// Entries for one shard, to be [appended](crate::Session::append_run) all or none, with consecutive stamps.
+///
+/// ```
+/// let mut run = sennit::Run::new(3);
+/// assert_eq!([run.push(&"debit"), run.push(&"credit")], [Ok(true), Ok(true)]);
+/// ```
+#[derive(Clone, Debug)]
+pub struct Run {
+    header: RunHeader,
+    encoded: Vec<u8>,
+}
+
+impl Run {
+    /// Its entries go to this shard whatever their keys are.
+    pub fn new(shard: impl Into<Shard>) -> Self {
+        Self { header: RunHeader { shard: shard.into(), entries: 0, sequence: None }, encoded: Vec::new() }
+    }
+
+    /// Makes it an idempotent producer's. It is then appended only if it is that producer's next run on the shard, and
+    /// a repeat succeeds and appends nothing, through any client of this token and region.
+    pub fn sequenced(mut self, sequence: RecordSequence) -> Self {
+        self.header.sequence = Some(sequence);
+        self
+    }
+
+    /// Returns false, and adds nothing, if the run would then have more than 1 MiB or 65,536 entries. An empty run takes
+    /// an entry of any size. So the same entries are always cut into the same runs.
+    pub fn push(&mut self, entry: &impl AsEntry) -> Result<bool, BadEntry> {
+        let Addressed { payload, .. } = Addressed::new([self.header.shard], entry)?;
+        let fits = self.encoded.len() + ENTRY_PREFIX_BYTES + payload.len() <= MAX_BATCH_BYTES
+            && self.len() < MAX_BATCH_ENTRIES;
+        if !fits && !self.is_empty() {
+            return Ok(false);
+        }
+        put_batch_entry(&mut self.encoded, self.header.shard, &payload);
+        self.header.entries += 1;
+        Ok(true)
+    }
+
+    pub fn len(&self) -> usize {
+        self.header.entries as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// What [`ClientCore::submit_run`] takes.
+    #[doc(hidden)]
+    pub fn into_parts(self) -> (RunHeader, Bytes) {
+        (self.header, self.encoded.into())
+    }
+}
+
+/// A run that is durable. [`Session::offset_of_run`](crate::Session::offset_of_run) gives its offset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunReceipt {
+    pub shard: Shard,
+    pub entries: u32,
+    /// The first entry's stamp, which the others follow tick by tick. None for a repeat from before its producer's last
+    /// five runs on the shard.
+    pub first: Option<Stamp>,
+    /// Its producer had appended it before.
+    pub is_repeat: bool,
+    /// The first entry's offset, if that came with the receipt.
+    pub known_offset: Option<u64>,
+}
+
+/// A run that has been submitted. It goes ahead whether or not this is awaited or kept.
+#[derive(Debug)]
+pub struct PendingRun {
+    header: RunHeader,
+    pending: Pending,
+}
+
+impl PendingRun {
+    pub(crate) fn failed(header: RunHeader, error: impl Into<AppendError>) -> Self {
+        Self { header, pending: Pending::failed(error) }
+    }
+
+    /// The outcome, if it is known.
+    pub fn try_result(&self) -> Option<Result<RunReceipt, AppendError>> {
+        self.pending.try_result().map(|outcome| self.receipt(outcome))
+    }
+
+    fn receipt(&self, outcome: Result<Stamp, AppendError>) -> Result<RunReceipt, AppendError> {
+        let first = match outcome.err().and_then(|error| error.refusal()) {
+            Some(Refusal::Repeated(first)) => first,
+            _ => Some(outcome?),
+        };
+        let RunHeader { shard, entries, .. } = self.header;
+        Ok(RunReceipt {
+            shard,
+            entries,
+            first,
+            is_repeat: outcome.is_err(),
+            known_offset: self.pending.run_offset(),
+        })
+    }
+}
+
+impl Future for PendingRun {
+    type Output = Result<RunReceipt, AppendError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let outcome = ready!(Pin::new(&mut self.pending).poll(context));
+        Poll::Ready(self.receipt(outcome))
+    }
+}
+
+impl ClientCore {
+    pub fn submit_run(
+        &mut self,
+        now: Time,
+        session: &SessionState,
+        header: RunHeader,
+        encoded: &Bytes,
+    ) -> Result<PendingRun, NoRoom> {
+        let (writer, lane) = (self.appends.own, self.view.layout.lane_of(header.shard));
+        if header.entries == 0 {
+            return Ok(PendingRun::failed(header, BadEntry::EmptyRun));
+        } else if let Err(refusal) = self.check_entry(header.shard, &[]) {
+            return Ok(PendingRun::failed(header, refusal));
+        }
+        self.appends.budget.check(lane, Sequence::Batches)?;
+        let batch = Batch {
+            body: Body::Run(header, encoded.clone()),
+            guarded_from: Vec::new(),
+            guarded_commits: Vec::new(),
+            hearsay: Vec::from_iter(session.hearsay()),
+            number: 0,
+            entries: header.entries,
+            bytes: encoded.len() + RUN_OVERHEAD_BYTES,
+            deadline: now + self.view.tuning.timeout,
+            sessions: vec![(session.clone(), header.entries - 1)],
+            completion: Arc::default(),
+        };
+        self.appends.budget.take_for_entry(lane, batch.bytes);
+        let pending = Pending::new(&batch.completion, 0);
+        let lane_writer = self.appends.lane_writer(writer, lane).expect("the client's own writer is open");
+        lane_writer.close_batch(&self.view.tuning);
+        lane_writer.batches.waiting.push_back(batch);
+        self.appends.mark_dirty(writer, lane);
+        Ok(PendingRun { header, pending })
+    }
+}

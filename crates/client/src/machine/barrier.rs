@@ -1,0 +1,131 @@
+//! A barrier raises the client's `after` above all that its region has acknowledged or delivered, to any client.
+//!
+//! All of that lies at or below some lane's clock, so the barrier asks every lane for its end. If one is slow to answer,
+//! it has a new epoch opened instead, which is above every clock. See journal/237.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_wire::{Anchor, Epoch, Lane, Refusal, Request, Selection, Time};
+
+use super::append::Completion;
+use super::calls::CallId;
+use super::view::SHORT_WAIT;
+use super::{ClientCore, OpContext, Operation, Pending, PendingOp};
+use crate::{AppendError, Refused};
+
+/// How long the lanes have before the epoch lane is asked too.
+const PATIENCE: Duration = Duration::from_millis(20);
+
+/// One barrier runs at a time. It may have asked a lane before a later caller came, so those share the next.
+#[derive(Default)]
+pub(super) struct Barriers {
+    running: Option<(PendingOp<Barrier>, Arc<Completion>)>,
+    next: Option<Arc<Completion>>,
+}
+
+impl ClientCore {
+    /// See [`Client::barrier`](crate::Client::barrier).
+    pub fn barrier(&mut self, now: Time) -> Pending {
+        let pending = Pending::new(self.barriers.next.get_or_insert_default(), 0);
+        if self.barriers.running.is_none() {
+            self.advance_barriers(now);
+        }
+        pending
+    }
+
+    pub(super) fn advance_barriers(&mut self, now: Time) {
+        while let Some((mut barrier, completion)) =
+            self.barriers.running.take().or_else(|| self.begin_barrier(now))
+        {
+            let Some(outcome) = barrier.poll(self, now) else {
+                self.barriers.running = Some((barrier, completion));
+                return;
+            };
+            completion.complete(
+                outcome.map(|()| (self.view.after, Anchor::default(), None)),
+                &mut self.view.wakers,
+            );
+        }
+    }
+
+    fn begin_barrier(&mut self, now: Time) -> Option<(PendingOp<Barrier>, Arc<Completion>)> {
+        let completion = self.barriers.next.take()?;
+        let is_lane_down = (0..self.view.layout.lanes).any(|lane| self.view.head(Lane(lane)).is_none());
+        let ask_at = if is_lane_down { now } else { now + PATIENCE };
+        let new_epoch = NewEpoch { ask_at, call: None, first_seen: None };
+        Some((self.begin(now, Barrier { unanswered: None, new_epoch }), completion))
+    }
+}
+
+struct Barrier {
+    /// None until the lanes are asked.
+    unanswered: Option<Vec<(Lane, CallId)>>,
+    new_epoch: NewEpoch,
+}
+
+/// Waits for an epoch that was opened after the barrier began.
+struct NewEpoch {
+    ask_at: Time,
+    call: Option<CallId>,
+    /// No lane was beyond this epoch when the barrier began (E1).
+    first_seen: Option<Epoch>,
+}
+
+impl Barrier {
+    /// Returns whether it has passed. Each answer has raised `after` as it came.
+    fn step(&mut self, ctx: &mut OpContext) -> Result<bool, AppendError> {
+        if let Some(outage) = ctx.view.outage {
+            return Err(AppendError::Refused(Refused::Outage(outage)));
+        }
+        let lanes = (0..ctx.view.layout.lanes).map(Lane);
+        let unanswered =
+            self.unanswered.get_or_insert_with(|| lanes.map(|lane| (lane, ask_clock(ctx, lane))).collect());
+        while let Some(answer) = unanswered.last().and_then(|(_, call)| ctx.take_end(*call)) {
+            answer?;
+            unanswered.pop();
+        }
+        Ok(unanswered.is_empty() || self.new_epoch.step(ctx)?)
+    }
+}
+
+impl NewEpoch {
+    /// Returns whether the client has seen such an epoch.
+    fn step(&mut self, ctx: &mut OpContext) -> Result<bool, Refusal> {
+        let lane = ctx.view.layout.epoch_lane();
+        if let Some(end) = self.call.and_then(|call| ctx.take_end(call)).transpose()? {
+            let after = *self.first_seen.get_or_insert(end.clock.epoch());
+            if end.clock.epoch() > after {
+                return Ok(true);
+            }
+            if let Some(head) = ctx.view.head(lane) {
+                ctx.view.outbox.push_back((head, Request::OpenEpoch { after }));
+            }
+            (self.call, self.ask_at) = (None, ctx.now + SHORT_WAIT);
+        }
+        if self.call.is_none() && ctx.has_come(self.ask_at) {
+            self.call = Some(ask_clock(ctx, lane));
+        }
+        Ok(false)
+    }
+}
+
+/// It names no shard, and so waits for no reservation and needs no grant.
+fn ask_clock(ctx: &mut OpContext, lane: Lane) -> CallId {
+    ctx.ask_end(lane, Selection::Only(Vec::new()))
+}
+
+impl Operation for Barrier {
+    type Output = Result<(), AppendError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).map(|has_passed| has_passed.then_some(())).transpose()
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        let silent = self.unanswered.iter().flatten().next_back();
+        Err(AppendError::Refused(Refused::NeverSent(
+            silent.map_or(ctx.view.layout.epoch_lane(), |(lane, _)| *lane),
+        )))
+    }
+}

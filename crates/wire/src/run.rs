@@ -1,0 +1,46 @@
+//! A *run* is some entries of one shard that are appended whole, with consecutive stamps. An idempotent producer numbers
+//! the entries of its runs as Kafka's does (KIP-98), so a lane knows a repeat whichever client brings it.
+
+use std::time::SystemTime;
+
+use crate::{Shard, Wire};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct RunHeader {
+    pub shard: Shard,
+    pub entries: u32,
+    pub sequence: Option<RecordSequence>,
+}
+
+/// Names an idempotent producer among those of one token in one region. Later producers should have higher ids, since a
+/// lane checks a producer's first number only if its id is above all that the lane has forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub struct ProducerId(pub u64);
+
+impl ProducerId {
+    /// An id of 63 bits: the second of its birth, and then the low 31 bits of `unique`. No two producers that are born
+    /// in one second may have the same `unique`, or one's entries would be taken for repeats of the other's.
+    pub fn new(born: SystemTime, unique: u32) -> Self {
+        let second = born.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
+        Self(u64::from(second) << 31 | u64::from(unique % (1 << 31)))
+    }
+}
+
+/// A run's place among all that its producer sends to its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct RecordSequence {
+    pub producer: ProducerId,
+    /// A higher epoch fences the lower ones, and numbers from zero again.
+    pub epoch: u16,
+    /// The number of the run's first entry, modulo [`Self::MODULUS`].
+    pub first: u32,
+}
+
+impl RecordSequence {
+    pub const MODULUS: u32 = 1 << 31;
+
+    /// The place of the run that follows one of so many entries.
+    pub fn after(self, entries: u32) -> Self {
+        Self { first: self.first.wrapping_add(entries) % Self::MODULUS, ..self }
+    }
+}

@@ -1,0 +1,193 @@
+//! Runs, idempotent producers (D6) and barriers, as a gateway for Kafka's clients uses them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit::{Entry, ProducerId, RecordSequence, Refusal, Run, Start, Until};
+use sennit_sim::{Shape, World};
+use sennit_wire::{Lane, Origin, Request, Response};
+
+const EAST: Origin = Origin(0);
+const SECOND: Duration = Duration::from_secs(1);
+const LENGTH: u32 = 20;
+
+fn numbered_run(number: u32) -> Run {
+    let sequence = RecordSequence { producer: ProducerId(1), epoch: 0, first: number * LENGTH };
+    let mut run = Run::new(0).sequenced(sequence);
+    (0..LENGTH).for_each(|place| assert_eq!(run.push(&(sequence.first + place).to_le_bytes()), Ok(true)));
+    run
+}
+
+fn replay(world: &mut World, region: Origin, shards: Vec<u32>) -> Vec<Entry> {
+    let process = world.new_process(region);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let (mut reader, mut entries) =
+            (session.read(shards, Start::Beginning, Until::End).await.unwrap(), Vec::new());
+        while let Some(batch) = reader.next_batch().await {
+            entries.extend(batch.unwrap());
+        }
+        entries
+    })
+}
+
+/// Each window of five runs is given to two gateways that die or lose their head, and then to one that is waited for.
+#[test]
+fn a_producers_runs_are_appended_once_and_in_order_whichever_client_retries_them() {
+    let (mut world, mut offsets) = (World::healthy(Shape::of(&[4, 3, 3], 2, 2)), BTreeMap::new());
+    let (mut repeats, mut counted, mut known) = (0, 0, 0);
+    for round in 0..16 {
+        for region in world.regions() {
+            let process = world.new_process(region);
+            let session = process.client().session();
+            world.spawn(&process, async move {
+                for _ in 0..if round % 2 == 0 { 60 } else { 2 } {
+                    session.append_atomic([0, 1], "atomic").await.unwrap();
+                }
+            });
+        }
+        let gateways = [(); 3].map(|()| world.new_process(EAST));
+        world.run_for(SECOND / 20);
+        for (attempt, gateway) in gateways.iter().enumerate().skip(if round % 4 < 2 { 0 } else { 2 }) {
+            let session = gateway.client().session();
+            let answers = world.spawn(gateway, async move {
+                let (mut pending, mut answers) = (Vec::new(), Vec::new());
+                for number in 5 * round..5 * round + 5 {
+                    pending.push((number, session.submit_run(numbered_run(number)).await));
+                }
+                for (number, pending) in pending {
+                    let receipt = pending.await.unwrap();
+                    answers.push((number, receipt, session.offset_of_run(&receipt).await.unwrap()));
+                }
+                answers
+            });
+            world.run_for(Duration::from_micros(300) * round);
+            if attempt == 0 {
+                world.kill_client(gateway.id);
+            } else if attempt == 1 {
+                let head = world.replicas(EAST, Lane(0))[0];
+                world.crash(head);
+                world.start(head);
+            } else {
+                world.run_until("the runs", |_| answers.is_ready());
+                for (number, receipt, offset) in answers.take().unwrap() {
+                    repeats += u32::from(receipt.is_repeat);
+                    known += u32::from(receipt.known_offset.is_some());
+                    counted += u32::from(receipt.known_offset.is_none() && offset.is_some());
+                    offsets.insert(number, (receipt.first.unwrap(), offset));
+                }
+            }
+        }
+        world.run_for(3 * SECOND);
+    }
+    assert!(repeats > 0 && known > 0 && counted > 0, "{repeats} {known} {counted}");
+
+    let order = replay(&mut world, EAST, vec![0]);
+    let numbers = order.iter().filter_map(|entry| Some(u32::from_le_bytes(entry.data[..].try_into().ok()?)));
+    assert!(numbers.eq(0..80 * LENGTH));
+    for (first, offset) in offsets.into_values() {
+        let truth = order.iter().position(|entry| entry.stamp == first).unwrap();
+        let is_unbroken = order[truth + LENGTH as usize - 1].stamp == first.plus(u64::from(LENGTH) - 1);
+        assert_eq!(offset, is_unbroken.then_some(truth as u64));
+    }
+
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    world.block_on(&process, async move {
+        let old = session.append_run(numbered_run(0)).await.unwrap();
+        assert_eq!((old.is_repeat, session.offset_of_run(&old).await), (true, Ok(None)));
+        let early = session.append_run(numbered_run(81)).await.unwrap_err();
+        assert_eq!(early.refusal(), Some(Refusal::OutOfSequence { expected: 80 * LENGTH }));
+    });
+}
+
+#[test]
+fn a_run_with_an_atomic_entry_inside_it_has_no_offset() {
+    let mut world = World::healthy(Shape::of(&[3], 2, 2));
+    let process = world.new_process(EAST);
+    for _ in 0..4 {
+        let rival = world.new_process(EAST);
+        let session = rival.client().session();
+        world.spawn(&rival, async move {
+            for _ in 0..40 {
+                session.append_atomic([0, 1], "atomic").await.unwrap();
+            }
+        });
+    }
+    let session = process.client().session();
+    let answers = world.block_on(&process, async move {
+        let mut answers = Vec::new();
+        for _ in 0..30 {
+            let mut run = Run::new(0);
+            (0..8000).for_each(|_| assert_eq!(run.push(&""), Ok(true)));
+            let receipt = session.append_run(run).await.unwrap();
+            answers.push((receipt.first.unwrap(), session.offset_of_run(&receipt).await.unwrap()));
+        }
+        answers
+    });
+    let order = replay(&mut world, EAST, vec![0]);
+    for (first, offset) in &answers {
+        let truth = order.partition_point(|entry| entry.stamp < *first);
+        assert_eq!(*offset, (order[truth + 7999].stamp == first.plus(7999)).then_some(truth as u64));
+    }
+    assert!(answers.iter().any(|(_, offset)| offset.is_none()), "no run was broken");
+}
+
+/// Returns whether an effect on lane 1 came after its cause on lane 0, whose clock is ahead. They share no context.
+fn effect_follows_cause(takes_barrier: bool, is_lane_silent: bool) -> bool {
+    let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+    let [first, second] = [(); 2].map(|()| world.new_process(EAST));
+    world.run_for(SECOND);
+    // Nothing else tells the second client of the cause, or closes its epoch.
+    world.drop_messages(move |it| {
+        matches!(it.response(), Some(Response::Pong { .. }))
+            || matches!(it.to_head(), Some((_, sennit_protocol::messages::HeadMessage::Progress(..))))
+            || is_lane_silent && matches!(it.request(), Some(Request::End { lane: Lane(0), .. }))
+    });
+    let session = first.client().session();
+    world.block_on(&first, async move {
+        for _ in 0..6 {
+            let mut run = Run::new(0);
+            while run.push(&"").unwrap() {}
+            drop(session.submit_run(run).await);
+        }
+        session.append(0, "cause").await.unwrap()
+    });
+    let (client, began) = (second.client(), world.now());
+    world.block_on(&second, async move {
+        if takes_barrier {
+            client.barrier().await.unwrap();
+        }
+        client.session().append(1, "effect").await.unwrap()
+    });
+    assert!(world.now() - began < SECOND / 10);
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    replay(&mut world, Origin(1), vec![0, 1]).pop().unwrap().data == "effect"
+}
+
+#[test]
+fn a_barrier_puts_an_entry_after_all_that_other_clients_were_told() {
+    assert!(!effect_follows_cause(false, false));
+    assert!(effect_follows_cause(true, false));
+}
+
+#[test]
+fn a_barrier_passes_a_silent_lane_by_a_new_epoch() {
+    assert!(effect_follows_cause(true, true));
+}
+
+#[test]
+fn callers_share_a_barrier_but_never_one_that_began_before_them() {
+    let mut world = World::healthy(Shape::of(&[3], 2, 2));
+    let process = world.new_process(EAST);
+    world.run_for(SECOND);
+    let asked = world.count_messages(|it| matches!(it.request(), Some(Request::End { lane: Lane(0), .. })));
+    let client = process.client();
+    world.block_on(&process, async move {
+        for barrier in Vec::from_iter((0..100).map(|_| client.barrier())) {
+            barrier.await.unwrap();
+        }
+    });
+    assert_eq!(asked.count(), 2);
+}
