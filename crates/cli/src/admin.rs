@@ -43,7 +43,7 @@ enum Command {
         #[arg(long, requires = "bucket")]
         copied: bool,
     },
-    /// Take the bucket of --region into use again after it was emptied, rolled back or replaced by a copy, and fill it from the disks and other regions
+    /// Take the bucket of --region into use again after it was emptied, rolled back or replaced by a copy, or after the region's data folders were moved
     MarkBucket,
     /// Go on without the records that the bucket of --region has lost, and that no disk or region has. Without --yes it only names them
     AcceptLoss,

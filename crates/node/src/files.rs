@@ -4,6 +4,9 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use sennit_protocol::FolderId;
 
 use crate::error::NodeError;
 use crate::resources::random;
@@ -14,6 +17,12 @@ pub enum Secrecy {
     Secret = 0o600,
     /// Whatever the umask allows.
     Usual = 0o666,
+}
+
+pub(crate) fn folder_id(path: &Path) -> io::Result<FolderId> {
+    let metadata = fs::metadata(path)?;
+    let created = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(FolderId { inode: metadata.ino(), created_ns: created.unwrap_or_default().as_nanos() as u64 })
 }
 
 /// Like [`replace`], and makes any folder that is missing.

@@ -21,6 +21,7 @@ use crate::dispatch::serve;
 use crate::engine::Engine;
 use crate::engine::disks::{BucketThreads, Disks};
 use crate::error::NodeError;
+use crate::files::folder_id;
 use crate::metrics::Metrics;
 use crate::net::acceptor;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
@@ -74,8 +75,14 @@ impl Node {
         let rounds = Rounds::new(config.tuning.round);
         let file_settings = file_settings(&cluster, &config.tuning);
         let spare_signing_key = Some(SigningKey::new(u128::from_le_bytes(random())));
-        let protocol =
-            Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning, spare_signing_key };
+        let folder = folder_id(&path).map_err(|cause| unusable(OpenError::from(cause)))?;
+        let protocol = Config {
+            cluster: cluster.clone(),
+            node: info.id,
+            tuning: config.tuning,
+            spare_signing_key,
+            folder,
+        };
         let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
         let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use sennit_wire::{Cluster, NodeId};
+use sennit_wire::{Cluster, NodeId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::signing_key::SigningKey;
@@ -19,6 +19,15 @@ pub struct Config {
     pub tuning: Tuning,
     /// It becomes the region's, if this node leads the controller while the region has none.
     pub spare_signing_key: Option<SigningKey>,
+    pub folder: FolderId,
+}
+
+/// What tells a data folder from a copy of it. Renaming it changes neither part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct FolderId {
+    pub inode: u64,
+    /// Its birth time, or zero if the file system keeps none.
+    pub created_ns: u64,
 }
 
 /// Settings with good defaults. All nodes of a region must have the same, but for `round`, `relay_above_bytes_per_s` and

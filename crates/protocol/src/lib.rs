@@ -79,7 +79,7 @@ pub use archive::restore;
 /// So that a script can exceed it.
 #[doc(hidden)]
 pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
-pub use config::{Config, Tuning};
+pub use config::{Config, FolderId, Tuning};
 pub use diagnostics::{DIAGNOSTICS, QueueSize};
 pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
 pub use server::Server;

@@ -150,6 +150,8 @@ pub struct BucketReport {
     /// The request asked for a later check of the bucket than one of those lanes has had.
     #[wire(since = 5)]
     pub is_unchecked: bool,
+    /// The region's disks were copied or moved, so the bucket may be the original's. `lacks_identity` is set too.
+    pub is_inherited: bool,
 }
 
 /// How a bucket differs from what a lane's log accounts for.

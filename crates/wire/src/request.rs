@@ -343,6 +343,8 @@ pub enum AdminCommand {
     /// Has this region take no more appends, while it goes on shipping. It is the first step of retiring it.
     #[wire(since = 6)]
     StopAppends,
+    /// Lets a region whose disks were copied or moved write to the bucket that they name. It is part of `mark-bucket`.
+    AdoptBucket,
 }
 
 /// Where a region's lanes are.

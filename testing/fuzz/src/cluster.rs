@@ -83,7 +83,13 @@ impl Rig {
                 (MemoryDisk::new(), Tuning { replicas: 2, remembered: 64, ..Tuning::default() });
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
             let spare_signing_key = Some(SigningKey::new(node.into()));
-            let config = Config { cluster: file(), node: NodeId(node), tuning, spare_signing_key };
+            let config = Config {
+                cluster: file(),
+                node: NodeId(node),
+                tuning,
+                spare_signing_key,
+                folder: Default::default(),
+            };
             let server = Server::new(config, BootId(u64::from(node) + 1), store, recovered, now);
             let mut server = server.expect("an empty disk has no state");
             for command in [AdminCommand::Finalize(PROTOCOL_VERSION), AdminCommand::Found] {

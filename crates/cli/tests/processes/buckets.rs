@@ -208,6 +208,29 @@ async fn s3_takes_one_restore_to_a_prefix_and_is_missed_once_it_is_deleted() {
     until_status_says(&rig, "does not bear east's identity").await;
 }
 
+/// BUG-331.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_copy_of_the_data_folders_uses_the_bucket_only_on_an_operators_word() {
+    let folder = Scratch::new();
+    let rig = backed_up_to_a_folder(&folder).await;
+    let nodes = rig.nodes(EAST);
+    nodes.iter().for_each(|node| rig.kill(node));
+    for node in &nodes {
+        let [data, original] = ["data", "original"].map(|it| rig.shell.path(format!(".sennit/{node}/{it}")));
+        fs::rename(&data, &original).unwrap();
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([original, data]).status().unwrap().success()
+        );
+    }
+    nodes.iter().for_each(|node| rig.restart(node));
+    until_status_says(&rig, "were copied or moved").await;
+    rig.actor(EAST).append(&[1]).await.unwrap();
+    rig.shell.run("admin mark-bucket --yes").await.succeeds();
+    until_uploaded(&rig, EAST).await;
+    rig.finish().await;
+}
+
 /// BUG-332. The copy lacks nothing, so only the file system can tell it from the original.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_of_the_folder_is_taken_for_the_bucket_only_on_an_operators_word() {

@@ -114,6 +114,9 @@ impl RunAdminCommand {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)
             }
             AdminCommand::StopAppends => controller.is_retiring,
+            AdminCommand::AdoptBucket => {
+                controller.leader == Some(report.node) && !report.bucket.is_inherited
+            }
             AdminCommand::Overrule(lane) => report
                 .replicas
                 .iter()

@@ -306,6 +306,12 @@ impl<'a> RegionReports<'a> {
                  Nothing is uploaded, deleted or evicted. Restore from it, or keep it and give the region another; {UNACCOUNTED}",
                 self.name
             ));
+        } else if buckets().any(|it| it.is_inherited) {
+            problems.push(format!(
+                "{0}'s data folders were copied or moved, so its bucket may belong to the original. Nothing is uploaded, \
+                 deleted or evicted. If this is the only {0}, run `sennit admin mark-bucket --region {0}`; {UNACCOUNTED}",
+                self.name
+            ));
         }
         for Report { node, bucket, .. } in self.reports() {
             let name = self.node_name(*node);
@@ -315,7 +321,7 @@ impl<'a> RegionReports<'a> {
                      or evicted. Mount the right one, or finish copying it; {UNACCOUNTED}",
                     self.name
                 ));
-            } else if bucket.lacks_identity && bucket.mismatch.is_none() {
+            } else if bucket.lacks_identity && bucket.mismatch.is_none() && !bucket.is_inherited {
                 problems.push(format!(
                     "the bucket that {name} sees does not bear {0}'s identity: mount the original, not a copy, or if it was emptied, run \
                      `sennit admin mark-bucket --region {0}`",

@@ -96,7 +96,8 @@ impl MarkerWatch {
             && is_behind
             && is_marker_shared(ctx)
             && ctx.ranges.verdicts.marker == ctx.store.marker();
-        let id = (is_to_be_written || is_to_be_replaced).then(|| ctx.random.u64(..));
+        let may_mark = (is_to_be_written || is_to_be_replaced) && !RangeMap::is_bucket_inherited(ctx);
+        let id = may_mark.then(|| ctx.random.u64(..));
         self.sought_since.get_or_insert(ctx.now);
         self.running = Some(ctx.store.check_marker(ctx.region_uuid(), id));
     }

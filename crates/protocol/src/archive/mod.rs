@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The invariants O1 to O16 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
+//! The invariants O1 to O17 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
 mod archivist;
 mod knock;
@@ -254,6 +254,7 @@ impl Archiver {
         });
         let accepted =
             led().flat_map(|stream| ctx.store.accepted_losses(stream).map(move |it| damage(stream, it)));
+        let is_inherited = RangeMap::is_bucket_inherited(ctx);
         BucketReport {
             unrepairable: unrepairable.collect(),
             accepted: accepted.collect(),
@@ -262,7 +263,9 @@ impl Archiver {
             lacks_identity: self.scrubber.may_be_emptied()
                 || is_marker_disputed(ctx)
                 || self.witness.disagrees()
-                || mismatch.is_some(),
+                || mismatch.is_some()
+                || is_inherited,
+            is_inherited,
             mismatch,
             scrub_age_ms: scrubbed.map(|since| (ctx.now - since).as_millis() as u64),
             lost_records: lost_records(ctx).max(unchecked.map(|(first, last)| last + 1 - first).sum()),

@@ -140,10 +140,18 @@ impl RangeMap {
         holdings.any(|holding| holding.lost_in_bucket.iter().any(|it| *it != Holding::UNSURVEYED_BUCKET))
     }
 
+    /// O17: whether this region may be a copy, and the bucket its original's.
+    pub fn is_bucket_inherited(ctx: &NodeContext) -> bool {
+        ctx.store.settings().bucket.as_ref().is_some_and(|it| ctx.map.inherited_buckets.contains(it))
+    }
+
     /// O8: whether the lane accounts for the bucket, and no lane is known not to.
     fn is_accounted(ctx: &NodeContext, lane: Lane) -> bool {
         let verdicts = &ctx.ranges.verdicts;
-        verdicts.marker == ctx.store.marker() && verdicts.mismatch().is_none() && verdicts.is_accounted(lane)
+        !Self::is_bucket_inherited(ctx)
+            && verdicts.marker == ctx.store.marker()
+            && verdicts.mismatch().is_none()
+            && verdicts.is_accounted(lane)
     }
 
     /// O8: whether every lane accounts for the bucket. A restore needs all lanes, so one lane's retention could destroy

@@ -5,7 +5,7 @@ use sennit_wire::{Anchor, SignedCommit};
 
 use super::NodeContext;
 use crate::state::{
-    ControllerEpoch, LearnedAddresses, RecentBoots, SeenCommits, SeenSuccessions, raise_commit,
+    ControllerEpoch, LearnedAddresses, Location, RecentBoots, SeenCommits, SeenSuccessions, raise_commit,
 };
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub(crate) struct Remembered {
     pub addresses: LearnedAddresses,
     pub successions: SeenSuccessions,
     pub commits: SeenCommits,
+    /// Where this node was when it last followed a running controller.
+    pub location: Option<Location>,
     /// Some commits have been heard of since they were last saved. They are too frequent to be saved at once.
     pub has_unsaved_commits: bool,
     /// Something here must be saved with this round's write.

@@ -28,7 +28,7 @@
 //!
 //! See journal/01.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{AdminCommand, Lane, NodeId, Position, RegionUuid};
 
@@ -51,6 +51,10 @@ pub(super) struct Bootstrap {
     timeline: Timeline,
     /// Each record that any of them has heard to be committed.
     commits: BTreeSet<(Lane, Position)>,
+    /// Whether each has moved, unless its disk cannot say.
+    moves: BTreeMap<NodeId, bool>,
+    /// Each bucket that any of their disks names.
+    buckets: BTreeSet<String>,
 }
 
 impl Bootstrap {
@@ -78,6 +82,7 @@ impl PendingCommands {
             | AdminCommand::Overrule(_)
             | AdminCommand::Retire(_)
             | AdminCommand::StopAppends
+            | AdminCommand::AdoptBucket
             | AdminCommand::AcceptLoss(_)
             | AdminCommand::Finalize(_) => {}
         }
@@ -140,9 +145,12 @@ impl Controller {
             {
                 return;
             }
-            let (promised_by, promised_before, commits) = Default::default();
+            let (promised_by, promised_before, commits, moves, buckets) = Default::default();
             let (newest, timeline) = (ClusterMap::clone(&ctx.map), ctx.timeline());
-            self.begin_round(ctx, Bootstrap { promised_by, promised_before, newest, timeline, commits });
+            self.begin_round(
+                ctx,
+                Bootstrap { promised_by, promised_before, newest, timeline, commits, moves, buckets },
+            );
         }
         // This node is asked each time, so that an answer comes even if the rest were forgotten.
         let promised_by = self.bootstrap.as_ref().map(Bootstrap::nodes).unwrap_or_default();
@@ -172,7 +180,7 @@ impl Controller {
     }
 
     pub(super) fn handle_promise(&mut self, ctx: &mut NodeContext, from: NodeId, promise: Promise) {
-        let Promise { controller_epoch, boot_id, mut map, timeline, commits } = promise;
+        let Promise { controller_epoch, boot_id, mut map, timeline, commits, has_moved, bucket } = promise;
         let is_wanted = |it: &mut Bootstrap| {
             controller_epoch == self.promised && !timeline.has_diverged_from(&it.timeline)
         };
@@ -180,6 +188,8 @@ impl Controller {
         bootstrap.promised_by.insert(Member { node: from, boot_id });
         bootstrap.timeline.merge(timeline);
         bootstrap.commits.extend(commits);
+        bootstrap.moves.extend(has_moved.map(|it| (from, it)));
+        bootstrap.buckets.extend(bucket);
         if map.version > bootstrap.newest.version {
             std::mem::swap(&mut bootstrap.newest, &mut map);
         }
@@ -245,6 +255,11 @@ impl Controller {
             if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
                 placement.require(position, &map.ancestry, |node| expected.contains(&node));
             }
+        }
+        // O17: the original may still exist, and be stopped. A few nodes move whenever machines are replaced.
+        if 2 * bootstrap.moves.values().filter(|it| **it).count() > bootstrap.moves.len() {
+            tracing::warn!("most of the region's data folders were copied or moved");
+            map.inherited_buckets.extend(bootstrap.buckets);
         }
         // The disks may have been restored from a backup, which only the other regions can tell.
         let is_retired = map.is_retired_by_someone(ctx.origin);

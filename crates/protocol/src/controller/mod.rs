@@ -29,10 +29,11 @@ use self::divergence::Divergence;
 use self::failure_detector::FailureDetector;
 use self::planner::Planner;
 use self::slow::{Prober, RecentWork};
+use crate::config::FolderId;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth, Promise};
-use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, NodeState};
+use crate::state::{ClusterMap, ControllerEpoch, Exclusion, HardState, Location, NodeState};
 use crate::timeouts::{
     HEARTBEAT_INTERVAL, HUNG_DISK_TIMEOUT, SEEN_COMMITS_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK,
 };
@@ -42,6 +43,7 @@ const LEADERLESS_AFTER: u32 = 3;
 
 pub(crate) struct Controller {
     info: NodeInfo,
+    location: Location,
     /// Maps of earlier controller epoches are no longer followed.
     pub promised: ControllerEpoch,
     /// When that will be on disk.
@@ -66,9 +68,10 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    pub fn new(ctx: &NodeContext, info: NodeInfo, promised: ControllerEpoch) -> Self {
+    pub fn new(ctx: &NodeContext, info: NodeInfo, folder: FolderId, promised: ControllerEpoch) -> Self {
         let logged = ctx.layout.all_lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
         Self {
+            location: Location { address: info.address.clone(), folder },
             info,
             promised: logged.fold(promised, ControllerEpoch::max),
             promise_lsn: Lsn::default(),
@@ -186,6 +189,12 @@ impl Controller {
             ControlMessage::Leading(controller_epoch) if controller_epoch >= self.promised => {
                 (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
+                // O17: a map of this controller says whether the region has moved, and is saved with the location.
+                if controller_epoch == ctx.map.version.controller_epoch
+                    && ctx.remembered.location.as_ref() != Some(&self.location)
+                {
+                    (ctx.remembered.location, ctx.remembered.is_stale) = (Some(self.location.clone()), true);
+                }
             }
             ControlMessage::Raft(controller_epoch, message)
                 if controller_epoch >= self.promised && message.is_for(ctx.me.boot_id) =>
@@ -204,6 +213,8 @@ impl Controller {
                     let promise = Promise {
                         controller_epoch,
                         boot_id,
+                        has_moved: ctx.remembered.location.as_ref().map(|it| *it != self.location),
+                        bucket: ctx.store.settings().bucket.clone(),
                         map,
                         timeline,
                         commits: ctx.remembered.commits.clone(),
@@ -480,6 +491,7 @@ impl HardState {
             addresses,
             boots,
             successions,
+            location: ctx.remembered.location.clone(),
             commits: ctx.remembered.commits.clone(),
         };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));

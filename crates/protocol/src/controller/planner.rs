@@ -186,6 +186,7 @@ impl Planner {
                     map.retired.insert(origin);
                 }
                 AdminCommand::StopAppends => map.is_retiring = ctx.version() >= 6,
+                AdminCommand::AdoptBucket => map.inherited_buckets.clear(),
                 AdminCommand::Forget(_)
                 | AdminCommand::Retire(_)
                 | AdminCommand::Found

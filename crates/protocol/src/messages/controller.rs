@@ -34,6 +34,10 @@ pub(crate) struct Promise {
     pub timeline: Timeline,
     #[wire(since = 5)]
     pub commits: SeenCommits,
+    /// Whether the node's folder or address has changed since it last followed a controller. None if it never has.
+    pub has_moved: Option<bool>,
+    /// The one that its disk's settings name.
+    pub bucket: Option<String>,
 }
 
 #[derive(Clone, Debug, Wire)]

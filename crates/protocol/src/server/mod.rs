@@ -93,14 +93,15 @@ impl Server {
         mut recovered: Recovered,
         now: Now,
     ) -> Result<Self, OpenError> {
-        let Config { cluster, node, tuning, spare_signing_key } = config;
+        let Config { cluster, node, tuning, spare_signing_key, folder } = config;
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let HardState { promised, map, baseline, addresses, boots, mut successions, commits } = recovered
-            .hard_state
-            .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
-            .unwrap_or_default();
+        let HardState { promised, map, baseline, addresses, boots, mut successions, commits, location } =
+            recovered
+                .hard_state
+                .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
+                .unwrap_or_default();
         successions.truncate(|stream| store.tip(stream).position.index);
         let mut ctx = NodeContext {
             now: now.time,
@@ -116,6 +117,7 @@ impl Server {
                 boots: boots.and(boot_id),
                 successions,
                 commits,
+                location,
                 ..Remembered::default()
             },
             stream_users: Default::default(),
@@ -142,7 +144,7 @@ impl Server {
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &mut ctx);
         let replicas = lanes.map(replica).collect::<Result<_, _>>()?;
         let mut server = Self {
-            controller: Controller::new(&ctx, info, promised),
+            controller: Controller::new(&ctx, info, folder, promised),
             history: HistoryKeeper::new(&mut ctx),
             replicas,
             region: Region::default(),

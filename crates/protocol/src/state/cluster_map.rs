@@ -242,6 +242,9 @@ pub(crate) struct ClusterMap {
     /// An operator has begun to retire this region, so it takes no appends (C11).
     #[wire(since = 6)]
     pub is_retiring: bool,
+    /// The buckets that the region had when its disks were copied or moved. They may be the original's (O17).
+    #[wire(since = 6)]
+    pub inherited_buckets: BTreeSet<String>,
 }
 
 /// Who decided to go on without a node.

@@ -8,6 +8,7 @@ use sennit_wire::{Anchor, BASE_VERSION, BootId, Lane, NodeId, NodeInfo, Origin, 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
 use super::successions::SeenSuccessions;
+use crate::config::FolderId;
 
 #[derive(Default, Wire)]
 pub(crate) struct HardState {
@@ -20,6 +21,17 @@ pub(crate) struct HardState {
     pub successions: SeenSuccessions,
     #[wire(since = 5)]
     pub commits: SeenCommits,
+    #[wire(since = 6)]
+    pub location: Option<Location>,
+}
+
+/// Where a node's data is. A copy of it that exists beside the original is in another folder, or at another address (O17).
+///
+/// It has no host name or device number, since those change whenever a container is started again.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Location {
+    pub address: String,
+    pub folder: FolderId,
 }
 
 /// For each lane, the furthest record that a node has heard to be committed. It need not be a member of that lane.

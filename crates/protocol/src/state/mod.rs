@@ -41,7 +41,7 @@ pub(crate) use self::cluster_map::{
 pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
-    Baseline, HardState, LearnedAddress, LearnedAddresses, RecentBoots, SeenCommits, raise_commit,
+    Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots, SeenCommits, raise_commit,
 };
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};

@@ -135,6 +135,7 @@ impl FullRegion {
             node: me.node,
             tuning: Tuning::default(),
             spare_signing_key: None,
+            folder: Default::default(),
         };
         node.server = Some(Server::new(config, me.boot_id, store, recovered, now).unwrap());
         (node.link_free_at, node.received_bytes) = (BTreeMap::new(), 0);

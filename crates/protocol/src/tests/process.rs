@@ -111,7 +111,13 @@ impl Process {
         // A third tag evicts the first.
         let tuning = Tuning { round: Duration::ZERO, remembered_tags: 2, ..tuning };
         let (config, now) = (
-            Config { cluster: cluster.clone(), node: me.node, tuning, spare_signing_key: None },
+            Config {
+                cluster: cluster.clone(),
+                node: me.node,
+                tuning,
+                spare_signing_key: None,
+                folder: Default::default(),
+            },
             Now { time: Time(0), wall_ms: 0 },
         );
         let server = Server::new(config, me.boot_id, store, recovered, now).expect("the state decodes");
@@ -210,7 +216,13 @@ fn a_state_that_passes_its_checksum_and_does_not_decode_is_a_start_up_error() {
         store.handle_done(job.run(&disk, &mut Scratch::default())).unwrap();
     }
     let (store, recovered) = open(&cluster, me.node, &disk);
-    let config = Config { cluster, node: me.node, tuning: Tuning::default(), spare_signing_key: None };
+    let config = Config {
+        cluster,
+        node: me.node,
+        tuning: Tuning::default(),
+        spare_signing_key: None,
+        folder: Default::default(),
+    };
     let started = Server::new(config, me.boot_id, store, recovered, Now { time: Time(0), wall_ms: 0 });
     assert!(matches!(started, Err(sennit_storage::OpenError::State(Lane(0)))));
 }

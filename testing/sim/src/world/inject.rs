@@ -165,6 +165,12 @@ impl World {
         self.fill_disk(node, None);
     }
 
+    /// Crashes the node, and moves its files to another folder, as `cp -a` would. [`Self::restore`] copies blocks instead.
+    pub fn move_folder(&mut self, node: NodeId) {
+        self.crash(node);
+        self.nodes[usize::from(node.0)].folder.inode += 1;
+    }
+
     /// A copy of each of the region's disks.
     pub fn back_up_region(&self, region: Origin) -> Vec<(NodeId, MemoryDisk)> {
         self.nodes_of(region).into_iter().map(|node| (node, self.disk(node).clone())).collect()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_protocol::{Config, ConnectionId, Input, LinkEvent, Now, Output, Server, SigningKey};
+use sennit_protocol::{Config, ConnectionId, FolderId, Input, LinkEvent, Now, Output, Server, SigningKey};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{
     AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Response, Time,
@@ -31,6 +31,7 @@ const INJECTED_SYNC_FAILURE: &str = "the sync failed";
 pub struct SimNode {
     pub region: Origin,
     pub disk: MemoryDisk,
+    pub folder: FolderId,
     pub process: Option<Process>,
     /// Nothing answers for the machine, so no one is told that its process is gone.
     pub is_silent: bool,
@@ -87,6 +88,7 @@ impl SimNode {
         Self {
             region,
             disk: MemoryDisk::new(),
+            folder: FolderId::default(),
             process: None,
             is_silent: true,
             role,
@@ -146,7 +148,13 @@ impl World {
         }
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
         let spare_signing_key = Some(SigningKey::new(id.0.into()));
-        let config = Config { cluster, node: id, tuning: self.shape.tuning.clone(), spare_signing_key };
+        let config = Config {
+            cluster,
+            node: id,
+            tuning: self.shape.tuning.clone(),
+            spare_signing_key,
+            folder: node.folder,
+        };
         node.process = Some(Process {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
                 .expect("whatever passes its checksum decodes")

@@ -76,15 +76,26 @@ impl World {
     /// not taken for an old copy.
     pub fn mark_bucket(&mut self, region: Origin) {
         trace!("region {region} is told to mark its bucket");
+        if self.has_inherited_bucket(region) {
+            self.order(region, AdminCommand::AdoptBucket);
+        }
         self.send_to_all(region, Request::MarkBucket { id: 0 });
         self.schedule(MARK_INTERVAL, Event::MarkBucket(region));
+    }
+
+    fn has_inherited_bucket(&self, region: Origin) -> bool {
+        let mut servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
+        servers.any(|it| it.report().bucket.is_inherited)
     }
 
     pub(super) fn mark_bucket_unless_marked(&mut self, region: Origin) {
         let mut servers = self.nodes_of(region).into_iter().filter_map(|node| self.server(node));
         let is_behind =
             servers.any(|it| matches!(it.report().bucket.mismatch, Some((_, BucketMismatch::Behind))));
-        if is_behind || !self.paths_of(region).iter().any(|path| path.ends_with("/identity")) {
+        if is_behind
+            || self.has_inherited_bucket(region)
+            || !self.paths_of(region).iter().any(|path| path.ends_with("/identity"))
+        {
             self.mark_bucket(region);
         }
     }

@@ -5,13 +5,14 @@ use std::time::Duration;
 use sennit_protocol::messages::Message;
 use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Shape, World};
 use sennit_storage::{MemoryBucket, MemoryDisk};
-use sennit_wire::{AdminCommand, Lane, Origin, Stream};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
 const SECOND: Duration = Duration::from_secs(1);
 const FOREIGN: &str = "has a backup that its log lacks";
 const OLD_COPY: &str = "is an old copy";
+const MOVED: &str = "were copied or moved";
 
 /// The disks keep everything if `local_bytes` is None.
 fn with_bucket(mut shape: Shape, local_bytes: Option<u64>) -> Shape {
@@ -735,20 +736,70 @@ fn a_knock_that_the_bucket_refused_does_not_count() {
     assert_the_region_has_kept_its_bucket(worlds);
 }
 
-/// The first start is the copy's, and the second is the real region's after a power cut.
-#[test]
-#[ignore = "open bug: BUG-331"]
-fn open_bug_a_copy_of_an_idle_regions_disks_leaves_its_bucket_alone() {
-    let mut world = world_with(Shape::plain(1), None);
+fn move_folders(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| world.move_folder(*node));
+    nodes.iter().for_each(|node| world.start(*node));
+}
+
+/// A region is stopped, and a copy of its folders is started. Also returns the bucket as the region left it.
+fn copy_of_a_stopped_region() -> (World, MemoryBucket) {
+    let mut world = world_with(Shape::plain(1), Some(0));
     append(&mut world, 0, 20);
     await_uploads(&mut world);
     world.run_for(SECOND);
-    let disks = world.back_up_region(EAST);
-    for _ in 0..2 {
-        world.roll_back(&disks);
-        world.run_for(10 * SECOND);
+    let (nodes, bucket) = (world.nodes_of(EAST), world.bucket().clone());
+    move_folders(&mut world, &nodes);
+    (world, bucket)
+}
+
+/// BUG-331. Nobody answers its knock, and a second start must not hide that it is a copy.
+#[test]
+fn a_copy_of_a_stopped_region_leaves_its_bucket_alone_whatever_its_retention() {
+    for restart_after_ms in [10, 100, 300, 1000, 3000] {
+        let (mut world, bucket) = copy_of_a_stopped_region();
+        world.run_for(Duration::from_millis(restart_after_ms));
+        power_cut(&mut world);
+        append(&mut world, 0, 20);
+        world.change_settings(EAST, false, |it| it.retain_age_ms = Some(1000)).unwrap();
+        world.run_for(30 * SECOND);
+        assert_same(world.bucket(), &bucket);
+        assert_problem(&world, MOVED);
     }
-    assert!(is_backed_up(&world), "{}", world.status());
+}
+
+#[test]
+fn a_region_that_was_moved_evicts_nothing_until_its_bucket_is_marked() {
+    let (mut world, _) = copy_of_a_stopped_region();
+    append(&mut world, 0, 1);
+    let first = tip(&world);
+    let appends = append(&mut world, 0, 200);
+    world.run_for(20 * SECOND);
+    assert_eq!(holders(&world, first), 3);
+    world.mark_bucket(EAST);
+    await_uploads(&mut world);
+    power_cut(&mut world);
+    await_uploads(&mut world);
+    let backup = world.bucket().clone();
+    assert!(restored(&mut world, &backup).ends_with(&appends));
+}
+
+#[test]
+fn a_copy_of_a_region_uses_a_bucket_of_its_own() {
+    let (mut world, bucket) = copy_of_a_stopped_region();
+    move_to(&mut world, &bucket, true);
+    append(&mut world, 0, 5);
+    await_uploads(&mut world);
+}
+
+#[test]
+fn a_region_whose_nodes_move_one_by_one_needs_no_operator() {
+    let mut world = world_with(Shape::plain(1), None);
+    for node in world.nodes_of(EAST) {
+        append(&mut world, 0, 5);
+        move_folders(&mut world, &[node]);
+        power_cut(&mut world);
+        await_uploads(&mut world);
+    }
 }
 
 /// BUG-493. A copy of a region's disks is started beside the region, and is slow to write lane 0's manifest. The simulator
