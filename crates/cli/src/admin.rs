@@ -45,7 +45,7 @@ enum Command {
     },
     /// Take the bucket of --region into use again after it was emptied, rolled back or replaced by a copy, or after the region's data folders were moved
     MarkBucket,
-    /// Go on without the records that the bucket of --region has lost, and that no disk or region has. Without --yes it only names them
+    /// Go on without the records that the disks or the bucket of --region have lost, and that no disk or region has. Without --yes it only names them
     AcceptLoss,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
@@ -198,14 +198,19 @@ impl Admin {
             reports.iter().all(|it| it.version >= 5),
             "first end the upgrade, with `sennit admin finalize`"
         );
-        let losses = Vec::from_iter(reports.iter().flat_map(|it| &it.bucket.unrepairable).copied());
+        let damaged = reports.iter().flat_map(|it| &it.replicas).flat_map(|it| &it.damaged);
+        let damaged = damaged.filter(|it| it.stream.origin == client.origin());
+        let mut losses =
+            Vec::from_iter(reports.iter().flat_map(|it| &it.bucket.unrepairable).chain(damaged).copied());
+        losses.sort_by_key(|it| (it.stream, it.first, it.last));
+        losses.dedup();
         if losses.is_empty() {
             ensure!(
                 reports.iter().all(|it| it.bucket.lost_records == 0),
                 "what the bucket has lost may yet be repaired. A loss can be accepted once every node of every region \
                  has said that it lacks the records, so start or forget any node that is down; see `sennit status`"
             );
-            eprintln!("the bucket is not known to have lost anything else");
+            eprintln!("the region is not known to have lost anything else");
             return Ok(());
         }
         for Damage { stream, first, last } in &losses {

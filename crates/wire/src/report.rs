@@ -174,6 +174,8 @@ pub struct ReplicaReport {
     pub learner: bool,
     /// The lane's records that nobody has.
     pub damaged: Vec<Damage>,
+    /// The last such loss that this process has gone on without, on an operator's order.
+    pub last_accepted: Option<Damage>,
     /// The newest committed local record.
     pub tip: StreamState,
     /// At the head: for each shard with an open reservation, the oldest.

@@ -336,8 +336,8 @@ pub enum AdminCommand {
     Exclude(NodeId),
     /// Moves the whole cluster to this protocol version, for good. Every node must already be able to speak it.
     Finalize(u32),
-    /// Lets the region go on without records that its bucket has lost. It is ignored unless they are
-    /// [unrepairable](crate::BucketReport::unrepairable).
+    /// Lets the region go on without records that it has lost. It is ignored unless they are
+    /// [unrepairable](crate::BucketReport::unrepairable), or are its own and [damaged](crate::ReplicaReport::damaged).
     #[wire(since = 5)]
     AcceptLoss(Damage),
     /// Has this region take no more appends, while it goes on shipping. It is the first step of retiring it.

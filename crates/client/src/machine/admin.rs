@@ -104,11 +104,11 @@ impl RunAdminCommand {
             // Until a lane has committed a record, a power cut could undo the founding.
             AdminCommand::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
             AdminCommand::Finalize(version) => report.version >= version,
-            AdminCommand::AcceptLoss(loss) => report
-                .bucket
-                .accepted
-                .iter()
-                .any(|it| it.stream == loss.stream && it.first <= loss.last && loss.last <= it.last),
+            AdminCommand::AcceptLoss(loss) => {
+                let mut in_bucket = report.bucket.accepted.iter();
+                in_bucket.any(|it| it.stream == loss.stream && it.first <= loss.last && loss.last <= it.last)
+                    || report.replicas.iter().any(|it| it.last_accepted == Some(loss))
+            }
             AdminCommand::Forget(node) => controller.forgotten.contains(&node),
             AdminCommand::Retire(origin) => {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)

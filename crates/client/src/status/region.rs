@@ -530,8 +530,11 @@ impl<'a> RegionReports<'a> {
             damaged.dedup();
             for Damage { stream, first, last } in &damaged {
                 let origin = region_name(self.cluster, stream.origin);
+                let remedy =
+                    format!("; to go on without them, run `sennit admin accept-loss --region {origin}`");
+                let remedy = if stream.origin == self.origin { &remedy } else { "" };
                 problems.push(format!(
-                    "{name} has lost records {first} to {last} from {origin}: they are damaged on every replica, and no region has a copy"
+                    "{name} has lost records {first} to {last} from {origin}: they are damaged on every replica, and no region has a copy{remedy}"
                 ));
             }
             if let Some(reason) = &described.waiting {

@@ -71,6 +71,7 @@ pub(crate) enum ReadWaiter {
     Sender(SenderKey),
     Bundler(Lane),
     Refill(Lane),
+    AcceptedDamage(Lane),
     Uploader(Stream),
     Tallier(Stream),
     EpochAdvancer(Origin),

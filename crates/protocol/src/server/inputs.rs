@@ -344,9 +344,7 @@ impl Server {
             Request::Admin { id, command } => {
                 match command {
                     AdminCommand::AcceptLoss(loss) => {
-                        let damaged = ctx.damaged.values().flatten().copied();
-                        ctx.accepted_damage =
-                            damaged.filter(|it| *it == loss || ctx.accepted_damage.contains(it)).collect();
+                        self.accepted_damage.accept(ctx, &mut self.replicas, loss);
                         self.archiver.accept_loss(loss)
                     }
                     _ => self.controller.handle_command(ctx, command),
@@ -408,6 +406,9 @@ impl Server {
             Some(ReadWaiter::Bundler(lane)) => self.mirrors.handle_bundled(ctx, lane, ticket, answer),
             Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),
             Some(ReadWaiter::Tallier(stream)) => self.counter.handle_answer(ctx, stream, ticket, answer),
+            Some(ReadWaiter::AcceptedDamage(lane)) => {
+                self.accepted_damage.handle_answer(ctx, &self.replicas[usize::from(lane.0)], ticket, answer)
+            }
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
             Some(ReadWaiter::Verifier(verification)) => {
                 verification.handle_answer(ctx, &mut self.lookups, answer)

@@ -29,7 +29,7 @@ use crate::replica::Replica;
 use crate::retention::Retention;
 use crate::scheduler::{Interval, Scheduler};
 use crate::settings::SettingsLearner;
-use crate::shipping::{MirrorSenders, Mirrors};
+use crate::shipping::{AcceptedDamage, MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
 use crate::totals::Counter;
@@ -48,6 +48,7 @@ pub struct Server {
     retention: Retention,
     counter: Counter,
     mirrors: Mirrors,
+    accepted_damage: AcceptedDamage,
     history: HistoryKeeper,
     archiver: Archiver,
     settings: SettingsLearner,
@@ -138,7 +139,6 @@ impl Server {
             totals: Totals::default(),
             outputs: VecDeque::new(),
             damaged: BTreeMap::new(),
-            accepted_damage: Vec::new(),
         };
         let lanes = ctx.layout.all_lanes();
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &mut ctx);
@@ -154,6 +154,7 @@ impl Server {
             followed: Arc::new(ClusterMap { nodes: ctx.map.nodes.clone(), ..ClusterMap::default() }),
             ctx,
             mirrors: Mirrors::default(),
+            accepted_damage: AcceptedDamage::default(),
             archiver: Archiver::default(),
             settings: SettingsLearner::default(),
             senders: MirrorSenders::default(),

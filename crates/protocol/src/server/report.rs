@@ -101,6 +101,7 @@ impl Server {
         };
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Mirrors::is_whole(ctx, replica.log()),
+            last_accepted: self.accepted_damage.last_filled(replica.log().lane),
             damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
             unshipped: replica.log().state.entry_times.report(admitted_by_all, ctx.wall_ms),

@@ -22,7 +22,7 @@ const MAX_GAP_RECORDS: usize = 16;
 
 /// Reads the records on either side of a loss.
 pub(super) struct GapFiller {
-    loss: Damage,
+    pub loss: Damage,
     /// The stream as of the record before, and its watermark then.
     before: Option<(StreamState, Stamp)>,
     next: Option<Record>,
@@ -50,9 +50,20 @@ impl GapFiller {
         Some(Query { stream, seek, want, max_bytes: 0, last_epoch: None })
     }
 
-    /// Returns whether that was the record. One that reaches into the loss shows that it is about to be repaired.
-    pub fn take(&mut self, answer: Answer) -> bool {
-        let Answer::Records(records) = answer else { return false };
+    /// Returns whether that was the record. If not, it is requested from the other nodes, for the next attempt.
+    pub fn take(&mut self, ctx: &mut NodeContext, answer: Answer) -> bool {
+        let wanted = self.wanted();
+        self.keep(answer);
+        let lacking = self.wanted().filter(|it| Some(*it) == wanted);
+        if let Some(index) = lacking {
+            ctx.ranges.request(ctx.now, self.loss.stream, index..=index);
+        }
+        lacking.is_none()
+    }
+
+    /// A record that reaches into the loss shows that it is about to be repaired.
+    fn keep(&mut self, answer: Answer) {
+        let Answer::Records(records) = answer else { return };
         match (records.into_iter().next(), self.before) {
             (Some(record), None) if record.index() + 1 == self.loss.first => {
                 let Header { stream_state, open_reservations, .. } = record.header();
@@ -60,9 +71,8 @@ impl GapFiller {
                 self.before = Some((*stream_state, after));
             }
             (Some(record), Some(_)) => self.next = record.tail_from(self.loss.last + 1),
-            _ => return false,
+            _ => {}
         }
-        true
     }
 
     /// Gap records from `from` on, once it has all that it needs.

@@ -11,6 +11,7 @@
 //!        ◀─ Sent, behind the Records ─────────────────            one too, if any have yet to arrive
 //! ```
 
+mod accepted_damage;
 mod backfill;
 mod bundler;
 mod detour;
@@ -25,6 +26,7 @@ mod source_probe;
 mod stand_in;
 mod tombstones;
 
+pub(crate) use self::accepted_damage::AcceptedDamage;
 pub(crate) use self::mirrors::Mirrors;
 pub use self::receiver::NODE_CREDIT_BYTES;
 pub(crate) use self::sender::MirrorSenders;

@@ -498,23 +498,13 @@ impl MirrorSender {
     fn take(&mut self, ctx: &mut NodeContext, key: SenderKey, answer: Answer) -> bool {
         let (_, feed) = key;
         if let Some(gap) = &mut self.gap {
-            if !gap.take(answer) {
-                // Another node may have it. The next pull begins again.
-                gap.wanted().into_iter().for_each(|it| ctx.ranges.request(ctx.now, feed.stream, it..=it));
+            if !gap.take(ctx, answer) {
+                // The next pull begins again.
                 (self.gap, self.is_blocked) = (None, true);
             }
             return true;
         }
         let has_come = self.requested.take().is_some_and(|it| ctx.store.holds(feed.stream, it..=it));
-        let is_shipping = !feed.is_backfill && feed.stream.origin == ctx.origin && self.region != ctx.origin;
-        let answer = match answer {
-            Answer::Missing if is_shipping && !ctx.accepted_damage.is_empty() => {
-                let first = RangeMap::first_lacking(ctx, feed.stream, self.seek);
-                let loss = crate::context::damage_at(ctx, feed.stream, first);
-                loss.filter(|it| ctx.accepted_damage.contains(it)).map_or(Answer::Missing, Answer::Lost)
-            }
-            answer => answer,
-        };
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)

@@ -1881,6 +1881,43 @@ fn shipping_goes_on_past_an_entry_that_every_disk_has_damaged() {
     await_uploads(&mut world);
 }
 
+/// BUG-550. There is no other region to send the gap records back.
+#[test]
+fn uploads_go_on_past_an_entry_that_every_disk_has_damaged() {
+    let mut shape = Shape::of(&[3], 1, 2);
+    (shape.storage.compact_after, shape.storage.cache_bytes) = (None, 0);
+    let mut world = world_with(shape, None);
+    await_uploads(&mut world);
+    world.allow_losses();
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    let session = world.new_session(EAST);
+    let damaged = world.append_sized(session, &[0], 200);
+    world.await_append(damaged).unwrap();
+    world.run_for(SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.spoil(node, &[1; 150]));
+    assert!(read(&mut world, 0, Start::Beginning).1.is_err(), "it is intact");
+    world.run_for(15 * SECOND);
+    world.set_bucket_fault(EAST, BucketFault::default());
+    let later = world.append_in_turn(session, 0, 1);
+    await_problem(&mut world, "accept-loss");
+    world.run_for(5 * SECOND);
+    assert!(!world.accept_losses(EAST).is_empty());
+    world.run_for(SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    for is_restored in [false, true] {
+        if is_restored {
+            world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+        }
+        await_uploads(&mut world);
+        let ending = read(&mut world, 0, Start::Beginning).1;
+        let Err(ReadError::Damaged { resume_at: Some(stamp), .. }) = ending else {
+            panic!("it gave {ending:?}")
+        };
+        assert_eq!(read_in(&mut world, EAST, &[0], Start::Stamp(stamp)).0, later);
+    }
+}
+
 #[test]
 fn a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket() {
     let mut world = world_with(Shape::of(&[4], 1, 1), None);
