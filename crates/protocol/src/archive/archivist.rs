@@ -236,6 +236,10 @@ impl Archivist {
         }
     }
 
+    pub fn is_writing(&self, ticket: Ticket) -> bool {
+        self.knocker.is_writing(ticket) || self.publisher.running.as_ref().is_some_and(|it| it.0 == ticket)
+    }
+
     /// Returns whether the job was its own.
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
         let has_succeeded = matches!(outcome, BucketOutcome::Surveyed(Standing::Accounted { .. }));

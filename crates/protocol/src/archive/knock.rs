@@ -85,6 +85,10 @@ impl Knocker {
         (self.state, self.next_at) = (KnockState::Quiet, now + UPLOAD_RETRY_INTERVAL);
     }
 
+    pub fn is_writing(&self, ticket: Ticket) -> bool {
+        matches!(self.state, KnockState::Knocking) && self.running == Some(ticket)
+    }
+
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         if self.running.take_if(|awaited| *awaited == ticket).is_some() {
             self.state = match (self.state, outcome) {

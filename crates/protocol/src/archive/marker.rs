@@ -23,10 +23,8 @@ use crate::timeouts::{MARKER_INTERVAL, MARKER_RETRY_INTERVAL};
 /// Looks for the marker every few seconds, on every node.
 #[derive(Default)]
 pub(super) struct MarkerWatch {
-    running: Option<Ticket>,
+    pub running: Option<Ticket>,
     checked_at: Option<Time>,
-    /// Since when this node has been looking for the marker in vain.
-    pub sought_since: Option<Time>,
     /// The revision of the settings, if this node has led the epoch lane while that took their bucket to be new.
     new_in: Option<u64>,
 }
@@ -98,13 +96,11 @@ impl MarkerWatch {
             && ctx.ranges.verdicts.marker == ctx.store.marker();
         let may_mark = (is_to_be_written || is_to_be_replaced) && !RangeMap::is_bucket_inherited(ctx);
         let id = may_mark.then(|| ctx.random.u64(..));
-        self.sought_since.get_or_insert(ctx.now);
         self.running = Some(ctx.store.check_marker(ctx.region_uuid(), id));
     }
 
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, has_succeeded: bool) {
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket) {
         if self.running.take_if(|awaited| *awaited == ticket).is_some() {
-            self.sought_since.take_if(|_| has_succeeded && ctx.store.marker().is_present());
             self.checked_at = Some(ctx.now);
             let own = ctx.ranges.nodes.get(&ctx.me.node);
             ctx.ranges.is_stale |= own.is_some_and(|own| own.inventory.marker != ctx.store.marker());

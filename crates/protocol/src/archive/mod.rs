@@ -11,6 +11,7 @@
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
 //! The invariants O1 to O17 are in docs/PROTOCOL.md, and the reasons in journal/111, 113, 170 and 172.
 
+mod access;
 mod archivist;
 mod knock;
 mod losses;
@@ -29,9 +30,10 @@ use std::time::Duration;
 use sennit_storage::{Answer, BucketOutcome, Ticket};
 use sennit_wire::{
     BucketMismatch, BucketReport, ClusterId, Damage, Index, Lane, Layout, NodeId, Origin, RegionSettings,
-    Stamp, Stream, Wire,
+    Stamp, Stream, Time, Wire,
 };
 
+use self::access::AccessMonitor;
 use self::archivist::{Archivist, may_write};
 use self::marker::{MarkerWatch, is_marker_disputed};
 use self::scrubber::{Scrubber, committed_losses};
@@ -41,7 +43,7 @@ use self::witness::{Question, Witness};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::history::admitted_clock;
 use crate::log::RecordBuilder;
-use crate::messages::{ArchiveMessage, Message};
+use crate::messages::{ArchiveMessage, BucketAccess, Message};
 use crate::replica::Replica;
 use crate::state::{
     Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RestorePoints, RetentionState, Totals,
@@ -97,6 +99,7 @@ pub(crate) struct Archiver {
     marker: MarkerWatch,
     surveyor: Surveyor,
     witness: Witness,
+    access: AccessMonitor,
 }
 
 impl Archiver {
@@ -133,12 +136,8 @@ impl Archiver {
         }
     }
 
-    pub fn has_bucket(&self, ctx: &NodeContext) -> bool {
-        self.marker.sought_since.is_none_or(|since| ctx.now - since < Duration::from_secs(5))
-    }
-
-    pub fn lacks_bucket(&self, ctx: &NodeContext) -> bool {
-        self.marker.sought_since.is_some_and(|since| ctx.now - since >= Duration::from_secs(30))
+    pub fn access(&self, now: Time) -> BucketAccess {
+        self.access.verdict(now)
     }
 
     /// Every node is given the order, and only the lane's head heeds it.
@@ -166,8 +165,15 @@ impl Archiver {
     }
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+        let has_succeeded = !matches!(outcome, BucketOutcome::Failed);
+        if self.marker.running == Some(ticket) {
+            self.access.reads.record(ctx.now, has_succeeded && ctx.store.marker().is_present());
+        } else if self.uploader.is_writing(ticket) || self.archivists.values().any(|it| it.is_writing(ticket))
+        {
+            self.access.writes.record(ctx.now, has_succeeded);
+        }
         self.uploader.handle_outcome(ctx, ticket, outcome);
-        self.marker.handle_outcome(ctx, ticket, matches!(outcome, BucketOutcome::Succeeded));
+        self.marker.handle_outcome(ctx, ticket);
         self.witness.handle_outcome(ctx, ticket, outcome);
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);
@@ -190,6 +196,10 @@ impl Archiver {
         }
         self.uploader.tick(ctx.now);
         self.witness.tick(ctx.now);
+        // A request that hangs is failing too.
+        if self.marker.running.is_some() {
+            self.access.reads.record(ctx.now, false);
+        }
         follow_eviction_pause(ctx);
         self.surveyor.tick(ctx, replicas);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {

@@ -115,6 +115,10 @@ impl Uploader {
         }
     }
 
+    pub fn is_writing(&self, ticket: Ticket) -> bool {
+        self.sending.contains(&ticket)
+    }
+
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.sending.remove(&ticket);
         let is_awaiting =

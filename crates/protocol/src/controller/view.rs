@@ -7,7 +7,7 @@ use sennit_wire::{Lane, NodeId};
 use super::failure_detector::FailureDetector;
 use crate::config::Tuning;
 use crate::context::NodeContext;
-use crate::messages::{Heartbeat, ReplicaStatus};
+use crate::messages::{BucketAccess, Heartbeat, ReplicaStatus};
 use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
 
 pub(super) struct ClusterView<'a> {
@@ -32,11 +32,11 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
     }
 
-    /// Whether it cannot reach the bucket, though most nodes can. If the bucket itself is down, no lane moves.
+    /// Whether it cannot use the bucket, though most nodes can. If the bucket itself is down, no lane moves.
     pub fn lacks_bucket(&self, node: NodeId) -> bool {
-        let has_bucket = |node: &&NodeId| self.heartbeat(**node).is_some_and(|it| it.health.has_bucket);
-        self.heartbeat(node).is_some_and(|it| it.health.lacks_bucket)
-            && 2 * self.alive.keys().filter(has_bucket).count() > self.alive.len()
+        let access = |node| self.heartbeat(node).map(|it| it.health.bucket);
+        let working = self.alive.keys().filter(|it| access(**it) == Some(BucketAccess::Working));
+        access(node) == Some(BucketAccess::Lacking) && 2 * working.count() > self.alive.len()
     }
 
     pub fn is_disk_full(&self, node: NodeId) -> bool {

@@ -80,12 +80,18 @@ pub(crate) struct NodeHealth {
     /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.
     #[wire(since = 5)]
     pub is_sending_large_record: bool,
-    /// It has long failed to find the region's bucket.
-    #[wire(since = 6)]
-    pub lacks_bucket: bool,
-    /// It found the bucket when it last looked.
-    #[wire(since = 6)]
-    pub has_bucket: bool,
+    pub bucket: BucketAccess,
+}
+
+/// Whether a node can use its region's bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) enum BucketAccess {
+    /// Or else the region has none.
+    #[default]
+    Working,
+    /// Every request has failed for a few seconds.
+    Doubtful,
+    Lacking,
 }
 
 #[derive(Clone, Debug, Wire)]

@@ -21,7 +21,7 @@ pub(crate) use self::atomic::AtomicEncoder;
 pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
 pub use self::controller::ControlMessage;
 pub(crate) use self::controller::{
-    Heartbeat, MemberDelay, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
+    BucketAccess, Heartbeat, MemberDelay, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
 };
 pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};

@@ -88,6 +88,11 @@ impl World {
         self.unwritable = part;
     }
 
+    /// Every write by these nodes fails, as with credentials that can only get and list.
+    pub fn make_bucket_read_only(&mut self, nodes: Vec<NodeId>) {
+        self.bucket_readers = nodes;
+    }
+
     /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
     pub fn hide_bucket_from(&mut self, nodes: Vec<NodeId>) {
         self.without_bucket = nodes;
@@ -203,7 +208,7 @@ impl World {
             bucket: bucket.unwrap_or(&self.bucket),
             fault,
             limit: self.bucket_limit,
-            unwritable: self.unwritable,
+            unwritable: if self.bucket_readers.contains(&id) { Some("") } else { self.unwritable },
             random,
             checks,
             read: Mutex::default(),

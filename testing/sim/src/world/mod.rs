@@ -90,6 +90,8 @@ pub struct World {
     bucket: MemoryBucket,
     bucket_faults: BTreeMap<Origin, BucketFault>,
     without_bucket: Vec<NodeId>,
+    /// The nodes that cannot write to the bucket.
+    bucket_readers: Vec<NodeId>,
     bucket_limit: Option<usize>,
     unwritable: Option<&'static str>,
     /// The nodes that see a bucket of their own in place of the shared one.
@@ -183,6 +185,7 @@ impl World {
             bucket: MemoryBucket::default(),
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
+            bucket_readers: Vec::new(),
             bucket_limit: None,
             unwritable: None,
             other_buckets: BTreeMap::new(),

@@ -1930,3 +1930,38 @@ fn a_lane_is_uploaded_though_its_head_cannot_reach_the_bucket() {
     let is_uploaded = |world: &World| world.server(replicas[1]).unwrap().store().archived(STREAM) >= last;
     assert!(world.run_at_most(120 * SECOND, is_uploaded), "nothing is uploaded:\n{}", world.status());
 }
+
+/// BUG-681.
+#[test]
+fn a_lane_is_backed_up_though_its_head_can_only_read_the_bucket() {
+    for nodes in [3, 4] {
+        let mut world = world_with(Shape::of(&[nodes], 1, 1), None);
+        let mut appends = append(&mut world, 20);
+        await_uploads(&mut world);
+        world.make_bucket_read_only(vec![world.replicas(EAST, STREAM.lane)[0]]);
+        appends.extend(append(&mut world, 20));
+        world.run_for(60 * SECOND);
+        world.make_bucket_read_only(Vec::new());
+        world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+        await_uploads(&mut world);
+        assert_eq!(world.replay(EAST, &[0]), appends);
+    }
+}
+
+/// Each move would delay appends, and none may wait for the bucket.
+#[test]
+fn no_lane_moves_when_the_bucket_fails_for_every_node() {
+    for is_readable in [false, true] {
+        let mut world = world_with(Shape::of(&[4], 3, 3), None);
+        append(&mut world, 20);
+        await_uploads(&mut world);
+        let placements = |world: &World| [0, 1, 2, 3].map(|lane| world.replicas(EAST, Lane(lane)));
+        let before = placements(&world);
+        match is_readable {
+            true => world.make_bucket_read_only(world.nodes_of(EAST)),
+            false => world.set_bucket_fault(EAST, BucketFault::DOWN),
+        }
+        append(&mut world, 20);
+        assert!(!world.run_at_most(120 * SECOND, |world| placements(world) != before), "a lane moved");
+    }
+}
