@@ -64,6 +64,9 @@ pub(crate) struct LaneState {
     pub totals: Totals,
     #[wire(since = 6)]
     pub producers: Producers,
+    /// The lane was overruled, and does not yet know through which stamp it may have lost keys (D5).
+    #[wire(since = 6)]
+    pub doubts_keys: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -123,6 +126,9 @@ pub(crate) enum Change {
     /// The lane was overruled, and may have lost any key that was used up to this stamp.
     #[wire(tag = 22, since = 6)]
     ForgetKeys(Stamp),
+    /// The lane was overruled. Unknown keys wait until [`Self::ForgetKeys`] says which may have been lost.
+    #[wire(tag = 60)]
+    DoubtKeys,
     /// How many entries shards have had in this origin's stream.
     #[wire(tag = 40)]
     Totals(Origin, Box<Tally>),
@@ -206,7 +212,11 @@ impl LaneState {
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
-            Change::ForgetKeys(through) => self.keys.forget_through(through),
+            Change::DoubtKeys => self.doubts_keys = true,
+            Change::ForgetKeys(through) => {
+                self.keys.forget_through(through);
+                self.doubts_keys = false;
+            }
             Change::AgeKeys(aging) => self.keys.age(aging),
         }
     }
@@ -230,6 +240,7 @@ impl LaneState {
             _ if by_writer == too_old => too_old,
             KeyStatus::Reused(stamp) => DedupStatus::KeyReused(stamp),
             KeyStatus::Expired => too_old,
+            KeyStatus::Unused if self.doubts_keys => DedupStatus::KeysUnavailable,
             KeyStatus::Unused => DedupStatus::New,
         }
     }

@@ -58,3 +58,32 @@ fn a_retry_under_a_dated_key_is_not_appended_again_after_an_overrule() {
     lose_and_overrule(&mut world);
     assert_a_retry_appends_nothing(&mut world, key);
 }
+
+/// BUG-1603. No lane that is up at the overrule has a clock as new as the key.
+#[test]
+fn nor_is_it_if_the_entrys_lane_was_down_at_the_overrule() {
+    let mut world = World::healthy(Shape::of(&[12], 3, 6));
+    world.run_for(30 * SECOND);
+    world.drop_messages(|it| it.to_head().is_some());
+    let layout = world.shape().cluster.layout();
+    let key = run(&mut world, async move |client| {
+        // An entry of the same lane, so that the key is dated by that lane's clock.
+        let shard = layout.shards_of(Lane(0)).nth(1).unwrap();
+        client.session().append(shard, "earlier").await.unwrap();
+        std::iter::repeat_with(|| client.new_key()).find(|it| it.lane(layout) == KEYS_LANE).unwrap()
+    });
+    world.drop_messages(|it| it.to_head().is_some_and(|(lane, _)| lane > KEYS_LANE));
+    run(&mut world, async move |client| client.session().append_keyed(&key, [0], "pay 100").await.unwrap());
+    let holders = world.replicas(EAST, Lane(0));
+    holders.iter().for_each(|node| world.pause(*node, 25 * SECOND));
+    let members = world.replicas(EAST, KEYS_LANE);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.clear_filter();
+    for _ in 0..100 {
+        world.order(EAST, AdminCommand::Overrule(KEYS_LANE));
+        world.run_for(SECOND / 5);
+    }
+    assert_eq!(world.status().lanes[1].waiting, None, "{}", world.status());
+    world.run_for(15 * SECOND);
+    assert_a_retry_appends_nothing(&mut world, key);
+}
