@@ -220,6 +220,7 @@ impl Log {
             self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
             self.apply_trims(ctx);
         }
+        self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
         if self.state.successions.newest() != succession
             && self.has_lost_copy(ctx, &AdmittedHistories::default())
         {
@@ -278,6 +279,16 @@ impl Log {
         apply_cutoffs(&mut ctx.store, self.lane, &self.state.retention.cutoffs);
         if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
             apply_archives(ctx, self.lane, &self.state.archives);
+        }
+    }
+
+    /// R1: stages the records beyond damage that now fit, because another replica's log has bridged it.
+    pub fn rejoin_orphans(&mut self, ctx: &mut NodeContext) {
+        for record in std::mem::take(&mut self.orphans) {
+            if record.position() > ctx.store.last(self.lane) {
+                let has_fitted = ctx.store.stage(record.clone());
+                self.orphans.extend((!has_fitted).then_some(record));
+            }
         }
     }
 

@@ -86,9 +86,7 @@ impl Recovery {
 
     /// Becomes the head once this replica's own log is known to be complete.
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Head> {
-        // R1: another replica's log may have bridged this one's damage.
-        let (lane, store) = (log.lane, &mut ctx.store);
-        log.orphans.retain(|it| it.position() > store.last(lane) && !store.stage(it.clone()));
+        log.rejoin_orphans(ctx);
         let mine = log.status(ctx);
         self.handle_status(ctx.now, ctx.me.node, mine.clone());
         let copies = ctx.remote_copies.of_lane(log.lane).filter(|(it, _)| !ctx.map.retired.contains(it));
