@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use sennit::{Client, Entry, Start, Until};
+use sennit::{Client, Entry, ReadError, Start, Until};
 use sennit_sim::{Fate, Message, Process, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, ReadAnswer, Response, TimePeak};
 
@@ -180,5 +180,23 @@ fn assert_a_recent_time_is_read_after_year_fast_clocks(fast: usize) {
         let last = read(&client, Start::Last(1)).await.remove(0);
         let opened = client.session().read([0], Start::Time(last.time()), Until::End).await;
         assert_eq!(opened.expect("a read from the newest entry's time").next().await, Some(Ok(last)));
+    });
+}
+
+/// BUG-631. The dropped entries are only an hour after the time that is asked for, whatever the reader's clock says.
+#[test]
+fn a_reader_whose_own_clock_is_a_year_slow_is_still_told_of_dropped_entries() {
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.storage.retain_age = Some(20 * SECOND);
+    let (mut world, process) = after_a_failover_from(shape, 3_600_000, 3);
+    for _ in 0..60 {
+        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
+        world.run_for(SECOND);
+    }
+    let slow = world.new_process_behind(EAST, 365 * 86_400 * SECOND);
+    run(&mut world, &slow, async |client| {
+        let last = read(&client, Start::Last(1)).await.remove(0);
+        let opened = client.session().read([0], Start::Time(last.time()), Until::End).await;
+        assert!(matches!(opened.err(), Some(ReadError::Trimmed { .. })), "it skipped them");
     });
 }

@@ -255,7 +255,8 @@ impl TimeSearch {
 }
 
 /// The latest time at which a dropped entry can truly have been written. A peak that lies in the reader's future came from
-/// a wrong clock. The margin covers its rounding, and a reader whose own clock is in the wrong time zone.
+/// a wrong clock. The margin covers its rounding, and a reader whose own clock is in the wrong time zone. A reader
+/// that asks for a time after its own clock's is taken to live then.
 fn credible_ms(last: &StreamState, now_ms: Option<u64>) -> u64 {
     const MARGIN_MS: u64 = 24 * 3_600_000;
     let is_false = now_ms.is_some_and(|now_ms| last.latest_ms() > now_ms.saturating_add(MARGIN_MS));
@@ -302,7 +303,9 @@ impl Bisection {
                 Some(lost) => lost.last = next.last,
                 none => *none = Some(next),
             },
-            (Probed::Trimmed(last), _) if credible_ms(&last, ctx.view.wall_ms) < time_ms => {
+            (Probed::Trimmed(last), _)
+                if credible_ms(&last, ctx.view.wall_ms.map(|now_ms| now_ms.max(time_ms))) < time_ms =>
+            {
                 self.lost = None;
                 self.pass(&last)
             }
