@@ -31,6 +31,8 @@ pub(super) struct Backfill {
     tried_unshipped: bool,
     /// Whether the receiver is to pass over another region's tombstones, and so says nothing of its gap.
     is_leaping: bool,
+    /// H3: a record that must be copied before a range can be, because the range's first ends beyond what is admitted.
+    lead_in: Option<(Stream, Index)>,
     damage: DamageDetector,
     pub refill: Refill,
     source_log: SourceLog,
@@ -118,12 +120,13 @@ impl Backfill {
             return;
         }
         let (stream, range) = gaps[self.turn / everyone.len() % gaps.len()];
+        let led_in = self.take_lead_in(ctx, &gaps);
         let holders = RangeMap::holders(ctx, stream, range.0);
         let source = match holders.first() {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
         };
-        let ((stream, range), source) = mendable.unwrap_or(((stream, range), source));
+        let ((stream, range), source) = mendable.or(led_in).unwrap_or(((stream, range), source));
         self.source_log.record(
             source,
             if self.turn == 0 {
@@ -152,6 +155,15 @@ impl Backfill {
         self.receiver = Some(receiver);
     }
 
+    /// The gap that was refused, extended back to the record before, and a holder of that record.
+    fn take_lead_in(&mut self, ctx: &mut NodeContext, gaps: &[Gap]) -> Option<(Gap, Source)> {
+        let (stream, first) = self.lead_in.take()?;
+        let &(_, (_, last)) = gaps.iter().find(|(it, (begin, _))| *it == stream && first < *begin)?;
+        let holder = *RangeMap::holders(ctx, stream, first).first()?;
+        reached!("a repair began with the record before its range");
+        Some(((stream, (first, last)), (ctx.origin, holder)))
+    }
+
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, ctx: &mut NodeContext, log: &Log) -> u64 {
         let Some(receiver) = &mut self.receiver else { return 0 };
@@ -174,9 +186,15 @@ impl Backfill {
             // It may even end later, and be all that any node has of its first records.
             let follows_admitted =
                 |first: &Record| first.is_bundle() && first.clock_before() <= Stamp::end_of(admitted);
-            records.first().is_some_and(|first| {
+            let is_unproven = |first: &&Record| {
                 first.first_index() > tip + 1 && is_early(first) && !follows_admitted(first)
-            })
+            };
+            let unproven = records.first().filter(is_unproven);
+            // A newer state would not help, but the header of the record before can show that the gap is admitted.
+            if let Some(first) = unproven.filter(|_| admitted >= RangeMap::admitted(ctx, stream)) {
+                self.lead_in = Some((stream, first.first_index() - 1));
+            }
+            unproven.is_some()
         };
         if is_unfit {
             receiver.fault = Some(SourceFault::Missing);
