@@ -113,10 +113,9 @@ fn a_region_that_joins_after_a_restore_takes_the_places_from_before_it() {
     judge_places(&mut it, &places);
 }
 
-/// The bucket knows nothing of the controller that the place's anchor names, which might be a rehearsal's.
+/// BUG-334. The bucket knows nothing of the controller that the place's anchor names, which might be a rehearsal's.
 #[test]
-#[ignore = "open bug: BUG-334"]
-fn open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut() {
+fn a_place_that_was_read_after_a_power_cut_which_the_backup_lacks_is_refused() {
     let mut it = start(1);
     it.run_in(EAST, async |session| session.append(1, "kept").await.unwrap());
     it.world.run_for(3 * SECOND);
@@ -131,7 +130,9 @@ fn open_bug_a_place_inside_the_cut_is_taken_though_it_was_read_after_a_power_cut
     });
     it.restore(EAST);
     let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(place)).await.map(|it| it.0));
-    assert_eq!(left, Ok(0));
+    assert!(matches!(left, Err(ReadError::Bookmark(ContextError::OtherHistory { .. }))), "{left:?}");
+    let kept = it.run_in(EAST, async |it| read_on(&it, 1, Start::Oldest).await.map(|it| it.0));
+    assert_eq!(kept, Ok(1));
 }
 
 #[test]
