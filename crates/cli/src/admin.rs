@@ -194,10 +194,6 @@ impl Admin {
     async fn accept_loss(&self, cluster: &Cluster, client: Client) -> anyhow::Result<()> {
         let reports = Vec::from_iter(client.reports().await.into_iter().filter_map(|(_, report)| report));
         ensure!(!reports.is_empty(), "no node answers; see `sennit status`");
-        ensure!(
-            reports.iter().all(|it| it.version >= 5),
-            "first end the upgrade, with `sennit admin finalize`"
-        );
         let damaged = reports.iter().flat_map(|it| &it.replicas).flat_map(|it| &it.damaged);
         let damaged = damaged.filter(|it| it.stream.origin == client.origin());
         let mut losses =

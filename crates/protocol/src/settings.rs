@@ -18,7 +18,7 @@ use sennit_wire::{Generation, Index, NodeId, RegionSettings, Response, SettingsR
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder, RegionAction, suspend_retention};
 use crate::messages::{Message, SettingsMessage};
-use crate::state::{Change, RetentionChange, SUSPENSION_AGE_MS};
+use crate::state::{Change, RetentionChange};
 use crate::timeouts::{EVICTION_PAUSE, HEARTBEAT_INTERVAL, MARKER_ORDER_TIMEOUT, SETTINGS_RESEND_INTERVAL};
 
 /// Changes the settings, if these are their next revision. A full disk does not stop it, since it may be the cure.
@@ -49,7 +49,7 @@ pub(crate) fn set_settings(
             if wanted.bucket != present.bucket && !is_bucket_copied {
                 allow_marking(ctx);
             }
-            if is_moving && ctx.version() >= 5 {
+            if is_moving {
                 builder.change(ctx, Change::BucketIsNew(!is_bucket_copied));
             }
             if is_longer {
@@ -65,11 +65,8 @@ pub(crate) fn set_settings(
 }
 
 /// O11: has every node stop evicting. Returns whether all have, so that their inventories show all that they will
-/// ever evict to the present bucket. Before version 5 they cannot be asked.
+/// ever evict to the present bucket.
 fn pause_eviction(ctx: &mut NodeContext) -> bool {
-    if ctx.version() < 5 {
-        return true;
-    }
     if ctx.ranges.eviction_pause == 0 || ctx.now >= ctx.ranges.pauses_eviction_until {
         (ctx.ranges.eviction_pause, ctx.ranges.is_stale) = (ctx.random.u64(1..), true);
     }
@@ -93,11 +90,6 @@ pub(crate) fn recover_settings(ctx: &NodeContext, builder: &mut RecordBuilder) {
 fn resume_retention(ctx: &NodeContext, builder: &mut RecordBuilder) {
     if builder.state.retention.is_suspended() {
         tracing::info!("an operator has confirmed the region's retention");
-    }
-    if builder.state.retention.topic_ages.contains_key(&SUSPENSION_AGE_MS) {
-        builder.change(ctx, Change::Retention(Box::new(RetentionChange::suspend_at_version_4(false))));
-    }
-    if builder.state.retention.is_suspended {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::Suspend(false))));
     }
 }

@@ -12,7 +12,7 @@ use crate::Wire;
 pub const PROTOCOL_VERSION: u32 = 6;
 
 /// The oldest. It is the newest of the oldest release that an upgrade can roll from.
-pub const MIN_PROTOCOL_VERSION: u32 = 4;
+pub const MIN_PROTOCOL_VERSION: u32 = 6;
 
 /// The version before any `since`, at which a value is encoded unless another is given. It never changes.
 pub const BASE_VERSION: u32 = 4;

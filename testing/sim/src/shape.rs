@@ -36,14 +36,6 @@ pub struct Shape {
     pub entry_bytes: usize,
     /// Whether clients trim shards, or give topics a retention of their own.
     pub trims_shards: bool,
-    /// Whether the cluster speaks the oldest protocol version, as after an upgrade that is not finalized.
-    pub is_unfinalized: bool,
-    /// Whether a raised count of shards moves keys until then, as in version 0.3.
-    pub moves_keys: bool,
-    /// Whether a restore keeps no restore points, as in version 0.3.
-    pub forgets_restore_points: bool,
-    /// Whether heads drop a suspension of retention and act on late horizons, as in version 0.3.
-    pub has_old_retention: bool,
 }
 
 impl Shape {
@@ -97,10 +89,6 @@ impl Shape {
             limits: Limits::default(),
             entry_bytes: 64,
             trims_shards: false,
-            is_unfinalized: false,
-            moves_keys: false,
-            forgets_restore_points: false,
-            has_old_retention: false,
         }
     }
 
@@ -194,10 +182,6 @@ impl fmt::Display for Shape {
             limits,
             entry_bytes,
             trims_shards,
-            is_unfinalized: _,
-            moves_keys: _,
-            forgets_restore_points: _,
-            has_old_retention: _,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;

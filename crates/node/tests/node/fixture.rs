@@ -9,7 +9,7 @@ use std::time::Duration;
 use sennit::{Client, ClientOptions};
 use sennit_node::provision::{self, Site};
 use sennit_node::{Node, NodeConfig, TokensFile};
-use sennit_wire::{AdminCommand, Cluster, Grants, NodeInfo};
+use sennit_wire::{Cluster, Grants, NodeInfo};
 use tempfile::TempDir;
 
 /// Long enough for a busy two-core machine.
@@ -56,16 +56,6 @@ impl Fixture {
     pub fn started(mut self) -> Self {
         self.names().iter().for_each(|name| self.start(name));
         self
-    }
-
-    /// Starts a single region at protocol version 4, as after an upgrade that is not finalized.
-    pub async fn started_unfinalized(mut self) -> Self {
-        self.founded.insert(self.cluster.regions[0].name.clone());
-        let fixture = self.started();
-        let options = ClientOptions::from_file(fixture.path(provision::CLUSTER_FILE)).unwrap();
-        let client = Client::start(options.token(&fixture.admin)).unwrap();
-        eventually(async || client.order(AdminCommand::Found).await.is_ok()).await;
-        fixture
     }
 
     /// Founds the node's region too, the first time that all of its nodes are running.

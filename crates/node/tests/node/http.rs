@@ -139,20 +139,6 @@ async fn a_retry_that_would_duplicate_fails_unless_its_key_is_called_undated() {
 }
 
 #[tokio::test]
-async fn before_an_upgrade_is_finalized_a_retry_with_another_token_appends_nothing() {
-    let fixture = Fixture::secure(&[("east", 1)]);
-    let replacement = fixture.add_token("replacement", "all", "none");
-    let fixture = fixture.started_unfinalized().await;
-    let port = Port::ready(&fixture, "east-1").await;
-    let minted = success(port.request(Method::POST, "/v1/keys")).await;
-    let keyed = |port: &Port| port.append("shards=0", "paid").header("Idempotency-Key", text(&minted["key"]));
-    success(keyed(&port)).await;
-    answer(keyed(&Port::of(&fixture, "east-1", &replacement))).await;
-    let entries = success(port.get("/v1/read?shards=0")).await["entries"].take();
-    assert_eq!(entries.as_array().unwrap().len(), 1, "the retry was appended");
-}
-
-#[tokio::test]
 async fn a_key_is_refused_to_other_shards_and_to_other_data() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;

@@ -401,9 +401,7 @@ pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
 
 /// O8: whether no other history can write a manifest any more.
 fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
-    // Version 4 sends no claims. This clause goes with it.
-    let is_excused = |lane| ctx.version() < 5 && ctx.is_outside(lane);
-    ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane) || is_excused(lane))
+    ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane))
 }
 
 /// The oldest lost records that some disk of the region has, or some other object.

@@ -63,7 +63,7 @@ pub(super) fn update_accepted(
     stream: Stream,
     orders: &[Damage],
 ) -> bool {
-    let archive = builder.state.archives.get(&stream.origin).filter(|_| ctx.version() >= 5);
+    let archive = builder.state.archives.get(&stream.origin);
     let Some(before) = archive.map(|it| it.accepted()) else { return false };
     let mut accepted = before.clone();
     for &Damage { first, last, .. } in orders.iter().filter(|it| it.stream == stream) {

@@ -148,7 +148,7 @@ impl Archiver {
 
     /// The lanes that this node leads, and has not compared with the bucket within this time.
     pub fn unchecked(&self, ctx: &NodeContext, within_ms: Option<u64>) -> Vec<Lane> {
-        let Some(within) = within_ms.filter(|_| ctx.version() >= 5).map(Duration::from_millis) else {
+        let Some(within) = within_ms.map(Duration::from_millis) else {
             return Vec::new();
         };
         let is_stale = |it: &Archivist| it.checked_at.is_none_or(|at| ctx.now - at >= within);
@@ -298,7 +298,7 @@ fn lost_records(ctx: &NodeContext) -> u64 {
 
 /// O6: a loss that only a node's memory knew of would be forgotten in a power cut.
 fn commit_losses(ctx: &NodeContext, scrubber: &Scrubber, builder: &mut RecordBuilder) {
-    for origin in ctx.cluster.origins().filter(|_| ctx.version() >= 5) {
+    for origin in ctx.cluster.origins() {
         let stream = Stream { lane: builder.stream.lane, origin };
         let mut lost = Vec::from_iter(ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner));
         // The last range stands for all the rest.

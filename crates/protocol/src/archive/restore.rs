@@ -79,14 +79,6 @@ pub struct RestoredStream {
     pub overtaken: BTreeMap<Shard, Stamp>,
 }
 
-impl RestoredStream {
-    /// For a simulator, which cannot run version 0.3: a restore by that keeps no restore point.
-    #[doc(hidden)]
-    pub fn forget_points(&mut self) {
-        self.points.clear();
-    }
-}
-
 impl Backup {
     /// Those in the bucket. A region has none unless each of its lanes has a manifest.
     pub fn find_all(bucket: &dyn Bucket) -> io::Result<Vec<Self>> {
@@ -550,7 +542,7 @@ impl Restore {
             chunks.add(Shard::ADMISSIONS, clock, None, (deps, Trailing(Sources::default())).to_bytes());
         }
         let (closed, deps) = (Epoch(self.epoch.0 - 1), deps.unwrap_or_default());
-        let (wall_ms, peak) = record_time(before, self.wall_ms, PROTOCOL_VERSION);
+        let (wall_ms, peak) = record_time(before, self.wall_ms);
         let stream_state = StreamState { clock, closed, deps, wall_ms, peak, ..*before };
         Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
     }
@@ -617,7 +609,9 @@ impl Restore {
         }
         store.checkpoint(Vec::new());
         // A restored cluster is a new one, with no older program to stay readable for.
-        store.raise_version(PROTOCOL_VERSION);
+        if store.version() < PROTOCOL_VERSION {
+            store.raise_version(PROTOCOL_VERSION);
+        }
         let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
         store.set_hard_state(HardState::of_restored_region(
             ControllerEpoch::of(self.generation),

@@ -27,7 +27,7 @@ use sennit_wire::{BucketMismatch, Generation, Lane, Position, Stream, Time};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::Log;
 use crate::replica::Replica;
-use crate::state::{Comparison, Holding, LoggedAt, Verdicts};
+use crate::state::{Comparison, LoggedAt, Verdicts};
 use crate::timeouts::{
     FOLLOWER_SURVEY_INTERVAL, SURVEY_INTERVAL, SURVEY_RETRY_INTERVAL, WANTED_SURVEY_INTERVAL,
 };
@@ -229,9 +229,6 @@ impl LaneSurvey {
 /// Takes the worst that any node says of each lane. If none says anything, as during a failover, the last word stands.
 /// A good one soon lapses once the lane serves again, since it may have been overruled and its head may see no bucket.
 ///
-/// Before version 5 nodes cannot send a good verdict. So there a lane that serves in silence counts as good, unless its
-/// head says that it has none.
-///
 /// Returns whether it has heard of every lane.
 fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) -> bool {
     let own = &ctx.ranges.own_verdicts;
@@ -246,28 +243,14 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
     ctx.ranges.verdicts.claimed.extend(claimed);
     let (before, mut has_heard_all) = (ctx.ranges.verdicts.mismatch(), true);
     for lane in ctx.layout.all_lanes() {
-        let (local, marker) = (ctx.local(lane), ctx.ranges.verdicts.marker);
-        let others =
-            RangeMap::live(ctx).filter(|(node, it)| *node != ctx.me.node && it.inventory.marker == marker);
-        let mut holdings = others.filter_map(|(_, it)| it.inventory.streams.get(&local));
-        if holdings.any(|it| it.lost_in_bucket.first() == Some(&Holding::FOREIGN_BUCKET)) {
-            heard.insert(lane, Some(BucketMismatch::Foreign));
-        }
-        drop(holdings);
-        let is_unsurveyed = |it: &Holding| it.lost_in_bucket.first() == Some(&Holding::UNSURVEYED_BUCKET);
-        let is_silence_good =
-            ctx.version() < 5 && !RangeMap::holdings(ctx, local).any(|(_, it)| is_unsurveyed(it));
-        has_heard_all &= heard.contains_key(&lane) || (is_silence_good && RangeMap::is_serving(ctx, lane));
+        has_heard_all &= heard.contains_key(&lane);
         if heard.contains_key(&lane)
-            || ctx.ranges.verdicts.is_accounted(lane) == is_silence_good
+            || !ctx.ranges.verdicts.is_accounted(lane)
             || !RangeMap::is_serving(ctx, lane)
         {
             silent_since.remove(&lane);
         } else if ctx.now - *silent_since.entry(lane).or_insert(ctx.now) >= SURVEY_INTERVAL {
-            match is_silence_good {
-                true => ctx.ranges.verdicts.lanes.insert(lane, None),
-                false => ctx.ranges.verdicts.lanes.remove(&lane),
-            };
+            ctx.ranges.verdicts.lanes.remove(&lane);
         }
     }
     ctx.ranges.verdicts.lanes.append(&mut heard);

@@ -43,7 +43,7 @@ impl Poll {
 
     /// Asks the nodes that have yet to find it.
     pub fn ask_if_due(&mut self, ctx: &mut NodeContext, stream: Stream, object: Object) {
-        if ctx.version() < 5 || ctx.now < self.ask_at {
+        if ctx.now < self.ask_at {
             return;
         }
         self.ask_at = ctx.now + UPLOAD_RETRY_INTERVAL;
@@ -60,9 +60,7 @@ impl Poll {
     }
 
     pub fn result(&mut self, ctx: &NodeContext) -> PollResult {
-        if ctx.version() < 5 {
-            return PollResult::Shared;
-        } else if self.sightings.values().any(|it| *it == Sighting::Missing) {
+        if self.sightings.values().any(|it| *it == Sighting::Missing) {
             return PollResult::Disputed;
         }
         let finders =

@@ -137,7 +137,7 @@ impl RangeMap {
     /// Whether some node has found the bucket to have lost an object.
     pub fn has_loss_in_bucket(ctx: &NodeContext) -> bool {
         let mut holdings = Self::live(ctx).flat_map(|(_, holder)| holder.inventory.streams.values());
-        holdings.any(|holding| holding.lost_in_bucket.iter().any(|it| *it != Holding::UNSURVEYED_BUCKET))
+        holdings.any(|holding| !holding.lost_in_bucket.is_empty())
     }
 
     /// O17: whether this region may be a copy, and the bucket its original's.

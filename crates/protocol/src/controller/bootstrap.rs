@@ -229,9 +229,7 @@ impl Controller {
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
-        if ctx.version() >= 5 {
-            ancestry.draw_base(ctx.random.u32(..));
-        }
+        ancestry.draw_base(ctx.random.u32(..));
         map.ancestry = ancestry;
         map.controllers = vec![ctx.me];
         for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {
@@ -251,7 +249,7 @@ impl Controller {
         }
         let mut expected = promised_by.clone();
         expected.extend(map.nodes.keys().filter(|node| !map.is_loss_accepted(**node)));
-        for (lane, position) in bootstrap.commits.into_iter().filter(|_| ctx.version() >= 5) {
+        for (lane, position) in bootstrap.commits.into_iter() {
             if let Some(placement) = map.lanes.get_mut(usize::from(lane.0)) {
                 placement.require(position, &map.ancestry, |node| expected.contains(&node));
             }

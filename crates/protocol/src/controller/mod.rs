@@ -460,7 +460,7 @@ impl Controller {
 
 /// C10: saves how far heads' news and the other nodes' inventories show each lane to have committed. A full disk is spared the writes.
 fn note_commits(ctx: &mut NodeContext) {
-    if ctx.version() < 5 || ctx.is_disk_full() {
+    if ctx.is_disk_full() {
         return;
     }
     ctx.remembered.is_stale |= std::mem::take(&mut ctx.remembered.has_unsaved_commits);

@@ -95,10 +95,8 @@ impl Planner {
         map.diverged.retain(|node| detector.alive(ctx, *node).is_none());
         self.add_nodes_to_forget(ctx, &mut map);
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
-        if ctx.version() >= 5 {
-            map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
-            map.signing_key = map.signing_key.or(ctx.spare_signing_key);
-        }
+        map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
+        map.signing_key = map.signing_key.or(ctx.spare_signing_key);
         map.set_retired_by_someone(
             ctx.origin,
             map.retired_by.is_empty() && RemoteRegions::is_home_retired(ctx),
@@ -107,9 +105,7 @@ impl Planner {
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);
         self.update_set_aside(&mut view, &mut map);
-        if ctx.version() >= 5 {
-            self.cut_off_lanes.update(&mut view, &mut map);
-        }
+        self.cut_off_lanes.update(&mut view, &mut map);
         Self::compare_with_other_regions(&view, &mut map);
         self.balance.loads.sample(&view, &map);
         if map.lanes.is_empty() {
@@ -132,7 +128,7 @@ impl Planner {
                 self.repair(&mut view, &mut map, lane, &placement, is_overruled || is_inherited)
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
-                if let Some(heard) = ctx.remembered.commits.get(&lane).filter(|_| ctx.version() >= 5) {
+                if let Some(heard) = ctx.remembered.commits.get(&lane) {
                     placement.require(*heard, &map.ancestry, |node| !map.is_loss_accepted(node));
                 }
                 placement.reconfigure(map.base(), members);

@@ -20,7 +20,7 @@ use sennit_wire::{
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::log::{RecordBuilder, RegionAction};
-use crate::state::{Ages, Catalogue, CatalogueChange, CatalogueEntry, Change, RetentionChange, age_ms, bit};
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -93,7 +93,7 @@ pub(super) fn merge(
     let known = builder.state.catalogue.topics.get(&id);
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
     let mut merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
-    if let Some(topic) = known.filter(|_| !ctx.moves_keys()) {
+    if let Some(topic) = known {
         merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
     }
     if known.is_none_or(|topic| topic.definition != merged) {
@@ -124,10 +124,8 @@ pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) 
     let definitions: Vec<_> = builder.state.catalogue.topics.iter().filter_map(amended).collect();
     for (id, definition) in definitions {
         log(ctx, builder, definition);
-        if ctx.version() >= 5 {
-            let moduli = builder.state.catalogue.topics[&id].key_moduli.clone();
-            change(ctx, builder, CatalogueChange::KeyModuli(id, moduli));
-        }
+        let moduli = builder.state.catalogue.topics[&id].key_moduli.clone();
+        change(ctx, builder, CatalogueChange::KeyModuli(id, moduli));
     }
 }
 
@@ -169,13 +167,6 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit_for_region(RegionAction::SendHorizons);
-        // Version 4 does not store when a retention changed, so this age begins again for every topic that has it.
-        if let Retain::For(age) = definition.retain()
-            && ctx.version() < 5
-        {
-            let restart = RetentionChange::TopicAge(age_ms(age), Ages::default());
-            builder.change(ctx, Change::Retention(Box::new(restart)));
-        }
         if matches!(before, Retain::For(_))
             || before == Retain::Default && builder.state.settings.has_retention()
         {

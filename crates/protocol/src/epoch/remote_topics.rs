@@ -11,9 +11,6 @@
 //! idle region admits nothing, and a full disk copies nothing, so each is also asked how far its log must be read.
 //! If that is too far, it is asked for its topics' retentions, which are then merged ahead of its log.
 //!
-//! Version 4 has no such questions, so a check there writes an empty entry for the others to admit. Nor can it commit the
-//! result, so each head begins with nothing checked.
-//!
 //! A region that joined after a trim of an epoch lane has missed definitions. Every other region logs its topics again
 //! before it admits any epoch of the new one. So the new one deletes nothing until it has read as far as such an admission.
 //! If all that could have told it are retired first, it suspends retention, and the operator must say what to keep.
@@ -37,8 +34,6 @@ pub(super) struct RemoteTopics {
     /// Once this head has every topic that was defined before the region joined, it always has.
     has_old_topics: bool,
     check: Option<Check>,
-    /// At version 4: what this head's checks have passed.
-    checked: EpochVector,
 }
 
 #[derive(Debug)]
@@ -60,14 +55,12 @@ impl Check {
 
 impl RemoteTopics {
     /// For each origin, the newest epoch that retention may take. None if some topic may be unknown altogether.
-    /// `newest_entries` are those of the other lanes.
     pub fn shipped(
         &mut self,
         ctx: &mut NodeContext,
         log: &Log,
         builder: &mut RecordBuilder,
         remotes: &[RemoteAdmissions],
-        newest_entries: &EpochVector,
     ) -> Option<EpochVector> {
         let living: Vec<_> = remotes.iter().filter(|it| !ctx.map.retired.contains(&it.origin())).collect();
         let is_merged = remotes.iter().all(|it| it.definitions.is_empty());
@@ -88,8 +81,7 @@ impl RemoteTopics {
             let is_spent = |it: &RemoteAdmissions| {
                 ctx.map.retired.contains(&it.origin()) && it.has_read_all(ctx) && !is_read(it)
             };
-            if ctx.version() >= 5
-                && remotes.iter().filter(|it| is_witness(it)).all(is_spent)
+            if remotes.iter().filter(|it| is_witness(it)).all(is_spent)
                 && !is_checked(&builder.state.retention.checked)
             {
                 tracing::warn!("retention is suspended, since topics of retired regions may be unknown");
@@ -102,38 +94,13 @@ impl RemoteTopics {
             return None;
         }
         let shipped = RemoteRegions::shipped(ctx);
-        if living.is_empty() || ctx.version() < 5 && builder.state.catalogue.topics.is_empty() {
+        if living.is_empty() {
             return Some(shipped);
-        } else if ctx.version() < 5 {
-            if is_committed {
-                self.advance_silent_check(ctx, builder, &living, shipped, newest_entries);
-            }
-            return Some(shipped.lowest(&self.checked));
         }
         if is_merged {
             self.advance_check(ctx, builder, &living, shipped);
         }
         Some(shipped.lowest(&log.state.retention.checked))
-    }
-
-    /// A check that asks nothing, for version 4. Its own entry must not call for another, or the regions would never rest.
-    fn advance_silent_check(
-        &mut self,
-        ctx: &NodeContext,
-        builder: &mut RecordBuilder,
-        living: &[&RemoteAdmissions],
-        shipped: EpochVector,
-        newest_entries: &EpochVector,
-    ) {
-        let is_read = |check: &mut Check| living.iter().all(|it| it.read_deps[ctx.origin] >= check.epoch);
-        if let Some(check) = self.check.take_if(is_read) {
-            self.checked.merge(&check.shipped);
-        }
-        let is_due = !self.checked.covers(&shipped.lowest(newest_entries));
-        if self.check.is_none() && is_due && ctx.is_period_start(TRIM_INTERVAL) {
-            builder.count_as_entry();
-            self.check = Some(Check::begin(ctx, builder, shipped));
-        }
     }
 
     fn advance_check(

@@ -49,10 +49,7 @@ impl Head {
         let Some(topic) = shard.topic() else { return };
         self.query_topic(ctx, topic);
         let serves = |it: &ShardQuery| it.shard == shard && it.asked_at.is_none();
-        if ctx.version() >= 5
-            && self.shard_queries.len() < MAX_SHARD_QUERIES
-            && !self.shard_queries.iter().any(serves)
-        {
+        if self.shard_queries.len() < MAX_SHARD_QUERIES && !self.shard_queries.iter().any(serves) {
             self.shard_queries.push(ShardQuery { shard, began_at: ctx.now, asked_at: None, denials: 0 });
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Archive, HeldRange, Store};
-use sennit_wire::{BucketMismatch, Index, Lane, Stamp, Stream, StreamState};
+use sennit_wire::{Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
 use crate::replica::Replica;
@@ -17,16 +17,7 @@ impl Inventory {
         for replica in replicas {
             for origin in ctx.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
-                let mut holding = holding(ctx, replica, stream, leaving);
-                let verdict = ctx.ranges.own_verdicts.lanes.get(&stream.lane);
-                if ctx.version() < 5
-                    && origin == ctx.origin
-                    && verdict == Some(&Some(BucketMismatch::Foreign))
-                {
-                    holding.lost_in_bucket.insert(0, Holding::FOREIGN_BUCKET);
-                } else if ctx.version() < 5 && origin == ctx.origin && is_unsurveyed(ctx, stream.lane) {
-                    holding.lost_in_bucket.insert(0, Holding::UNSURVEYED_BUCKET);
-                }
+                let holding = holding(ctx, replica, stream, leaving);
                 if !holding.ranges.is_empty() || !holding.evicted.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
                 }
@@ -35,18 +26,11 @@ impl Inventory {
         Self {
             streams,
             marker: ctx.store.marker(),
-            // They were not sent before version 5, and an inventory is sent again only if it has changed.
-            verdicts: if ctx.version() >= 5 { ctx.ranges.own_verdicts.clone() } else { Default::default() },
+            verdicts: ctx.ranges.own_verdicts.clone(),
             eviction_pause: ctx.ranges.eviction_pause,
             settings_revision: ctx.store.settings().revision,
         }
     }
-}
-
-fn is_unsurveyed(ctx: &NodeContext, lane: Lane) -> bool {
-    ctx.store.options().has_bucket
-        && ctx.map.placement(lane).is_some_and(|it| it.head() == ctx.me)
-        && !ctx.ranges.own_verdicts.is_accounted(lane)
 }
 
 fn holding(

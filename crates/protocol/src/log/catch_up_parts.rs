@@ -91,7 +91,7 @@ impl CatchUpParts {
             ReplicationMessage::CatchUp(catch_up) => catch_up.state.as_ref().map_or(0, Rope::len),
             _ => message.to_versioned_rope(ctx.version()).len(),
         };
-        if ctx.version() < 5 || state_bytes() <= CATCH_UP_PART_BYTES {
+        if state_bytes() <= CATCH_UP_PART_BYTES {
             return message;
         }
         let whole = message.to_versioned_rope(ctx.version());

@@ -32,17 +32,17 @@ const BOOKKEEPING_BYTES: usize = 64;
 /// times of all before it, though a head with a slower clock has taken over.
 ///
 /// Over a small difference, time stands still. Over a large one it goes back, or else one wrong clock could spoil the
-/// times and the lag of its lane for years. Before protocol version 5 there is no peak to say so, and it cannot.
-pub(crate) fn record_time(last: &StreamState, wall_ms: u64, version: u32) -> (u64, TimePeak) {
+/// times and the lag of its lane for years.
+pub(crate) fn record_time(last: &StreamState, wall_ms: u64) -> (u64, TimePeak) {
     let wall_ms = wall_ms.min(StreamState::MAX_WALL_MS);
     let is_far_behind = Duration::from_millis(last.wall_ms.saturating_sub(wall_ms)) > MAX_CLOCK_SKEW;
-    let (wall_ms, peak) = if version >= 5 && is_far_behind {
+    let (wall_ms, peak) = if is_far_behind {
         (wall_ms, TimePeak::covering(last.latest_ms()))
     } else {
         (wall_ms.max(last.wall_ms), last.peak)
     };
     let is_from_first_record = last.position.index == 0 || last.peak.is_from_first_record();
-    (wall_ms, if version >= 5 { peak.marked(is_from_first_record) } else { peak })
+    (wall_ms, peak.marked(is_from_first_record))
 }
 
 /// Something to do once the record that it waits with is committed.
@@ -375,7 +375,7 @@ impl RecordBuilder {
     pub fn finish(&mut self, ctx: &NodeContext) {
         let batch = self.agreements.take_batch();
         let is_epoch_lane = self.stream.lane == ctx.layout.epoch_lane();
-        if ctx.version() >= 5 && (self.has_entries || batch.is_some() || is_epoch_lane) {
+        if self.has_entries || batch.is_some() || is_epoch_lane {
             self.log_commits(ctx);
         }
         if let Some(batch) = batch {
@@ -392,7 +392,7 @@ impl RecordBuilder {
             open_reservations.last().is_none_or(|it| it.stamp <= clock),
             "A3: a reservation is beyond {clock}"
         );
-        let (wall_ms, peak) = record_time(&self.stream_state, ctx.checked_wall_ms(), ctx.version());
+        let (wall_ms, peak) = record_time(&self.stream_state, ctx.checked_wall_ms());
         self.stream_state = StreamState {
             position: Position { generation: self.generation, index: index + 1 },
             clock: self.clock.newest(),

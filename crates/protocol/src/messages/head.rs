@@ -21,8 +21,6 @@ pub enum HeadMessage {
     Opened(Lane),
     /// To the epoch lane.
     Progress(Lane, Box<LaneProgress>),
-    /// To the epoch lane, from another region's: what that region has copied. Only 0.3 sends it.
-    Copied(Origin, Box<EpochVector>),
     /// To the epoch lane, if there is retention.
     Usage(Lane, Box<Usage>),
     /// From the epoch lane: what retention lets go of.

@@ -103,8 +103,7 @@ impl PeerMessage {
             | Message::Shipping(_)
             | Message::Head(
                 _,
-                HeadMessage::Copied(..)
-                | HeadMessage::CatalogueQuery(..)
+                HeadMessage::CatalogueQuery(..)
                 | HeadMessage::Catalogued { .. }
                 | HeadMessage::RetentionsQuery(..)
                 | HeadMessage::Retentions { .. }

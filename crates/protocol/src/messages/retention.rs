@@ -61,56 +61,6 @@ pub(crate) struct HeadTime {
     pub nanos: u64,
 }
 
-impl HeadTime {
-    /// The reading as one number, since version 4 has room for no more. That of generation 0 is its `nanos`.
-    fn folded(self) -> Epoch {
-        Epoch(self.nanos.wrapping_add(Self::offset(self.generation)))
-    }
-
-    /// If another head took the reading, the result is almost surely years away.
-    fn unfold(folded: Epoch, generation: Generation) -> Self {
-        Self { generation, nanos: folded.0.wrapping_sub(Self::offset(generation)) }
-    }
-
-    /// The golden ratio spreads the generations evenly over 584 years.
-    fn offset(generation: Generation) -> u64 {
-        generation.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-}
-
-impl Usage {
-    /// Version 4 leaves out `sent`. It goes as a last record, with a stamp at which 0.3.0 ignores one.
-    pub fn date_for_version_4(&mut self) {
-        let mut date = EpochVector::default();
-        date[Origin(0)] = std::mem::take(&mut self.sent).folded();
-        self.sizes.records.push((Stamp::ZERO, date));
-    }
-
-    /// Takes such a date out again. It stays folded, since it is only sent back.
-    pub fn take_date_of_version_4(&mut self) {
-        if self.sent == HeadTime::default()
-            && let Some((_, date)) = self.sizes.records.pop_if(|(stamp, _)| *stamp == Stamp::ZERO)
-        {
-            self.sent = HeadTime::unfold(date[Origin(0)], Generation(0));
-        }
-    }
-}
-
-impl Horizons {
-    /// Version 4 leaves out `asked`. It goes as the region's dependency on itself, which 0.3.0 ignores.
-    pub fn date_for_version_4(&mut self, here: Origin) {
-        self.age.deps[here] = self.asked.folded();
-    }
-
-    /// Takes such a date out again, at the head of this generation. If there is none, they give no lease.
-    pub fn take_date_of_version_4(&mut self, here: Origin, generation: Generation) {
-        let date = std::mem::take(&mut self.age.deps[here]);
-        if date != Epoch(0) {
-            self.asked = HeadTime::unfold(date, generation);
-        }
-    }
-}
-
 /// What the epoch lane tells each head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Horizons {

@@ -47,11 +47,6 @@ impl TopicHorizons {
         Some(lanes.into_iter().map(|lane| Self { lowest, ..lane }).collect())
     }
 
-    pub fn limit_to(&mut self, limit: &OrderPlace) {
-        self.lowest = self.lowest.lowest(limit);
-        self.topics.iter_mut().for_each(|(_, place)| *place = place.lowest(limit));
-    }
-
     /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as is `shipped`.
     pub fn commit(
         &self,
@@ -90,7 +85,7 @@ pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
 
 /// Stops counting the ages that no topic has any more.
 pub(super) fn drop_unused_ages(ctx: &NodeContext, builder: &mut RecordBuilder, used: &BTreeSet<Duration>) {
-    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS || ctx.plays_old_retention;
+    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS;
     let counted = builder.state.retention.topic_ages.keys().copied().filter(is_age);
     for age_ms in counted.filter(|ms| !used.contains(&Duration::from_millis(*ms))).collect::<Vec<_>>() {
         builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(age_ms, Ages::default()))));

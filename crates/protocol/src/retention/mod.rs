@@ -216,7 +216,7 @@ impl Trimmer {
                 raise_shards(ctx, builder, origin, missed.shards.into_iter());
             }
             RetentionMessage::MissedRestores(origin, points) => {
-                if points.len() > builder.state.restore_points(origin).len() && ctx.version() >= 5 {
+                if points.len() > builder.state.restore_points(origin).len() {
                     builder.change(ctx, Change::RestorePoints(origin, points));
                 }
             }
@@ -281,7 +281,7 @@ impl Trimmer {
                 "T6: a trim went back"
             );
             // A trim names every shard that has ever lost an entry, and its record counts towards `retain_bytes`.
-            let change = match before.filter(|_| ctx.version() >= 5) {
+            let change = match before {
                 Some(before) => RetentionChange::ExtendTrim(
                     origin,
                     TrimPoint { trim: point.trim.since(&before.trim), ..point },
@@ -341,10 +341,7 @@ impl Trimmer {
         let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
         let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
-            let mut dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
-            if ctx.version() < 5 {
-                dated.date_for_version_4();
-            }
+            let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
             ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
             self.reported = usage;
         }
@@ -352,7 +349,6 @@ impl Trimmer {
 
     pub fn handle_usage(&mut self, layout: Layout, lane: Lane, mut usage: Usage) {
         if self.lane == layout.epoch_lane() && lane <= self.lane {
-            usage.take_date_of_version_4();
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
@@ -394,21 +390,7 @@ impl Trimmer {
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         (self.sent, self.sent_shipped) = ((age, size), shipped);
         let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
-        let is_unfinalized = ctx.version() < 5;
-        let limit = place_at(ctx.origin, Stamp::end_of(shipped[ctx.origin]), &shipped);
-        let origin = ctx.origin;
-        let horizons = |asked, topics| {
-            let mut horizons = Horizons { revision, age, size, topics, as_of, asked, shipped };
-            // That version leaves out `shipped`, so the horizons themselves must stop there.
-            if is_unfinalized {
-                horizons.age =
-                    Horizon { stamp: age.stamp.min(limit[origin]), deps: age.deps.lowest(&shipped) };
-                horizons.size = size.lowest(&limit);
-                horizons.topics.iter_mut().for_each(|it| it.limit_to(&limit));
-                horizons.date_for_version_4(origin);
-            }
-            horizons
-        };
+        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);

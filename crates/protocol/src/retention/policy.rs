@@ -50,18 +50,10 @@ impl Expired<'_> {
 
 impl Policy {
     /// Returns whether the region's horizons have moved. `generation` is this head's.
-    pub fn hear(&mut self, ctx: &NodeContext, generation: Generation, mut horizons: Horizons) -> bool {
+    pub fn hear(&mut self, ctx: &NodeContext, generation: Generation, horizons: Horizons) -> bool {
         let before = self.heard.as_ref().map(|(before, _)| before);
-        horizons.take_date_of_version_4(ctx.origin, generation);
-        if ctx.version() < 5 {
-            // That version says neither of these. The horizons themselves stop at what was shipped.
-            horizons.as_of.generation = epoch_lanes_generation(ctx);
-            horizons.shipped = RemoteRegions::shipped(ctx);
-        } else if before.is_some_and(|before| horizons.as_of < before.as_of) {
+        if before.is_some_and(|before| horizons.as_of < before.as_of) {
             return false;
-        }
-        if ctx.plays_old_retention {
-            horizons.asked = ctx.head_time(generation);
         }
         let has_moved = before.is_none_or(|it| (it.age, it.size) != (horizons.age, horizons.size));
         let is_ours = horizons.asked.generation == generation && Time(horizons.asked.nanos) <= ctx.now;

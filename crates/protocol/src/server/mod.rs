@@ -126,8 +126,6 @@ impl Server {
             interval: Interval::new(now, tuning.round),
             tuning,
             spare_signing_key,
-            plays_old_catalogue: false,
-            plays_old_retention: false,
             map: Arc::new(map),
             regions: RemoteRegions::default(),
             remote_copies: RemoteCopies::default(),
@@ -260,20 +258,6 @@ impl Server {
         self.ctx.version()
     }
 
-    /// For a simulator, which cannot run version 0.3: until an upgrade is finalized, a raised count of shards moves keys.
-    #[doc(hidden)]
-    pub fn move_keys_as_0_3(mut self, moves_keys: bool) -> Self {
-        self.ctx.plays_old_catalogue = moves_keys;
-        self
-    }
-
-    /// For a simulator likewise: a head drops a suspension of version 4, and acts on horizons however late they are.
-    #[doc(hidden)]
-    pub fn retain_as_0_3(mut self, is_old: bool) -> Self {
-        self.ctx.plays_old_retention = is_old;
-        self
-    }
-
     /// The bucket on which to run each [`Output::Bucket`].
     pub fn bucket_url(&self) -> Option<String> {
         self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.origin))
@@ -326,7 +310,7 @@ impl Server {
         logs.map(|log| (log.lane, log.state.to_versioned_rope(self.ctx.version()))).collect()
     }
 
-    fn checkpoint(&mut self) {
+    pub(crate) fn checkpoint(&mut self) {
         let (states, ctx) = (self.states(), &mut self.ctx);
         let before = ctx.store.given_bytes() + ctx.store.tail_bytes();
         ctx.store.checkpoint_ropes(states);

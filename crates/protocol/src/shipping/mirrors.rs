@@ -254,10 +254,7 @@ impl Mirrors {
         let map = ctx.map.clone();
         ctx.scheduler.inbound_backlog_bytes =
             self.receivers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
-        // A node of 0.3 drops what it cannot queue.
-        if ctx.version() >= 5 {
-            share_node_credit(self.receivers().collect());
-        }
+        share_node_credit(self.receivers().collect());
         let is_split = RemoteRegions::is_split(ctx);
 
         for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {

@@ -233,8 +233,7 @@ impl MirrorSenders {
         if !is_last_resort && (!replica.is_verified(ctx) || doubtful_end(ctx, pull.feed.stream).is_some()) {
             self.0.remove(&key);
             // A node that has long left the lane is never verified again, but it can say what is not on its disk.
-            let gap = gap_at(&ctx.store, pull.feed.stream, pull.from)
-                .filter(|_| pull.is_requested && ctx.version() >= 5);
+            let gap = gap_at(&ctx.store, pull.feed.stream, pull.from).filter(|_| pull.is_requested);
             let status = gap.map_or(FeedStatus::Missing, |gap| FeedStatus::Evicted {
                 first: pull.from,
                 last: *gap.end(),
@@ -539,8 +538,7 @@ impl MirrorSender {
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
-                let is_for_bucket =
-                    self.kind == Background::CatchUp && self.region != ctx.origin && ctx.version() >= 5;
+                let is_for_bucket = self.kind == Background::CatchUp && self.region != ctx.origin;
                 let status = match feed.is_backfill {
                     true if first <= trimmed && is_for_bucket => FeedStatus::Trimmed(TrimPoint {
                         trim: ctx.store.trim(feed.stream).clone(),

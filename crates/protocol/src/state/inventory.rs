@@ -71,13 +71,6 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
-    /// Version 4 has no field for a verdict. So this empty loss, in a lane's local stream, says that the bucket is foreign.
-    /// Release 0.3 takes it for a loss that is trimmed.
-    pub const FOREIGN_BUCKET: (Index, Index) = (0, 0);
-
-    /// And this one says that the lane's head has yet to find that its log accounts for the bucket.
-    pub const UNSURVEYED_BUCKET: (Index, Index) = (1, 0);
-
     pub fn has_evicted(&self, index: Index) -> bool {
         self.evicted.iter().any(|(first, last)| (*first..=*last).contains(&index))
     }

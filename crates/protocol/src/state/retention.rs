@@ -54,7 +54,10 @@ impl RetentionState {
                 drop(self.topic_ages.remove(&age_ms))
             }
             RetentionChange::TopicAge(age_ms, ages) => drop(self.topic_ages.insert(age_ms, ages)),
-            RetentionChange::Suspend(is_suspended) => self.is_suspended = is_suspended,
+            RetentionChange::Suspend(is_suspended) => {
+                self.is_suspended = is_suspended;
+                self.topic_ages.remove(&SUSPENSION_AGE_MS);
+            }
         }
     }
 
@@ -62,11 +65,8 @@ impl RetentionState {
     pub fn for_manifest(&self) -> Self {
         Self {
             ages: Ages::default(),
-            topic_ages: self
-                .topic_ages
-                .range(..=SUSPENSION_AGE_MS)
-                .map(|(ms, it)| (*ms, it.clone()))
-                .collect(),
+            topic_ages: BTreeMap::new(),
+            is_suspended: self.is_suspended(),
             checked: EpochVector::default(),
             ..self.clone()
         }
@@ -124,13 +124,6 @@ pub(crate) enum RetentionChange {
 }
 
 impl RetentionChange {
-    /// [`Self::Suspend`], in a form that version 4 can store.
-    pub fn suspend_at_version_4(is_suspended: bool) -> Self {
-        let samples =
-            Vec::from_iter(is_suspended.then_some(AgeSample { horizon: Horizon::default(), age_ms: 0 }));
-        Self::TopicAge(SUSPENSION_AGE_MS, Ages { samples, ..Ages::default() })
-    }
-
     pub fn is_explicit_trim(&self) -> bool {
         matches!(self, Self::Cutoffs(_, change) if !change.shards.is_empty())
     }

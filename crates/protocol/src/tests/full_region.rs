@@ -44,8 +44,6 @@ struct FullRegion {
     /// By when, and in what order: an input for a node, if it has still restarted so many times.
     agenda: BTreeMap<(Time, u64), (usize, u8, Input)>,
     inputs: u64,
-    /// A longer message is lost, as one over `MAX_FRAME_BYTES` is.
-    max_message_bytes: usize,
     /// Every node that has been set aside.
     set_aside: BTreeSet<NodeId>,
     /// How many appends to lane 0 have been answered.
@@ -66,8 +64,8 @@ fn seconds(count: u64) -> Duration {
 }
 
 impl FullRegion {
-    /// As release 0.3.0 would have left it, but for the program. Each lane's state has over 5 MB.
-    fn upgraded(nodes: u16) -> Self {
+    /// Each lane's state has over 5 MB.
+    fn new(nodes: u16) -> Self {
         let node = |_| Node {
             server: None,
             disk: MemoryDisk::new(),
@@ -84,7 +82,6 @@ impl FullRegion {
             now: Time(0),
             agenda: BTreeMap::new(),
             inputs: 0,
-            max_message_bytes: usize::MAX,
             set_aside: BTreeSet::new(),
             receipts: 0,
             state: Filler::new().names(300, WRITER_WINDOW, 1 << 30).state,
@@ -97,14 +94,14 @@ impl FullRegion {
         nodes.clone().for_each(|node| region.fill(node));
         nodes.for_each(|node| region.start(node));
         region.run_until_whole(seconds(20));
+        region.run_for(seconds(2));
         region
     }
 
-    fn finalized(nodes: u16) -> Self {
-        let mut region = Self::upgraded(nodes);
-        region.order(AdminCommand::Finalize(PROTOCOL_VERSION));
-        region.run_for(seconds(2));
-        region
+    fn begin_checkpoints(&mut self) {
+        for server in self.nodes.iter_mut().filter_map(|node| node.server.as_mut()) {
+            server.checkpoint();
+        }
     }
 
     fn fill(&mut self, node: usize) {
@@ -114,7 +111,7 @@ impl FullRegion {
         let logs = replicas.iter().map(|it| it.log()).filter(|log| ctx.tip(log.lane).position.index > 0);
         let states =
             logs.map(|log| (log.lane, LaneState { dedup: self.state.dedup.clone(), ..log.state.clone() }));
-        let states = states.map(|(lane, state)| (lane, state.to_bytes())).collect();
+        let states = states.map(|(lane, state)| (lane, state.to_versioned_bytes(PROTOCOL_VERSION))).collect();
         ctx.store.checkpoint(states);
         while let Some(job) = ctx.store.poll_job() {
             ctx.store.handle_done(job.run(&self.nodes[node].disk, &mut Scratch::default())).unwrap();
@@ -163,7 +160,7 @@ impl FullRegion {
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
         let (from, is_data, bytes) =
             (NodeId(from as u16), message.channel() == Channel::Data, message.to_bytes());
-        if bytes.len() > self.max_message_bytes || self.nodes[to].loses_bulk && bytes.len() > PART_BYTES {
+        if self.nodes[to].loses_bulk && bytes.len() > PART_BYTES {
             return;
         }
         let mut at = self.now;
@@ -289,7 +286,7 @@ impl FullRegion {
 #[test]
 fn a_wiped_node_rejoins_over_a_link_that_needs_far_more_than_8_s() {
     for link_bytes_per_s in [3 * MB / 2, MB / 2] {
-        let mut region = FullRegion::finalized(3);
+        let mut region = FullRegion::new(3);
         region.stop(2);
         (region.nodes[2].disk, region.nodes[2].link_bytes_per_s) = (MemoryDisk::new(), link_bytes_per_s);
         region.start(2);
@@ -302,7 +299,7 @@ fn a_wiped_node_rejoins_over_a_link_that_needs_far_more_than_8_s() {
 /// The wait for a state has no limit, so it must not be spent on a sick node that another could replace.
 #[test]
 fn a_new_member_on_a_very_thin_link_gives_way_to_a_spare_node() {
-    let mut region = FullRegion::finalized(4);
+    let mut region = FullRegion::new(4);
     region.stop(3);
     region.run_until_whole(seconds(5));
     region.nodes[3].link_bytes_per_s = MB / 6;
@@ -323,7 +320,7 @@ fn a_new_member_on_a_very_thin_link_gives_way_to_a_spare_node() {
 #[test]
 fn a_new_member_that_asks_for_a_state_and_never_gets_it_is_passed_over() {
     for nodes in [3, 4] {
-        let (mut region, sick) = (FullRegion::finalized(nodes), usize::from(nodes) - 1);
+        let (mut region, sick) = (FullRegion::new(nodes), usize::from(nodes) - 1);
         region.stop(sick);
         (region.nodes[sick].disk, region.nodes[sick].loses_bulk) = (MemoryDisk::new(), true);
         region.start(sick);
@@ -338,7 +335,7 @@ fn a_new_member_that_asks_for_a_state_and_never_gets_it_is_passed_over() {
 /// BUG-580. It was blamed as it wrote the states, and by its next try the lanes had moved on.
 #[test]
 fn a_restarted_node_rejoins_though_its_disk_takes_long_over_the_states() {
-    let mut region = FullRegion::finalized(3);
+    let mut region = FullRegion::new(3);
     region.stop(2);
     region.nodes[2].disk_bytes_per_s = 35 * MB;
     region.start(2);
@@ -348,15 +345,15 @@ fn a_restarted_node_rejoins_though_its_disk_takes_long_over_the_states() {
     assert_eq!(region.set_aside, BTreeSet::new());
 }
 
-/// BUG-580. To finalize makes each node write a checkpoint.
+/// BUG-580.
 #[test]
 fn a_long_checkpoint_costs_no_node_its_lanes() {
     for node in 0..3 {
-        let mut region = FullRegion::upgraded(3);
+        let mut region = FullRegion::new(3);
         region.run_for(seconds(3));
         region.nodes[node].disk_bytes_per_s = 35 * MB;
         let generations = region.generations();
-        region.order(AdminCommand::Finalize(PROTOCOL_VERSION));
+        region.begin_checkpoints();
         region.run_for(seconds(4));
         assert_eq!((region.generations(), region.set_aside), (generations, BTreeSet::new()));
     }
@@ -364,34 +361,12 @@ fn a_long_checkpoint_costs_no_node_its_lanes() {
 
 #[test]
 fn a_disk_that_hangs_in_a_long_checkpoint_still_loses_its_lanes() {
-    let mut region = FullRegion::upgraded(3);
+    let mut region = FullRegion::new(3);
     region.run_for(seconds(3));
     region.nodes[2].disk_bytes_per_s = 1000;
-    region.order(AdminCommand::Finalize(PROTOCOL_VERSION));
+    region.begin_checkpoints();
     region.run_for(Duration::from_millis(1500));
     let before = region.receipts;
     region.run_for(Duration::from_millis(500));
     assert!(region.receipts > before && region.set_aside.contains(&NodeId(2)));
-}
-
-/// BUG-361. Version 4 sends a state as one message, so no node can rejoin until the upgrade is finalized.
-#[test]
-fn a_region_whose_states_outgrew_a_message_in_0_3_0_recovers_once_it_is_finalized() {
-    let mut region = FullRegion::upgraded(3);
-    region.max_message_bytes = 2 << 20;
-    region.stop(2);
-    region.start(2);
-    region.run_for(seconds(3));
-    assert!(!region.is_whole());
-
-    region.order(AdminCommand::Finalize(PROTOCOL_VERSION));
-    region.run_until_whole(seconds(20));
-    region.assert_has_rejoined(2);
-    for node in 0..3 {
-        region.stop(node);
-        region.nodes[node].disk = MemoryDisk::new();
-        region.start(node);
-        region.run_until_whole(seconds(5));
-        region.assert_has_rejoined(node);
-    }
 }

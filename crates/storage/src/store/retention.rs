@@ -105,7 +105,7 @@ impl Store {
             self.prove_commits(stream);
         }
         let before = &self.log(stream).trim;
-        let meta = match self.version >= 5 && before.shards().nth(MAX_REPEATED_SHARDS).is_some() {
+        let meta = match before.shards().nth(MAX_REPEATED_SHARDS).is_some() {
             true => MetaRecord::ExtendTrim(stream, before.index(), trim.since(before)),
             false => MetaRecord::Trim(stream, trim.clone()),
         };
@@ -319,7 +319,7 @@ impl Store {
         }
         Some(BackgroundJob::Delete(Deletion {
             id,
-            whole_trims: self.retention.whole_trims.clone().filter(|_| self.version >= 5),
+            whole_trims: self.retention.whole_trims.clone(),
             recycle: is_busy && !is_stretched,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),

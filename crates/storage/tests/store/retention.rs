@@ -207,7 +207,6 @@ fn what_is_left_of_an_extent_or_a_bundle_never_counts_for_more_than_its_size() {
 #[test]
 fn a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart() {
     let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
-    rig.store.raise_version(5);
     rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..5000), 1));
     rig.roll();
     for index in 2..=4 {
@@ -233,7 +232,6 @@ fn a_trim_of_many_shards_writes_only_what_changed_and_survives_a_restart() {
 #[test]
 fn files_of_trims_that_have_only_changes_survive_a_restart() {
     let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
-    rig.store.raise_version(5);
     // The fourth record changes most shards, so its trim is written whole again.
     for (index, shards) in [(1, 0..5000), (2, 0..10), (3, 4990..5010), (4, 0..4000), (5, 0..10), (6, 0..1)] {
         rig.store.add(build(header(REMOTE, index), &Vec::from_iter(shards), 1));
@@ -256,7 +254,7 @@ fn files_of_trims_that_have_only_changes_survive_a_restart() {
     }
 }
 
-/// The first trim is made at version 4. Wherever the power is cut, a trim accounts exactly for the records that are gone.
+/// Wherever the power is cut, a trim accounts exactly for the records that are gone.
 #[test]
 fn files_of_trims_survive_a_power_cut_at_any_moment() {
     let shards = [0..900, 0..10, 890..910, 3..7, 0..800, 0..10, 1..2, 0..1];
@@ -271,7 +269,6 @@ fn files_of_trims_survive_a_power_cut_at_any_moment() {
         trims.extend((1..8).map(|index| rig.trim_scan(REMOTE, through(index)).unwrap()));
         rig.store.apply_trim(REMOTE, &trims[1]);
         rig.pass(100);
-        rig.store.raise_version(5);
         rig.roll();
         rig.settle();
         let open_segment = rig.files(".log").pop().unwrap();
@@ -319,7 +316,6 @@ fn files_of_trims_survive_a_power_cut_at_any_moment() {
 fn deleting_a_segment_writes_no_more_for_many_shards() {
     let written_bytes = |shards: u32| {
         let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
-        rig.store.raise_version(5);
         rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..shards), 1));
         for index in 2..=4 {
             rig.roll();
@@ -340,7 +336,6 @@ fn deleting_a_segment_writes_no_more_for_many_shards() {
 fn open_bug_a_checkpoint_writes_no_more_for_many_shards() {
     let written_bytes = |shards: u32| {
         let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..small() });
-        rig.store.raise_version(5);
         rig.store.add(build(header(REMOTE, 1), &Vec::from_iter(0..shards), 1));
         rig.roll();
         rig.settle();

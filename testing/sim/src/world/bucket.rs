@@ -254,10 +254,7 @@ impl World {
         let targets: Vec<_> = living.iter().map(|region| (*region, &target as &dyn Bucket)).collect();
         living.iter().try_for_each(|region| restore.claim(*region, &target, 0))?;
         let copy = |stream| Ok((stream, restore.copy(stream, backup, &targets, |_| {})?));
-        let mut streams = restore.backup().streams().map(copy).collect::<io::Result<BTreeMap<_, _>>>()?;
-        if self.shape.forgets_restore_points {
-            streams.values_mut().for_each(|it| it.forget_points());
-        }
+        let streams = restore.backup().streams().map(copy).collect::<io::Result<BTreeMap<_, _>>>()?;
 
         (self.is_checked, self.is_restored, self.status_check) = (false, true, None);
         for region in self.cluster.origins() {

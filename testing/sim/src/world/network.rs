@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
-use sennit_wire::{AdminCommand, NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
+use sennit_wire::{NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
 use crate::rng::{RngExt, ms};
@@ -191,12 +191,7 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: Party, to: Party, message: Message) {
-        let message = if self.random.one_in(ENCODE_ONE_IN) {
-            let server = if let Party::Node(node) = from { self.server(node) } else { None };
-            through_bytes(message, server.is_some_and(|it| it.version() < PROTOCOL_VERSION))
-        } else {
-            message
-        };
+        let message = if self.random.one_in(ENCODE_ONE_IN) { through_bytes(message) } else { message };
         let envelope = Box::new(Envelope { from, to, message });
         let fate = self.script.judge(&envelope);
         let mut arrival = self.now + self.hop(from, to);
@@ -291,16 +286,8 @@ impl World {
     }
 }
 
-/// Until an upgrade is finalized, the sender `may_be_old`: a node of the last release.
-fn through_bytes(message: Message, may_be_old: bool) -> Message {
+fn through_bytes(message: Message) -> Message {
     fn round_trip<T: Wire>(value: &T) -> T {
-        let bytes = value.to_bytes();
-        let decoded = T::from_bytes(bytes.clone()).expect("a message decodes");
-        assert_eq!(decoded.to_bytes(), bytes, "a message changed on the wire");
-        decoded
-    }
-    // A client and a node use the newest version that both speak, whatever the cluster's is.
-    fn round_trip_at_newest<T: Wire>(value: &T) -> T {
         let bytes = value.to_versioned_bytes(PROTOCOL_VERSION);
         let decoded = T::from_versioned_bytes(bytes.clone()).expect("a message decodes");
         assert_eq!(decoded.to_versioned_bytes(PROTOCOL_VERSION), bytes, "a message changed on the wire");
@@ -308,17 +295,8 @@ fn through_bytes(message: Message, may_be_old: bool) -> Message {
     }
     match message {
         Message::Peer(message) => Message::Peer(round_trip(&message)),
-        Message::Request(connection, request) => {
-            if !matches!(request, Request::Admin { command: AdminCommand::AcceptLoss(_), .. }) {
-                round_trip(&request);
-            }
-            Message::Request(connection, round_trip_at_newest(&request))
-        }
-        Message::Response(connection, response) => {
-            // Any answer may be for a client of the last release.
-            let (old, new) = (round_trip(&response), round_trip_at_newest(&response));
-            Message::Response(connection, if may_be_old { old } else { new })
-        }
+        Message::Request(connection, request) => Message::Request(connection, round_trip(&request)),
+        Message::Response(connection, response) => Message::Response(connection, round_trip(&response)),
     }
 }
 

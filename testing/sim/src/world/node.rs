@@ -6,9 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, FolderId, Input, LinkEvent, Now, Output, Server, SigningKey};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
-use sennit_wire::{
-    AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Response, Time,
-};
+use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Response, Time};
 
 use super::inject::OPERATOR;
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
@@ -132,7 +130,7 @@ impl World {
         node.clock_lead = self.random.up_to(ms(100_000));
         node.is_silent = false;
         let now = node.clocks(self.now);
-        let (mut store, recovered) = match Store::open(
+        let (store, recovered) = match Store::open(
             &node.disk,
             identity,
             self.shape.node_storage(),
@@ -142,10 +140,6 @@ impl World {
             Ok(opened) if !node.disk.is_dead() => opened,
             opened => return self.exit(id, &opened.err()),
         };
-        // A new cluster begins at the newest version, as `admin found` arranges.
-        if is_new && !self.shape.is_unfinalized && store.version() < PROTOCOL_VERSION {
-            store.raise_version(PROTOCOL_VERSION);
-        }
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
         let spare_signing_key = Some(SigningKey::new(id.0.into()));
         let config = Config {
@@ -157,9 +151,7 @@ impl World {
         };
         node.process = Some(Process {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
-                .expect("whatever passes its checksum decodes")
-                .move_keys_as_0_3(self.shape.moves_keys)
-                .retain_as_0_3(self.shape.has_old_retention),
+                .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
             jobs: Vec::new(),
             transfers: Vec::new(),

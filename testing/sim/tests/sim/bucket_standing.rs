@@ -365,12 +365,10 @@ fn status_verifies_a_slow_bucket_if_it_is_given_the_time() {
 }
 
 #[test]
-fn status_does_not_wait_without_a_bucket_or_before_version_5() {
-    for shape in [Shape::plain(1), with_bucket(Shape { is_unfinalized: true, ..Shape::plain(1) }, None)] {
-        let mut world = World::healthy(shape);
-        let (began, status) = (world.now(), world.checked_status());
-        assert_eq!((world.now(), status.to_string()), (began, world.status().to_string()));
-    }
+fn status_does_not_wait_without_a_bucket() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (began, status) = (world.now(), world.checked_status());
+    assert_eq!((world.now(), status.to_string()), (began, world.status().to_string()));
 }
 
 /// A bucket that is down counts the requests, as errors.
@@ -597,8 +595,8 @@ fn an_overruled_lane_whose_head_has_no_bucket_stops_the_other_lanes_too() {
 
 /// BUG-331.
 #[test]
-fn an_overruled_lane_stops_the_other_lanes_before_an_upgrade_is_finalized() {
-    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+fn an_overruled_lane_stops_the_other_lanes() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
     overrule_lane_0(&mut world, true);
     assert_retention_spares_the_backup(&mut world);
 }
@@ -621,8 +619,8 @@ fn a_copy_of_the_disks_of_an_idle_region_that_has_run_on_leaves_its_bucket_alone
 
 /// BUG-331. Nodes that have just started have yet to hear from the overruled lane.
 #[test]
-fn a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalized() {
-    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+fn a_power_cut_after_an_overrule_spares_the_backup() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
     overrule_lane_0(&mut world, true);
     assert_retention_spares_the_backup(&mut world);
     let backup = world.bucket().clone();
@@ -634,8 +632,8 @@ fn a_power_cut_after_an_overrule_spares_the_backup_before_an_upgrade_is_finalize
 
 /// BUG-331.
 #[test]
-fn an_overruled_lane_whose_head_has_no_bucket_stops_the_others_before_an_upgrade_is_finalized() {
-    let mut world = world_with(Shape { is_unfinalized: true, ..Shape::of(&[7], 4, 4) }, None);
+fn an_overruled_lane_whose_head_has_no_bucket_stops_the_others() {
+    let mut world = world_with(Shape::of(&[7], 4, 4), None);
     overrule_lane_0(&mut world, false);
     assert_retention_spares_the_backup(&mut world);
 }
@@ -809,11 +807,6 @@ fn a_region_whose_nodes_move_one_by_one_needs_no_operator() {
 fn a_restore_does_not_mix_the_lanes_of_two_histories() {
     // Only the longer wait outlasts the copy's knock.
     [5, 15].into_iter().for_each(|it| assert_a_restore_mixes_no_histories(Shape::plain(1), it * SECOND));
-}
-
-#[test]
-fn a_restore_mixes_no_histories_before_an_upgrade_is_finalized() {
-    assert_a_restore_mixes_no_histories(Shape { is_unfinalized: true, ..Shape::plain(1) }, 15 * SECOND);
 }
 
 fn assert_a_restore_mixes_no_histories(shape: Shape, wait: Duration) {
@@ -1021,7 +1014,7 @@ fn status_is_right_about_a_rollback_whatever_fails_meanwhile() {
 fn uploads_begin_after_a_power_cut_however_its_knocks_fare() {
     for seed in 0..24 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let mut world = world_with(Shape { is_unfinalized: seed % 4 == 3, ..Shape::plain(1) }, None);
+        let mut world = world_with(Shape::plain(1), None);
         let mut appends = append(&mut world, 0, 5);
         await_uploads(&mut world);
         power_cut(&mut world);

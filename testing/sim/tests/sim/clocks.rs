@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use sennit::{Client, Entry, ReadError, Start, Until};
 use sennit_sim::{Fate, Message, Process, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin, ReadAnswer, Response, TimePeak};
+use sennit_wire::{Lane, Origin, ReadAnswer, Response, TimePeak};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -97,17 +97,9 @@ fn entries_have_the_right_time_again_after_a_head_whose_clock_is_a_year_fast() {
     assert!(times[99] + 364 * 86_400 * SECOND < times[0]);
 }
 
+/// Their times went back just so, and they have no peak. So each answer loses its peak on the way.
 #[test]
-fn a_read_from_a_time_skips_nothing_before_an_upgrade_is_finalized() {
-    assert_nothing_is_skipped_in(Shape { is_unfinalized: true, ..Shape::of(&[3], 1, 1) }, 3_600_000);
-}
-
-/// The reader gets no peaks: each answer is changed on its way, and then loses any that it still has.
-fn assert_nothing_is_skipped_without_peaks(change: impl Fn(&mut Response)) {
-    assert_nothing_is_skipped_with_peak(change, TimePeak::default());
-}
-
-fn assert_nothing_is_skipped_with_peak(change: impl Fn(&mut Response), peak: TimePeak) {
+fn a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
     let (mut world, process) = after_a_failover(Shape::of(&[3], 1, 1), 3_600_000);
     world.filter(|it| if it.response().is_some() { Fate::Hold } else { Fate::Deliver });
     let checked = world.spawn(&process, check_every_time(process.client()));
@@ -115,45 +107,12 @@ fn assert_nothing_is_skipped_with_peak(change: impl Fn(&mut Response), peak: Tim
         world.run_until("an answer", |world| checked.is_ready() || !world.held().is_empty());
         for mut held in world.take_held() {
             let Message::Response(_, response) = &mut held.message else { unreachable!() };
-            change(response);
             if let Response::Read { answer: ReadAnswer::Page(page), .. } = response {
-                page.through.peak = peak;
+                page.through.peak = TimePeak::default();
             }
             world.deliver(held);
         }
     }
-}
-
-/// BUG-630.
-#[test]
-fn a_client_of_version_4_skips_nothing_though_it_is_told_no_peak() {
-    assert_nothing_is_skipped_without_peaks(Response::remove_peaks);
-}
-
-/// BUG-346. Their times went back just so, and they have no peak.
-#[test]
-fn a_read_from_a_time_skips_nothing_among_records_that_0_3_wrote() {
-    assert_nothing_is_skipped_without_peaks(|_| {});
-}
-
-/// That SDK bisects any records by their times. So does this one, if each claims a peak in 1970.
-#[test]
-#[ignore = "open bug: BUG-346"]
-fn open_bug_an_sdk_of_0_3_skips_nothing_among_records_that_0_3_wrote() {
-    assert_nothing_is_skipped_with_peak(|_| {}, TimePeak::default().marked(true));
-}
-
-/// The older records are all read, and the newer bisected.
-#[test]
-fn a_read_from_a_time_skips_nothing_on_either_side_of_a_finalized_upgrade() {
-    let (mut world, process) =
-        after_a_failover(Shape { is_unfinalized: true, ..Shape::of(&[3], 1, 1) }, 3_600_000);
-    world.order(EAST, AdminCommand::Finalize(5));
-    for _ in 0..40 {
-        run(&mut world, &process, async |client| client.session().append(0, "entry").await.unwrap());
-        world.run_for(SECOND / 10);
-    }
-    run(&mut world, &process, check_every_time);
 }
 
 /// BUG-631.

@@ -256,8 +256,8 @@ fn time_through_a_new_member(shape: Shape, entries: usize) -> Duration {
 /// BUG-1440. The new member sent central to the holders again and again.
 #[test]
 fn a_backlog_flows_through_a_new_member_if_its_holders_are_out_of_reach() {
-    for (entries, is_unfinalized) in [(5, false), (100, false), (3000, false), (100, true)] {
-        let shape = Shape { is_unfinalized, ..Shape::of(&[4, 3], 1, 1) };
+    for entries in [5, 100, 3000] {
+        let shape = Shape::of(&[4, 3], 1, 1);
         let took = time_through_a_new_member(shape, entries);
         println!("{entries} entries took {took:?}");
         assert!(took < ms(if entries > 100 { 5000 } else { 2000 }), "{entries} entries took {took:?}");

@@ -312,12 +312,6 @@ fn assert_a_slow_head_is_found_beside_a_client_that_sends(bytes_per_s: u64) {
 
 #[test]
 #[ignore = "open bug: BUG-370"]
-fn open_bug_a_large_entry_costs_no_lane_before_an_upgrade_is_finalized() {
-    assert_keeps_its_members_in(&Shape { is_unfinalized: true, ..shape(4, 4, MB) }, 4, MB, 48);
-}
-
-#[test]
-#[ignore = "open bug: BUG-370"]
 #[should_panic(expected = "it has its lanes after 5 s")]
 fn open_bug_a_busy_head_whose_link_was_late_before_its_load_came_is_found() {
     for seed in 1..=32 {

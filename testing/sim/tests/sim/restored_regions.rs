@@ -253,15 +253,7 @@ fn a_region_that_was_retired_in_a_split_stops_when_it_hears_from_any_survivor() 
 /// BUG-570.
 #[test]
 fn a_region_that_has_heard_of_its_retirement_remembers_it_when_it_restarts_in_a_split() {
-    assert_retirement_is_remembered(Shape::plain(3));
-}
-
-#[test]
-fn before_an_upgrade_is_finalized_a_region_remembers_its_retirement() {
-    assert_retirement_is_remembered(Shape { is_unfinalized: true, ..Shape::plain(3) });
-}
-
-fn assert_retirement_is_remembered(shape: Shape) {
+    let shape = Shape::plain(3);
     let mut world = with_far_retired_in_a_split_of(shape);
     mend(&mut world, CENTRAL, FAR);
     world.run_for(AMPLE);

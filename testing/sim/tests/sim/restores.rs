@@ -8,8 +8,8 @@ use sennit::{
     StateOptions, Topic, Until,
 };
 use sennit_protocol::messages::{ArchiveMessage, Message};
-use sennit_sim::{Death, Fate, Restores, Shape};
-use sennit_wire::{AdminCommand, Lane, Origin, Request};
+use sennit_sim::{Death, Restores, Shape};
+use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -133,42 +133,6 @@ fn a_place_that_was_read_after_a_power_cut_which_the_backup_lacks_is_refused() {
     assert!(matches!(left, Err(ReadError::Bookmark(ContextError::OtherHistory { .. }))), "{left:?}");
     let kept = it.run_in(EAST, async |it| read_on(&it, 1, Start::Oldest).await.map(|it| it.0));
     assert_eq!(kept, Ok(1));
-}
-
-#[test]
-#[ignore = "open bug: BUG-334"]
-fn open_bug_a_place_inside_the_cut_is_taken_after_a_restore_by_0_3() {
-    let mut it = start_as(Shape { forgets_restore_points: true, ..Shape::of(&[3, 3], 2, 2) }, 1);
-    let [inside, ..] = restore_under_places(&mut it);
-    let left = it.run_in(EAST, async |it| read_on(&it, 1, Start::Bookmark(inside)).await.map(|it| it.0));
-    assert_eq!(left, Ok(1));
-}
-
-/// Its `Verify` names no place.
-#[test]
-#[ignore = "open bug: BUG-334"]
-fn open_bug_an_sdk_of_0_3_resumes_from_a_place_inside_the_cut() {
-    let mut it = start(1);
-    let [inside, ..] = restore_under_places(&mut it);
-    it.world.filter(|it| match it.request() {
-        Some(Request::Verify { .. }) => Fate::Hold,
-        _ => Fate::Deliver,
-    });
-    let process = it.world.new_process(EAST);
-    let session = process.client().session();
-    let left = it
-        .world
-        .spawn(&process, async move { read_on(&session, 1, Start::Bookmark(inside)).await.map(|it| it.0) });
-    it.world.outwait(|world| {
-        for mut envelope in world.take_held() {
-            if let sennit_sim::Message::Request(_, Request::Verify { place, .. }) = &mut envelope.message {
-                *place = None;
-            }
-            world.deliver(envelope);
-        }
-        (!left.is_ready()).then(|| "the read has not ended".into())
-    });
-    assert_eq!(left.take(), Some(Ok(1)));
 }
 
 /// Readers take places all the time, and uploads lag. Each place is then refused, or goes on with exactly what it lacks.

@@ -6,7 +6,7 @@ use sennit::{GroupOptions, Metadata, ReadError, Retain, Start, Until};
 use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage, RetentionMessage};
 use sennit_sim::{AppendId, Envelope, Fate, Party, SessionId, Shape, World};
 use sennit_storage::{MemoryDisk, Space};
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, ShardSet, Stream};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, ShardSet, Stream};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -114,10 +114,7 @@ fn a_new_age_counts_from_the_change_though_another_topic_has_it_already() {
 
 /// East's entries have expired, and only a split keeps them.
 fn split_with_expired_entries() -> (World, SessionId, ShardSet, Vec<AppendId>) {
-    split_with_expired_entries_in(shape(&[3, 3]))
-}
-
-fn split_with_expired_entries_in(mut shape: Shape) -> (World, SessionId, ShardSet, Vec<AppendId>) {
+    let mut shape = shape(&[3, 3]);
     shape.storage.retain_age = Some(2 * SECOND);
     let mut world = World::healthy(shape);
     let session = world.new_session(EAST);
@@ -586,10 +583,7 @@ fn two_new_regions_do_not_take_each_others_word_for_the_old_topics() {
 
 /// East's disks are too full to copy anything, and it has had no retention.
 fn region_that_copies_nothing() -> (World, ShardSet, Vec<AppendId>) {
-    region_that_copies_nothing_in(shape(&[3, 3]))
-}
-
-fn region_that_copies_nothing_in(mut shape: Shape) -> (World, ShardSet, Vec<AppendId>) {
+    let mut shape = shape(&[3, 3]);
     // Otherwise the first node to fill would leave its lanes, and fill no further.
     shape.tuning.min_replicas = 3;
     let mut world = World::healthy(shape);
@@ -686,9 +680,8 @@ fn a_groups_log_that_a_member_lengthens_is_lengthened_in_every_region() {
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_a_topic_that_is_made_forever_in_a_split_keeps_its_entries() {
-    let (mut world, session, orders, entries) =
-        split_with_expired_entries_in(Shape { is_unfinalized: true, ..shape(&[3, 3]) });
+fn a_topic_that_is_made_forever_in_a_split_keeps_its_entries() {
+    let (mut world, session, orders, entries) = split_with_expired_entries();
     set_retention(&mut world, session, "orders", Retain::Forever);
     world.mend_all();
     world.run_for(5 * SECOND);
@@ -696,9 +689,8 @@ fn before_an_upgrade_is_finalized_a_topic_that_is_made_forever_in_a_split_keeps_
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_the_other_side_of_a_split_can_keep_a_topic() {
-    let (mut world, _, orders, entries) =
-        split_with_expired_entries_in(Shape { is_unfinalized: true, ..shape(&[3, 3]) });
+fn the_other_side_of_a_split_can_keep_a_topic() {
+    let (mut world, _, orders, entries) = split_with_expired_entries();
     let session = world.new_session(WEST);
     set_retention(&mut world, session, "orders", Retain::Forever);
     world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.origin == WEST));
@@ -708,8 +700,8 @@ fn before_an_upgrade_is_finalized_the_other_side_of_a_split_can_keep_a_topic() {
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_a_new_age_counts_from_the_change_after_a_failover() {
-    let mut world = World::healthy(Shape { is_unfinalized: true, ..shape(&[12]) });
+fn a_new_age_counts_from_the_change_after_a_failover() {
+    let mut world = World::healthy(shape(&[12]));
     let session = world.new_session(EAST);
     create(&mut world, session, "clicks", Retain::For(60 * SECOND));
     let ledger = create(&mut world, session, "ledger", Retain::Forever);
@@ -919,11 +911,10 @@ fn a_regions_first_trim_does_not_count_one_that_is_still_catching_up() {
     assert_eq!(read(&mut world, LAST, ledger), Ok(entries));
 }
 
-/// BUG-504. An idle region is made to show how far its log must be read, and then everything comes to rest.
+/// BUG-504. An idle region is asked how far its log must be read, and then everything comes to rest.
 #[test]
-fn before_an_upgrade_is_finalized_entries_still_expire_in_idle_regions() {
-    let (mut world, _, orders, _) =
-        split_with_expired_entries_in(Shape { is_unfinalized: true, ..shape(&[3, 3]) });
+fn entries_still_expire_in_idle_regions() {
+    let (mut world, _, orders, _) = split_with_expired_entries();
     world.mend_all();
     world.run_for(10 * SECOND);
     for region in [EAST, WEST] {
@@ -936,8 +927,8 @@ fn before_an_upgrade_is_finalized_entries_still_expire_in_idle_regions() {
 }
 
 #[test]
-fn before_an_upgrade_is_finalized_entries_go_once_a_new_age_has_passed() {
-    let mut world = World::healthy(Shape { is_unfinalized: true, ..shape(&[3, 3]) });
+fn entries_go_once_a_new_age_has_passed() {
+    let mut world = World::healthy(shape(&[3, 3]));
     let session = world.new_session(EAST);
     let clicks = create(&mut world, session, "clicks", Retain::For(20 * SECOND));
     let ledger = create(&mut world, session, "ledger", Retain::Forever);
@@ -969,28 +960,10 @@ fn retention_frees_a_full_disk_though_another_region_has_changed_a_topic_twice()
     assert_eq!(read(&mut world, EAST, orders), Ok(entries));
 }
 
-/// BUG-504. At version 4 it cannot know what the end of west's log says.
+/// BUG-504.
 #[test]
-fn a_full_disk_keeps_everything_until_the_upgrade_is_finalized() {
-    let (mut world, orders, entries) =
-        region_that_copies_nothing_in(Shape { is_unfinalized: true, ..shape(&[3, 3]) });
-    let west = world.new_session(WEST);
-    set_retention(&mut world, west, "orders", Retain::Forever);
-    world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
-    world.run_for(10 * SECOND);
-    assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()));
-    for region in [EAST, WEST] {
-        world.order(region, AdminCommand::Finalize(PROTOCOL_VERSION));
-    }
-    world.run_for(20 * SECOND);
-    assert_eq!(world.replay(EAST, &[0]), []);
-    assert_eq!(read(&mut world, EAST, orders), Ok(entries));
-}
-
-/// BUG-504. Each check is an entry of the epoch lane, and those must not put its first trim off for ever.
-#[test]
-fn before_an_upgrade_is_finalized_busy_regions_trim_all_of_their_lanes() {
-    let mut shape = Shape { is_unfinalized: true, ..shape(&[3, 3]) };
+fn busy_regions_trim_all_of_their_lanes() {
+    let mut shape = shape(&[3, 3]);
     shape.storage.retain_age = Some(2 * SECOND);
     let mut world = World::healthy(shape);
     let sessions = [EAST, WEST].map(|region| world.new_session(region));
@@ -1071,62 +1044,47 @@ fn rival_changes_of_a_retention_are_each_made_once() {
 
 /// BUG-1540. The lost change lengthened a topic's own age, which removing the region's retention does not touch.
 #[test]
-fn before_an_upgrade_is_finalized_an_overrule_suspends_topics_ages_too() {
-    lose_a_longer_age_at_version_4(false);
-}
+fn an_overrule_suspends_topics_ages_too() {
+    let mut world = World::healthy(shape(&[12]));
+    let session = world.new_session(EAST);
+    let orders = create(&mut world, session, "orders", Retain::For(5 * SECOND));
+    let clicks = create(&mut world, session, "clicks", Retain::For(5 * SECOND));
+    world.run_for(30 * SECOND);
+    let backups = world.back_up_region(EAST);
+    set_retention(&mut world, session, "orders", Retain::Forever);
+    let entries = append(&mut world, session, orders);
+    append(&mut world, session, clicks);
+    // Its members must change, or it would go on without an operator. The former one loses the change too.
+    let follower = world.replicas(EAST, EPOCH_LANE)[2];
+    world.crash(follower);
+    world.start(follower);
+    world.run_for(2 * SECOND);
+    let members = world.replicas(EAST, EPOCH_LANE);
+    let (former, backups): (Vec<_>, _) =
+        backups.into_iter().partition(|(node, _)| *node == follower && !members.contains(node));
+    world.roll_back(&former);
+    assert!(overrule_epoch_lane(&mut world, backups));
+    assert_eq!(retention_of_orders(&mut world), Retain::For(5 * SECOND), "the change is not lost");
+    assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "after the overrule");
 
-#[test]
-#[ignore = "open bug: BUG-1540"]
-fn open_bug_an_overrule_suspends_topics_ages_under_a_head_of_0_3() {
-    lose_a_longer_age_at_version_4(true);
-}
+    restart_in_turn(&mut world, &[EAST]);
+    world.run_for(20 * SECOND);
+    assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "under a later head");
+    assert!(world.status().to_string().contains("retention is suspended"), "{}", world.status());
 
-fn lose_a_longer_age_at_version_4(has_old_retention: bool) {
-    for finalizes in [false, true] {
-        let mut world = World::healthy(Shape { is_unfinalized: true, has_old_retention, ..shape(&[12]) });
-        let session = world.new_session(EAST);
-        let orders = create(&mut world, session, "orders", Retain::For(5 * SECOND));
-        let clicks = create(&mut world, session, "clicks", Retain::For(5 * SECOND));
-        world.run_for(30 * SECOND);
-        let backups = world.back_up_region(EAST);
-        set_retention(&mut world, session, "orders", Retain::Forever);
-        let entries = append(&mut world, session, orders);
-        append(&mut world, session, clicks);
-        // Its members must change, or it would go on without an operator. The former one loses the change too.
-        let follower = world.replicas(EAST, EPOCH_LANE)[2];
-        world.crash(follower);
-        world.start(follower);
-        world.run_for(2 * SECOND);
-        let members = world.replicas(EAST, EPOCH_LANE);
-        let (former, backups): (Vec<_>, _) =
-            backups.into_iter().partition(|(node, _)| *node == follower && !members.contains(node));
-        world.roll_back(&former);
-        assert!(overrule_epoch_lane(&mut world, backups));
-        assert_eq!(retention_of_orders(&mut world), Retain::For(5 * SECOND), "the change is not lost");
-        assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "after the overrule");
-
-        restart_in_turn(&mut world, &[EAST]);
-        if finalizes {
-            world.order(EAST, AdminCommand::Finalize(PROTOCOL_VERSION));
-        }
-        world.run_for(20 * SECOND);
-        assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "under a later head");
-        assert!(world.status().to_string().contains("retention is suspended"), "{}", world.status());
-
-        let session = world.new_session(EAST);
-        set_retention(&mut world, session, "orders", Retain::Forever);
-        world.change_settings(EAST, false, |_| {}).unwrap();
-        world.run_for(10 * SECOND);
-        assert_eq!(read(&mut world, EAST, orders), Ok(entries));
-        assert!(matches!(read(&mut world, EAST, clicks), Err(ReadError::Trimmed { .. })));
-        assert!(!world.status().to_string().contains("retention is suspended"));
-    }
+    let session = world.new_session(EAST);
+    set_retention(&mut world, session, "orders", Retain::Forever);
+    world.change_settings(EAST, false, |_| {}).unwrap();
+    world.run_for(10 * SECOND);
+    assert_eq!(read(&mut world, EAST, orders), Ok(entries));
+    assert!(matches!(read(&mut world, EAST, clicks), Err(ReadError::Trimmed { .. })));
+    assert!(!world.status().to_string().contains("retention is suspended"));
 }
 
 /// BUG-1540. A node gives the lane its lost settings back, and their age must not apply to a topic whose change was lost.
 #[test]
-fn before_an_upgrade_is_finalized_recovered_settings_take_nothing_from_a_topic() {
-    let mut world = World::healthy(Shape { is_unfinalized: true, ..shape(&[12]) });
+fn recovered_settings_take_nothing_from_a_topic() {
+    let mut world = World::healthy(shape(&[12]));
     let session = world.new_session(EAST);
     let orders = create(&mut world, session, "orders", Retain::Default);
     world.run_for(30 * SECOND);
@@ -1140,19 +1098,9 @@ fn before_an_upgrade_is_finalized_recovered_settings_take_nothing_from_a_topic()
 
 /// BUG-1541. The old horizons arrive long after the change was answered.
 #[test]
-fn before_an_upgrade_is_finalized_late_horizons_take_nothing() {
-    deliver_late_horizons_at_version_4(false);
-}
-
-#[test]
-#[ignore = "open bug: BUG-1541"]
-fn open_bug_late_horizons_take_nothing_under_a_head_of_0_3() {
-    deliver_late_horizons_at_version_4(true);
-}
-
-fn deliver_late_horizons_at_version_4(has_old_retention: bool) {
+fn late_horizons_take_nothing() {
     for retain in [Retain::Default, Retain::For(SECOND)] {
-        let mut shape = Shape { is_unfinalized: true, has_old_retention, ..shape(&[6]) };
+        let mut shape = shape(&[6]);
         shape.storage.retain_age = Some(SECOND);
         let mut world = World::healthy(shape);
         let session = world.new_session(EAST);
@@ -1172,37 +1120,35 @@ fn deliver_late_horizons_at_version_4(has_old_retention: bool) {
 /// BUG-314. Every copy of the change is lost, which the test checks.
 #[test]
 fn an_overrule_that_loses_every_copy_of_a_change_takes_nothing() {
-    for is_unfinalized in [false, true] {
-        let mut shape = Shape { is_unfinalized, ..shape(&[12]) };
-        shape.storage.retain_age = Some(5 * SECOND);
-        let mut world = World::healthy(shape);
-        let session = world.new_session(EAST);
-        let orders = create(&mut world, session, "orders", Retain::Default);
-        world.run_for(30 * SECOND);
-        let backups = world.back_up_region(EAST);
-        set_retention(&mut world, session, "orders", Retain::Forever);
-        let entries = append(&mut world, session, orders);
-        let follower = world.replicas(EAST, EPOCH_LANE)[2];
-        world.crash(follower);
-        world.start(follower);
-        world.run_for(2 * SECOND);
-        let members = world.replicas(EAST, EPOCH_LANE);
-        let (former, backups): (Vec<_>, _) =
-            backups.into_iter().partition(|(node, _)| *node == follower && !members.contains(node));
-        world.roll_back(&former);
-        assert!(overrule_epoch_lane(&mut world, backups));
-        assert_eq!(retention_of_orders(&mut world), Retain::Default, "the change is not lost");
-        assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "after the overrule");
-        assert!(world.status().to_string().contains("retention is suspended"), "{}", world.status());
+    let mut shape = shape(&[12]);
+    shape.storage.retain_age = Some(5 * SECOND);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let orders = create(&mut world, session, "orders", Retain::Default);
+    world.run_for(30 * SECOND);
+    let backups = world.back_up_region(EAST);
+    set_retention(&mut world, session, "orders", Retain::Forever);
+    let entries = append(&mut world, session, orders);
+    let follower = world.replicas(EAST, EPOCH_LANE)[2];
+    world.crash(follower);
+    world.start(follower);
+    world.run_for(2 * SECOND);
+    let members = world.replicas(EAST, EPOCH_LANE);
+    let (former, backups): (Vec<_>, _) =
+        backups.into_iter().partition(|(node, _)| *node == follower && !members.contains(node));
+    world.roll_back(&former);
+    assert!(overrule_epoch_lane(&mut world, backups));
+    assert_eq!(retention_of_orders(&mut world), Retain::Default, "the change is not lost");
+    assert_eq!(read(&mut world, EAST, orders), Ok(entries.clone()), "after the overrule");
+    assert!(world.status().to_string().contains("retention is suspended"), "{}", world.status());
 
-        let session = world.new_session(EAST);
-        set_retention(&mut world, session, "orders", Retain::Forever);
-        world.change_settings(EAST, false, |it| it.set_retain_age(Some(5 * SECOND))).unwrap();
-        world.append_in_turn(session, 0, 1);
-        world.run_for(10 * SECOND);
-        assert_eq!(read(&mut world, EAST, orders), Ok(entries));
-        assert_eq!(world.replay(EAST, &[0]), []);
-    }
+    let session = world.new_session(EAST);
+    set_retention(&mut world, session, "orders", Retain::Forever);
+    world.change_settings(EAST, false, |it| it.set_retain_age(Some(5 * SECOND))).unwrap();
+    world.append_in_turn(session, 0, 1);
+    world.run_for(10 * SECOND);
+    assert_eq!(read(&mut world, EAST, orders), Ok(entries));
+    assert_eq!(world.replay(EAST, &[0]), []);
 }
 
 fn retention_of_orders(world: &mut World) -> Retain {

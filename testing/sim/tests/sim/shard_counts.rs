@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit::{Conditions, Entry, NewEntry, Session, Shard, ShardSet, Start, Topic, Until};
 use sennit_sim::{Fate, Process, Shape, World};
-use sennit_wire::{AdminCommand, Origin, PROTOCOL_VERSION, Response};
+use sennit_wire::{AdminCommand, Origin, Response};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -42,23 +42,6 @@ pub fn split(shape: Shape, counts: [u32; 2]) -> (World, [Process; 2], [Topic; 2]
 
 pub fn heal(world: &mut World) {
     world.mend_all();
-    world.run_for(ms(3000));
-}
-
-fn unfinalized() -> Shape {
-    Shape { is_unfinalized: true, ..Shape::plain(2) }
-}
-
-/// Its count is raised as by version 0.3.
-fn before_the_upgrade() -> Shape {
-    Shape { moves_keys: true, ..unfinalized() }
-}
-
-fn finalize(world: &mut World, processes: &[Process]) {
-    for process in processes {
-        let command = AdminCommand::Finalize(PROTOCOL_VERSION);
-        run(world, process, async move |it| it.client().order(command).await.unwrap());
-    }
     world.run_for(ms(3000));
 }
 
@@ -264,47 +247,11 @@ fn a_group_keeps_the_order_of_a_key_that_two_regions_put_on_different_shards() {
 }
 
 #[test]
-fn a_count_that_was_raised_before_an_upgrade_moves_no_key_again_and_its_groups_keep_order() {
-    let (mut world, processes, topics) = split(before_the_upgrade(), [4, 6]);
-    heal(&mut world);
-    let before = describe(&mut world, &processes[0]);
-    finalize(&mut world, &processes);
-    let (after, narrow) = (describe(&mut world, &processes[0]), topics[0].clone());
-    let key = keys_apart(&after, [4, 6]).next().unwrap();
-    assert_eq!([before.locate(&key).here, after.locate(&key).here], [topics[1].locate(&key).here; 2]);
-    run(&mut world, &processes[0], async move |session| {
-        assert_eq!(withdraw(&session, &key, [(&narrow).into(), (&after).into()]).await, 1);
-        assert_eq!(
-            withdraw(&session, &key, [narrow.locate(&key).here.into(), after.locate(&key).here.into()]).await,
-            1
-        );
-    });
-
-    // West never had the smaller count, and hears of it only once the upgrade is finalized.
-    let (mut world, processes, topics) = split(before_the_upgrade(), [4, 6]);
-    heal(&mut world);
-    finalize(&mut world, &processes);
-    let members = [(); 2].map(|()| hire(&mut world, WEST));
-    check_order_across_regions(&mut world, &processes, &topics, &members);
-}
-
-#[test]
-fn before_an_upgrade_is_finalized_a_raised_count_moves_no_key() {
-    let (mut world, processes, [narrow, _]) = split(unfinalized(), [4, 12]);
-    heal(&mut world);
-    let (wide, key) = (describe(&mut world, &processes[0]), keys_apart(&narrow, [4, 12]).next().unwrap());
-    assert_eq!(wide.locate(&key).here, narrow.locate(&key).here);
-}
-
-#[test]
-fn a_count_that_is_raised_before_an_upgrade_is_finalized_moves_no_key_at_a_restart_or_afterwards() {
-    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
+fn a_raised_count_moves_no_key_at_a_restart_or_afterwards() {
+    let (mut world, processes, topics) = split(Shape::plain(2), [4, 6]);
     heal(&mut world);
     // The second start finds the counts only in the checkpoint of the first.
-    for is_finalized in [false, false, true, true] {
-        if is_finalized {
-            finalize(&mut world, &processes);
-        }
+    for _ in 0..4 {
         for node in [EAST, WEST].map(|region| world.nodes_of(region)).concat() {
             world.crash(node);
             world.start(node);
@@ -318,14 +265,6 @@ fn a_count_that_is_raised_before_an_upgrade_is_finalized_moves_no_key_at_a_resta
             }
         }
     }
-}
-
-#[test]
-fn a_group_keeps_each_keys_order_before_an_upgrade_is_finalized() {
-    let (mut world, processes, topics) = split(unfinalized(), [4, 6]);
-    heal(&mut world);
-    let members = [(); 2].map(|()| hire(&mut world, WEST));
-    check_order_across_regions(&mut world, &processes, &topics, &members);
 }
 
 /// Withdraws 100 if these shards show that much, and says whether it did.
@@ -346,10 +285,7 @@ fn is_appended<T>(outcome: Result<T, sennit::AppendError>) -> bool {
 /// West is paid 100, east spends it, and then the account moves to west. No client there has looked the topic up since the split.
 #[test]
 fn an_account_that_moves_between_regions_is_not_overdrawn_by_a_reader_of_one_shard() {
-    [Shape::plain(2), unfinalized()].into_iter().for_each(move_an_account);
-}
-
-fn move_an_account(shape: Shape) {
+    let shape = Shape::plain(2);
     let (mut world, [east, west], [narrow, wide]) = split(shape, [4, 12]);
     let key = keys_apart(&wide, [4, 12]).next().unwrap();
     let (topic, account) = (wide.clone(), key.clone());
@@ -440,35 +376,6 @@ fn an_append_that_cannot_wait_is_refused_only_for_a_guard_on_part_of_an_unsettle
         });
         heal(&mut world);
         describe(&mut world, &east);
-    }
-}
-
-/// Two of east's clients hold the topic from before and after its keys moved. Each guards only the shard that it has for the key.
-#[test]
-fn guards_meet_though_a_count_was_raised_before_an_upgrade_was_finalized() {
-    for (is_finalized, is_by_id) in [(false, false), (false, true), (true, false), (true, true)] {
-        let (mut world, processes, [narrow, _]) = split(before_the_upgrade(), [4, 12]);
-        heal(&mut world);
-        let late = world.new_process(EAST);
-        if is_finalized {
-            let operators = [EAST, WEST].map(|region| world.new_process(region));
-            finalize(&mut world, &operators);
-        }
-        let (wide, key) = (describe(&mut world, &late), keys_apart(&narrow, [4, 12]).next().unwrap());
-        let attempts = [(&processes[0], narrow), (&late, wide)].map(|(process, topic)| {
-            let shard = topic.locate(&key).here;
-            let read =
-                async move |it: Session| it.read([shard], Start::End, Until::End).await.unwrap().bookmark();
-            let target = if is_by_id { shard.into() } else { ShardSet::from(&topic) };
-            (process, target, Conditions::new().tag(&key).unless_changed(&run(&mut world, process, read)))
-        });
-        let appended = attempts.map(|(process, target, unchanged)| {
-            let entry = NewEntry::new("-100").key(&key);
-            run(&mut world, process, async move |it| {
-                is_appended(it.append_if([target], entry, &unchanged).await)
-            })
-        });
-        assert_ne!(appended, [true; 2], "finalized: {is_finalized}, by id: {is_by_id}");
     }
 }
 
@@ -618,28 +525,23 @@ fn guards_hold_and_keys_keep_their_order_over_many_seeds() {
 /// The refusals of BUG-620 and BUG-621 spare a topic whose regions agree, in a split and after it.
 #[test]
 fn guards_on_one_shard_of_an_ordinary_topic_are_never_refused() {
-    for shape in [Shape::plain(2), unfinalized()] {
-        let (mut world, processes, topics) = split(shape, [6, 6]);
-        for stage in 0..3 {
-            for (process, topic) in processes.iter().zip(topics.clone()) {
-                run(&mut world, process, async move |session| {
-                    let own = topic.locate("alice").here;
-                    for target in [ShardSet::from(&topic), own.into()] {
-                        session.append(&topic, NewEntry::new("100").key("alice")).await.unwrap();
-                        assert!(spend(&session, "alice", vec![own], target).await, "stage {stage}");
-                    }
-                    let tagged = Conditions::new().tag("bob");
-                    for shard in topic.shards() {
-                        session.append_if([shard], "0", &tagged).await.unwrap();
-                        session.append_if([shard], NewEntry::new("0").key("bob"), &tagged).await.unwrap();
-                    }
-                });
-            }
-            heal(&mut world);
-            if stage == 1 {
-                finalize(&mut world, &processes);
-            }
+    let (mut world, processes, topics) = split(Shape::plain(2), [6, 6]);
+    for stage in 0..3 {
+        for (process, topic) in processes.iter().zip(topics.clone()) {
+            run(&mut world, process, async move |session| {
+                let own = topic.locate("alice").here;
+                for target in [ShardSet::from(&topic), own.into()] {
+                    session.append(&topic, NewEntry::new("100").key("alice")).await.unwrap();
+                    assert!(spend(&session, "alice", vec![own], target).await, "stage {stage}");
+                }
+                let tagged = Conditions::new().tag("bob");
+                for shard in topic.shards() {
+                    session.append_if([shard], "0", &tagged).await.unwrap();
+                    session.append_if([shard], NewEntry::new("0").key("bob"), &tagged).await.unwrap();
+                }
+            });
         }
+        heal(&mut world);
     }
 }
 

@@ -387,15 +387,7 @@ fn an_update_whose_entry_went_into_a_snapshot_unseen_is_called_unknown_and_not_r
 
 #[test]
 fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_other() {
-    check_machines_with_different_counts(false, false);
-    check_machines_with_different_counts(true, false);
-    // Nodes of 0.3.0 move the key, so that the two machines place it on different shards.
-    check_machines_with_different_counts(true, true);
-}
-
-fn check_machines_with_different_counts(is_unfinalized: bool, moves_keys: bool) {
-    let (mut world, processes) =
-        start(2, |shape| (shape.is_unfinalized, shape.moves_keys) = (is_unfinalized, moves_keys));
+    let (mut world, processes) = start(2, |_| {});
     let open = async |session: Session| {
         let (topic, options) = (session.client().topic("bank").await.unwrap(), StateOptions::default());
         let apply = |balance: &mut i64, entry: &Entry| {

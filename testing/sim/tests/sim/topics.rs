@@ -215,11 +215,7 @@ fn a_denial_from_before_a_topic_was_created_refuses_no_later_append() {
 
 #[test]
 fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
-    [false, true].into_iter().for_each(check_guards_by_key);
-}
-
-fn check_guards_by_key(is_unfinalized: bool) {
-    let mut world = World::healthy(Shape { is_unfinalized, moves_keys: true, ..Shape::plain(2) });
+    let mut world = World::healthy(Shape::plain(2));
     let processes = [EAST, Origin(1)].map(|region| world.new_process(region));
     world.isolate(Origin(1));
     let [narrow, _] = [(0, 4), (1, 12)].map(|(region, shards)| {

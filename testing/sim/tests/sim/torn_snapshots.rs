@@ -7,9 +7,7 @@ use sennit::{Bookmark, Conditions, Context, ContextError, Session, Start, Until}
 use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage};
 use sennit_sim::{AppendId, Death, Envelope, Fate, Process, SessionId, Shape, World};
 use sennit_storage::MemoryDisk;
-use sennit_wire::{
-    AdminCommand, Lane, NodeId, Origin, PROTOCOL_VERSION, Request, Response, SignedCommit, SignedPositions,
-};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request, Response, SignedCommit, SignedPositions};
 
 const EAST: Origin = Origin(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -220,25 +218,23 @@ fn a_restored_lane_waits_though_its_members_were_excluded_automatically() {
     }
 }
 
-/// BUG-651. A participant's record is no cause for alarm after its failover, a power cut, or at version 4.
+/// BUG-651. A participant's record is no cause for alarm after its failover or a power cut.
 #[test]
 fn a_client_goes_on_after_power_cuts_that_lose_no_part_of_its_atomic_appends() {
-    for is_unfinalized in [false, true] {
-        let mut world = World::healthy(Shape { is_unfinalized, ..Shape::of(&[5], 3, 3) });
-        let session = world.new_session(EAST);
-        for round in 0..9 {
-            let transfer = world.append(session, &[0, 1, 2]);
-            let head = world.replicas(EAST, Lane(round % 3))[0];
-            world.run_for(Duration::from_micros(700) * round.into());
-            world.crash(head);
-            world.start(head);
-            world.await_append(transfer).unwrap();
-            world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
-            world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
-            world.await_health();
-        }
-        world.append_in_turn(session, 0, 1);
+    let mut world = World::healthy(Shape::of(&[5], 3, 3));
+    let session = world.new_session(EAST);
+    for round in 0..9 {
+        let transfer = world.append(session, &[0, 1, 2]);
+        let head = world.replicas(EAST, Lane(round % 3))[0];
+        world.run_for(Duration::from_micros(700) * round.into());
+        world.crash(head);
+        world.start(head);
+        world.await_append(transfer).unwrap();
+        world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+        world.await_health();
     }
+    world.append_in_turn(session, 0, 1);
 }
 
 /// BUG-671. Intact disks have all that was heard to be committed, so no lane waits for the missing node.
@@ -584,20 +580,6 @@ fn a_commit_that_is_replayed_after_an_overrule_makes_no_lane_wait() {
             world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
         }
     }
-}
-
-/// BUG-350. No controller has been formed at version 5.
-#[test]
-fn commits_are_signed_once_an_upgrade_is_finalized() {
-    let mut world = World::healthy(Shape { is_unfinalized: true, ..Shape::of(&[9], 3, 3) });
-    world.order(EAST, AdminCommand::Finalize(PROTOCOL_VERSION));
-    world.run_for(30 * SECOND);
-    let (earlier, members) = (world.back_up_region(EAST), world.replicas(EAST, Lane(0)));
-    append_with_altered_news(&mut world, |_| {});
-    let snapshots = torn(&world, earlier, &members);
-    world.roll_back(&snapshots);
-    world.run_for(10 * SECOND);
-    assert_waits(world.status().to_string());
 }
 
 /// BUG-350.

@@ -85,7 +85,7 @@ impl World {
                 let region = self.clients[client.0].region;
                 let first = self.operations.first_topics.entry((region, id)).or_insert(topic.clone());
                 let has_moved = (0..16u8).any(|key| first.locate([key]).here != topic.locate([key]).here);
-                assert!(!has_moved || self.shape.moves_keys, "K1: keys moved, from {first:?} to {topic:?}");
+                assert!(!has_moved, "K1: keys moved, from {first:?} to {topic:?}");
                 self.operations.topics.insert((client, id), topic.clone());
                 (topic.shard_count(), topic.is_settled())
             }
