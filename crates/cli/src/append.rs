@@ -127,7 +127,7 @@ impl Append {
         let mut receipts = Receipts::new(seen, &source, self.json);
         let lines = match self.data {
             Some(data) => lines::only(data.into_vec()),
-            None => lines::of_stdin(self.raw, client.cluster().max_entry_bytes.into()),
+            None => lines::of_stdin(self.raw, client.max_entry_bytes().into()),
         };
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
         let (session, writer) = (&session, writer.as_ref());

@@ -37,6 +37,18 @@ impl Exit {
     }
 }
 
+/// Like [`report`], for a node. It must exit, to be restarted, even if nothing reads its stderr.
+pub fn report_promptly(outcome: anyhow::Result<()>) -> ExitCode {
+    let give_up = || {
+        std::thread::sleep(Duration::from_secs(1));
+        std::process::exit(FAILED.into());
+    };
+    if outcome.is_err() {
+        std::thread::Builder::new().spawn(give_up).ok();
+    }
+    report(outcome)
+}
+
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");

@@ -127,7 +127,8 @@ fn main() -> ExitCode {
         Command::Bench(_) => memory::keep_a_warm_reserve(512 << 20),
         _ => {}
     }
-    exit::report(match command {
+    let report = if matches!(command, Command::Node { .. }) { exit::report_promptly } else { exit::report };
+    report(match command {
         #[cfg(feature = "testing")]
         Command::Dev(dev) => block_on(dev.run()),
         Command::Init(init) => init.run(),

@@ -1,13 +1,17 @@
 //! A cluster made by `sennit init`, run as production runs it.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, ExitStatus, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use sennit::{Client, ClientOptions};
 use tempfile::TempDir;
 
 const SENNIT: &str = env!("CARGO_BIN_EXE_sennit");
@@ -42,11 +46,27 @@ impl Site {
 
     /// Starts the node after a shell command, which may lower its limits.
     fn start(&mut self, limits: &str) {
+        self.spawn(limits, File::create(self.folder.path().join("log")).unwrap().into());
+        self.found();
+    }
+
+    fn spawn(&mut self, limits: &str, log: OwnedFd) {
         let script = format!("{limits}; exec \"$0\" node --config east-1/node.toml");
-        let log = File::create(self.folder.path().join("log")).unwrap();
         let mut shell = Command::new("sh");
         self.node =
             Some(shell.args(["-c", &script, SENNIT]).current_dir(&self.folder).stderr(log).spawn().unwrap());
+    }
+
+    fn configure(&self, line: &str) {
+        let config = format!("{line}\n{}", self.read("east-1/node.toml"));
+        fs::write(self.folder.path().join("east-1/node.toml"), config).unwrap();
+    }
+
+    fn options(&self) -> ClientOptions {
+        ClientOptions::from_file(self.folder.path().join("cluster.toml")).unwrap().token(&self.admin)
+    }
+
+    fn found(&self) {
         self.succeed(&self.admin, "admin found --region east");
         eventually(|| self.run(&self.admin, "status").status.success().then_some(()));
     }
@@ -177,4 +197,93 @@ fn strangers_that_outnumber_the_nodes_files_do_not_stop_it() {
     let _strangers: Vec<_> = (0..170).map(|_| TcpStream::connect(&site.address).unwrap()).collect();
     eventually(|| site.run(&site.admin, "append --shard 0 served").status.success().then_some(()));
     assert!(!site.read("log").contains("cannot accept"));
+}
+
+/// The two ends of a log collector's socket, as journald has, with no room left in it.
+fn stalled_collector() -> (UnixStream, OwnedFd) {
+    let (collector, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    (collector, log.into())
+}
+
+/// BUG-1613.
+#[test]
+fn a_node_whose_log_nobody_reads_serves_and_stops_and_can_fail() {
+    let (mut site, (_collector, log)) = (Site::new(), stalled_collector());
+    site.spawn(":", log.try_clone().unwrap());
+    site.found();
+    site.succeed(&site.admin, "append --shard 0 served");
+    kill_process(Pid::from_child(site.node.as_ref().unwrap()), Signal::TERM).unwrap();
+    assert!(eventually(|| site.exit_status()).success());
+
+    let _taken = TcpListener::bind(&site.address).unwrap();
+    site.spawn(":", log);
+    assert_eq!(eventually(|| site.exit_status()).code(), Some(1));
+}
+
+/// BUG-1613.
+#[test]
+fn a_collector_that_resumes_gets_the_lines_that_waited() {
+    let (mut site, (collector, log)) = (Site::new(), stalled_collector());
+    site.spawn(":", log);
+    site.found();
+    collector.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert!(BufReader::new(collector).lines().any(|line| line.unwrap().contains("leading the controller")));
+}
+
+/// Enough to need many new files, if a segment has 64 KiB.
+async fn fill_segments(client: &Client) {
+    for _ in 0..20 {
+        client.session().append(0, vec![7; 40_000]).await.unwrap();
+    }
+}
+
+/// BUG-1616.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_outnumber_the_nodes_files_leave_some_for_its_disk() {
+    let mut site = Site::new();
+    site.configure("max_clients = 1000\nstorage = { segment_bytes = '64KiB' }");
+    site.start("ulimit -n 160");
+    let first = Client::connect(site.options()).await.unwrap();
+    let (mut crowd, options) = (Vec::new(), site.options().connect_timeout(Duration::from_secs(2)));
+    let refusal = loop {
+        match Client::connect(options.clone()).await {
+            Ok(client) => crowd.push(client),
+            Err(error) => break error,
+        }
+    };
+    fill_segments(&first).await;
+    assert!(refusal.is_retryable() && refusal.to_string().contains("too many connections"), "{refusal}");
+    assert!(site.read("log").contains("file descriptors"));
+}
+
+/// BUG-1616.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_can_open_no_file_for_a_while_waits_and_does_not_blame_its_disk() {
+    use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
+
+    let mut site = Site::new();
+    site.configure("storage = { segment_bytes = '64KiB', cache_bytes = 0 }");
+    site.start(":");
+    let client = Client::connect(site.options()).await.unwrap();
+    fill_segments(&client).await;
+
+    let node = Some(Pid::from_child(site.node.as_ref().unwrap()));
+    let none = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(node, Resource::Nofile, none).unwrap();
+    let relieve = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        prlimit(node, Resource::Nofile, usual).unwrap();
+    };
+    let read_oldest = async {
+        let reader = client.session().read([0], sennit::Start::Beginning, sennit::Until::Forever).await;
+        assert_eq!(reader.unwrap().next().await.unwrap().unwrap().data.len(), 40_000);
+    };
+    tokio::join!(fill_segments(&client), read_oldest, relieve);
+    let status = site.succeed(&site.admin, "status --wait 60 --json");
+    assert!(status.contains(r#""disk_read_errors":0"#), "{status}");
+    assert!(site.read("log").contains("file descriptors"));
 }

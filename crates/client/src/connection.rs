@@ -8,32 +8,37 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::path::Path;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
+use rustls::CertificateError;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
+use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES, PREFIX_BYTES, Prefix};
 use sennit_wire::{
-    BASE_VERSION, Caller, Cluster, Description, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, Malformed,
-    NodeId, NodeInfo, Rejection, Response, VersionRange, Wire,
+    BASE_VERSION, Caller, Cluster, Description, Greeting, Hello, JoinTicket, Malformed, NodeId, NodeInfo,
+    Origin, Outage, Rejection, Response, TlsFault, VersionRange, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
+use crate::discovery::Seed;
 use crate::machine::Received;
 use crate::shared::{ConnectionFailure, Shared};
 use crate::transport::{Resolver, Socket, StripedStream};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
+
+/// A node that has turned the client away for this long will go on doing so. It is time enough to find one that has moved.
+const LASTING_REJECTION: Duration = Duration::from_secs(4);
 
 /// Dialling afresh is quicker than waiting out TCP's own backoff.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,9 +52,11 @@ const MAX_READ_BYTES: usize = 64 << 10;
 
 const MAX_WRITE_CHUNKS: usize = 64;
 
-/// What a TLS server answers to plain text, before it closes (RFC 8446, section 5.1).
+/// A greeting may hold a cluster file.
+const MAX_GREETING_BYTES: usize = 16 << 20;
+
+/// What a TLS server answers to plain text, before it closes (RFC 8446, section 5.1). It is shorter than a frame's prefix.
 const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
-const TLS_ALERT_BYTES: usize = 7;
 
 thread_local! {
     // A thread's connections take turns with these. If each of a thousand had its own, every one
@@ -61,9 +68,12 @@ thread_local! {
 /// What all of a client's connections have in common.
 pub struct Dialer {
     pub cluster: Arc<Cluster>,
+    pub origin: Origin,
     pub token: Option<String>,
     /// Addresses by node name, where they differ from the listed ones.
     pub dial: BTreeMap<String, String>,
+    /// The hosts of the client's URL, if it had one.
+    pub seeds: Vec<Seed>,
     pub tls: Option<TlsConnector>,
     pub resolver: Resolver,
 }
@@ -89,21 +99,28 @@ pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
     build().map_err(|error| ConnectError::File { path: authority.into(), reason: error.to_string() })
 }
 
-pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) {
-    let mut wait = FIRST_REDIAL;
+pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, mut node: NodeInfo) {
+    let (mut wait, mut rejected_since) = (FIRST_REDIAL, None);
     loop {
-        let Err(failure) = connect(&shared, &dialer, &node).await;
+        let failure = connect_anywhere(&shared, &dialer, &mut node).await;
         tracing::debug!(node = node.name, %failure, "no connection");
-        let (was_connected, connecting) = shared.with(|state, now| {
-            match failure {
-                ConnectionFailure::Rejected(Rejection::Unauthenticated) => {
+        let was_connected = was_accepted(&shared, node.id);
+        let rejection = failure.rejection().filter(|it| *it != Outage::Rejected(Rejection::Crowded));
+        rejected_since =
+            rejection.map(|_| rejected_since.filter(|_| !was_connected).unwrap_or_else(Instant::now));
+        let is_lasting = rejected_since.is_some_and(|since| since.elapsed() >= LASTING_REJECTION);
+        let connecting = shared.with(|state, now| {
+            match rejection {
+                Some(Outage::Rejected(Rejection::Unauthenticated)) => {
                     state.machine.handle_barred(now, node.id)
                 }
+                Some(reason) if is_lasting => state.machine.handle_rejected(now, node.id, reason),
                 _ => state.machine.handle_disconnected(now, node.id),
             }
             let line = state.send_queues.entry(node.id).or_default();
             line.queue.clear();
-            (line.failure.replace(failure).is_none(), state.connecting.take())
+            line.failure = Some(failure);
+            state.connecting.take()
         });
         connecting.into_iter().for_each(Waker::wake);
         wait = if was_connected { FIRST_REDIAL } else { LONGEST_REDIAL.min(wait * 2) };
@@ -111,19 +128,40 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
     }
 }
 
+/// Tries the address that last worked, since the cluster file may know a better way to a node than the region does.
+/// Then it tries the one that the region gives, and keeps that in `node` if it works.
+async fn connect_anywhere(shared: &Shared, dialer: &Arc<Dialer>, node: &mut NodeInfo) -> ConnectionFailure {
+    let Err(failure) = connect(shared, dialer, node).await;
+    if was_accepted(shared, node.id) || failure.is_from_callee() {
+        return failure;
+    }
+    let announced = shared.state.lock().machine.node(node.id).clone();
+    if (dialer.address_of(&announced), &announced.name) == (dialer.address_of(node), &node.name) {
+        return failure;
+    }
+    let Err(failure) = connect(shared, dialer, &announced).await;
+    if was_accepted(shared, node.id) {
+        *node = announced;
+    }
+    failure
+}
+
+/// Whether the attempt that has just ended was welcomed. The machine has yet to hear of its end.
+fn was_accepted(shared: &Shared, node: NodeId) -> bool {
+    shared.state.lock().machine.has_connection(node)
+}
+
 impl Dialer {
+    pub fn address_of<'a>(&'a self, node: &'a NodeInfo) -> &'a str {
+        self.dial.get(&node.name).unwrap_or(&node.address)
+    }
+
     async fn call(&self, node: &NodeInfo) -> Result<Socket, ConnectionFailure> {
-        dial(
-            &self.resolver,
-            self.dial.get(&node.name).unwrap_or(&node.address),
-            &node.name,
-            self.tls.as_ref(),
-        )
-        .await
+        dial(&self.resolver, self.address_of(node), &node.name, self.tls.as_ref()).await
     }
 
     fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
-        let (cluster, layout) = (self.cluster.id, self.cluster.layout());
+        let (cluster, layout) = (self.cluster.id, self.cluster.layout().of(self.origin));
         Hello { versions: VersionRange::SUPPORTED, cluster, layout, callee, caller }
     }
 
@@ -143,12 +181,24 @@ async fn dial(
 ) -> Result<Socket, ConnectionFailure> {
     let tcp = timeout(DIAL_TIMEOUT, resolver.connect(address)).await.or(Err(ConnectionFailure::Silent))??;
     let tls = tls.map(|tls| ServerName::try_from(name.to_owned()).map(|name| (tls, name))).transpose();
-    let tls = tls.map_err(|error| ConnectionFailure::Untrusted(error.to_string()))?;
+    let tls = tls.map_err(|error| ConnectionFailure::Untrusted(TlsFault::OtherName, error.to_string()))?;
     let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(ConnectionFailure::Silent))?;
     socket.map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => ConnectionFailure::Untrusted(error.to_string()),
+        io::ErrorKind::InvalidData => ConnectionFailure::Untrusted(tls_fault(&error), error.to_string()),
         _ => error.into(),
     })
+}
+
+fn tls_fault(error: &io::Error) -> TlsFault {
+    use CertificateError::{ExpiredContext, NotValidForNameContext, NotValidYetContext};
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(fault)) => match fault {
+            ExpiredContext { .. } | NotValidYetContext { .. } => TlsFault::Expired,
+            NotValidForNameContext { .. } => TlsFault::OtherName,
+            _ => TlsFault::OtherAuthority,
+        },
+        _ => TlsFault::Unsupported,
+    }
 }
 
 /// Asks one node for its cluster file. Its certificate must name `host`, as an HTTPS server's would.
@@ -159,30 +209,36 @@ pub async fn ask_for_cluster(
     tls: Option<&TlsConnector>,
     token: Option<&str>,
 ) -> Result<Description, ConnectionFailure> {
-    let (socket, hello) =
+    let (mut socket, hello) =
         (dial(resolver, address, host, tls).await?, Hello::discovery(token.map(Into::into)));
-    match timeout(SILENCE, exchange(socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
+    match timeout(SILENCE, greet(&mut socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
         Greeting::Described(description) => Ok(description),
-        Greeting::Rejected(rejection) => Err(ConnectionFailure::Rejected(rejection)),
-        Greeting::Welcome(_) => Err(Malformed("it did not describe its cluster").into()),
+        _ => Err(Malformed("it did not describe its cluster").into()),
     }
 }
 
-async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, ConnectionFailure> {
+/// Sends the hello, and reads the greeting and no byte beyond it. What comes in its place shows what else is listening.
+async fn greet(socket: &mut Socket, hello: Hello) -> Result<Greeting, ConnectionFailure> {
     let mut chunks = VecDeque::new();
     frame_all(BASE_VERSION, [hello], &mut chunks);
     socket.write_all(&chunks.make_contiguous().concat()).await?;
     socket.flush().await?;
-    let mut buffer = BytesMut::new();
-    loop {
-        if let Front::Message(message) = frame::take(&mut buffer, MAX_FRAME_BYTES)? {
-            return Ok(Greeting::from_bytes(message)?);
+    let mut prefix = [0; PREFIX_BYTES];
+    match socket.read_exact(&mut prefix).await {
+        Err(_) if prefix.starts_with(&TLS_ALERT_PREFIX) => return Err(ConnectionFailure::NeedsTls),
+        Err(_) => return Err(ConnectionFailure::Closed),
+        Ok(_) if prefix.starts_with(b"HTTP/") => {
+            return Err(ConnectionFailure::Rejected(Rejection::Malformed));
         }
-        if socket.read_buf(&mut buffer).await.is_ok_and(|bytes| bytes > 0) {
-            continue;
-        }
-        let is_alert = buffer.len() == TLS_ALERT_BYTES && buffer.starts_with(&TLS_ALERT_PREFIX);
-        return Err(if is_alert { ConnectionFailure::NeedsTls } else { ConnectionFailure::Closed });
+        Ok(_) => {}
+    }
+    let prefix = Prefix::parse(&prefix, MAX_GREETING_BYTES)?;
+    let mut message = vec![0; prefix.length];
+    socket.read_exact(&mut message).await.or(Err(ConnectionFailure::Closed))?;
+    prefix.verify(&message)?;
+    match Greeting::from_bytes(message.into())? {
+        Greeting::Rejected(rejection) => Err(ConnectionFailure::Rejected(rejection)),
+        greeting => Ok(greeting),
     }
 }
 
@@ -191,10 +247,16 @@ async fn connect(
     dialer: &Arc<Dialer>,
     node: &NodeInfo,
 ) -> Result<Infallible, ConnectionFailure> {
-    let stream = SharedStream(Mutex::new(StripedStream::new(dialer.call(node).await?)));
+    let mut socket = dialer.call(node).await?;
     let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
+    let version =
+        match timeout(SILENCE, greet(&mut socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
+            Greeting::Welcome(version) if VersionRange::SUPPORTED.contains(version) => version,
+            _ => return Err(Malformed("it chose no protocol version that was offered").into()),
+        };
+    let stream = SharedStream(Mutex::new(StripedStream::new(socket)));
     let join = |ticket| dialer.clone().join(node.clone(), ticket);
-    let (heard, version) = (AtomicBool::new(false), OnceLock::new());
+    let heard = AtomicBool::new(true);
     let watch = async {
         loop {
             sleep(SILENCE).await;
@@ -207,8 +269,8 @@ async fn connect(
         FrameReader { socket: &stream, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
     tokio::select! {
         biased;
-        failure = send(shared, node.id, hello, &version, &stream) => failure,
-        failure = receive(shared, node.id, &version, input) => failure,
+        failure = send(shared, node.id, version, &stream) => failure,
+        failure = receive(shared, node.id, version, input) => failure,
         error = poll_fn(|context| stream.0.lock().poll_as_caller(context, join)) => Err(error.into()),
         failure = watch => failure,
     }
@@ -226,12 +288,10 @@ impl AsyncRead for &SharedStream {
 async fn send(
     shared: &Shared,
     node: NodeId,
-    hello: Hello,
-    version: &OnceLock<u32>,
+    version: u32,
     stream: &SharedStream,
 ) -> Result<Infallible, ConnectionFailure> {
     let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
-    frame_all(BASE_VERSION, [hello], &mut chunks);
     loop {
         while !chunks.is_empty() {
             let write = |context: &mut Context| {
@@ -254,15 +314,15 @@ async fn send(
             }
         }
         poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_flush(context)).await?;
-        let version = poll_fn(|context| {
+        poll_fn(|context| {
             let mut state = shared.state.lock();
             let line = state.send_queues.entry(node).or_default();
-            let Some(version) = version.get().filter(|_| !line.queue.is_empty()) else {
+            if line.queue.is_empty() {
                 line.waker = Some(context.waker().clone());
                 return Poll::Pending;
-            };
+            }
             std::mem::swap(&mut line.queue, &mut requests);
-            Poll::Ready(*version)
+            Poll::Ready(())
         })
         .await;
         frame_all(version, requests.drain(..), &mut chunks);
@@ -346,23 +406,12 @@ impl ResponseDecoder {
 async fn receive(
     shared: &Shared,
     node: NodeId,
-    agreed: &OnceLock<u32>,
+    version: u32,
     mut input: FrameReader<'_, impl AsyncRead + Unpin>,
 ) -> Result<Infallible, ConnectionFailure> {
-    let version = match Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
-        Greeting::Welcome(version) if VersionRange::SUPPORTED.contains(version) => {
-            *agreed.get_or_init(|| version)
-        }
-        Greeting::Welcome(_) => {
-            return Err(Malformed("it chose a protocol version that was not offered").into());
-        }
-        Greeting::Rejected(rejection) => return Err(ConnectionFailure::Rejected(rejection)),
-        Greeting::Described(_) => return Err(Malformed("it described its cluster unasked").into()),
-    };
     shared.with(|state, now| {
         let line = state.send_queues.entry(node).or_default();
         line.failure = None;
-        line.waker.iter().for_each(Waker::wake_by_ref);
         state.machine.handle_connected(now, node);
         state.machine.advance(now);
     });

@@ -25,16 +25,16 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterUrl {
     /// Never empty. Any one of them can describe the cluster.
-    seeds: Vec<Seed>,
+    pub(crate) seeds: Vec<Seed>,
     /// The certificate authority's PEM file. With it, the client speaks TLS and presents its token.
     pub(crate) authority: Option<PathBuf>,
     pub(crate) region: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Seed {
+pub(crate) struct Seed {
     /// Without the brackets of an IPv6 address.
-    host: String,
+    pub host: String,
     port: u16,
 }
 

@@ -9,6 +9,7 @@ use sennit_wire::Time;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::connection::{self, Dialer};
+use crate::rediscovery;
 use crate::shared::Shared;
 
 /// The machine may never need waking, and a timer cannot be set for that.
@@ -34,6 +35,9 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
 
 async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
     let mut connections = JoinSet::new();
+    if let Some(dialer) = dialer {
+        connections.spawn(rediscovery::watch(shared.clone(), dialer.clone()));
+    }
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let mut timer_at = Time::default();
     loop {

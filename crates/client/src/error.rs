@@ -263,7 +263,12 @@ pub enum ConnectError {
 impl ConnectError {
     /// Whether the cause passes, so that connecting may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::UnknownHome { .. })
+        matches!(
+            self,
+            Self::Unreachable { .. }
+                | Self::UnknownHome { .. }
+                | Self::Rejected { rejection: Rejection::Crowded, .. }
+        )
     }
 }
 

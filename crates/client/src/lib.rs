@@ -44,6 +44,7 @@ mod metadata;
 mod offsets;
 mod options;
 mod reader;
+mod rediscovery;
 #[doc(hidden)]
 pub mod retirement;
 mod rich_entry;
@@ -83,8 +84,8 @@ pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
 pub use sennit_wire::{
     AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,
-    Malformed, NodeId, NodeInfo, Origin, Outage, ProducerId, RecordSequence, Refusal, RegionSettings, Report,
-    Retain, SettingsRefusal, Shard, ShardSet, Stamp, TopicId,
+    Malformed, NodeId, NodeInfo, Origin, Outage, ProducerId, RecordSequence, Refusal, RegionSettings,
+    Rejection, Report, Retain, SettingsRefusal, Shard, ShardSet, Stamp, TlsFault, TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};

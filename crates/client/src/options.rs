@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, Origin};
 
-use crate::discovery::Discovered;
+use crate::discovery::{Discovered, Seed};
 use crate::{ClusterUrl, ConnectError, Tuning};
 
 #[derive(Clone)]
@@ -136,6 +136,10 @@ impl ClientOptions {
             name: name.clone(),
             known: cluster.regions.iter().map(|region| region.name.clone()).collect(),
         })
+    }
+
+    pub(crate) fn seeds(&self) -> Vec<Seed> {
+        self.url.iter().flat_map(|url| url.seeds.clone()).collect()
     }
 
     /// A URL with no authority never sends the token, so that forgetting the authority cannot leak it.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sennit::{Client, ClientOptions, ConnectError};
+use sennit::{Client, ClientOptions, ConnectError, Rejection};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
+use crate::has_files_to_spare;
 use crate::host::{Credentials, Fingerprint, Host};
 
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,6 +35,13 @@ impl Clients {
             }
             cell.clone()
         };
+        // Each client has a connection to every node of the region.
+        if !cell.initialized() && !has_files_to_spare() {
+            return Err(ConnectError::Rejected {
+                node: self.host.me().name.clone(),
+                rejection: Rejection::Crowded,
+            });
+        }
         let connect = || Client::connect((self.adjust)(caller.add_to(self.host.client_options())));
         cell.get_or_try_init(connect).await.cloned()
     }

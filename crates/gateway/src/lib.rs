@@ -11,17 +11,13 @@
 //! | An SDK client for each token | [`Clients`] |
 
 mod clients;
+mod descriptors;
 mod handshakes;
 mod host;
 mod pool;
 
 pub use clients::Clients;
+pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
-use rustix::process::{Resource, getrlimit};
-
-/// How many files the process may open. Each port takes a fixed share of them.
-pub fn file_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}

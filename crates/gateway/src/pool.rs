@@ -14,6 +14,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use sennit_wire::{Principal, Shares};
 use tokio::sync::Notify;
 
+use crate::has_files_to_spare;
+
 pub struct Pool {
     capacity: usize,
     state: Mutex<PoolState>,
@@ -77,13 +79,23 @@ impl Pool {
     /// An amount above the whole capacity takes all of it.
     pub fn try_acquire(self: &Arc<Self>, holder: &Holder, amount: usize) -> Option<Permit> {
         let (state, amount) = (&mut *self.state.lock(), amount.min(self.capacity));
-        self.make_room(state, holder.principal, amount).then(|| self.grant(state, holder, amount))
+        self.make_room(state, holder.principal, amount, self.capacity)
+            .then(|| self.grant(state, holder, amount))
     }
 
-    /// One unit that the holder can do without. It evicts nobody, and leaves half the pool to those who cannot.
-    pub fn try_acquire_spare(self: &Arc<Self>, holder: &Holder) -> Option<Permit> {
+    /// One unit, for a new connection. While the process is short of file descriptors, the pool counts as full.
+    pub fn try_acquire_connection(self: &Arc<Self>, holder: &Holder) -> Option<Permit> {
+        let may_grow = has_files_to_spare();
         let state = &mut *self.state.lock();
-        (state.shares.total() < self.capacity / 2).then(|| self.grant(state, holder, 1))
+        let capacity = if may_grow { self.capacity } else { state.shares.total() };
+        self.make_room(state, holder.principal, 1, capacity).then(|| self.grant(state, holder, 1))
+    }
+
+    /// A connection that the holder can do without. It evicts nobody, and leaves half the pool to those who cannot.
+    pub fn try_acquire_spare(self: &Arc<Self>, holder: &Holder) -> Option<Permit> {
+        let may_grow = has_files_to_spare();
+        let state = &mut *self.state.lock();
+        (may_grow && state.shares.total() < self.capacity / 2).then(|| self.grant(state, holder, 1))
     }
 
     /// A permit for nothing yet, which can [grow](Permit::grow).
@@ -119,8 +131,8 @@ impl Pool {
         }
     }
 
-    fn make_room(&self, state: &mut PoolState, principal: Principal, amount: usize) -> bool {
-        let fits = |state: &PoolState| state.shares.total() + amount <= self.capacity;
+    fn make_room(&self, state: &mut PoolState, principal: Principal, amount: usize, capacity: usize) -> bool {
+        let fits = |state: &PoolState| state.shares.total() + amount <= capacity;
         self.is_exhausted.store(!fits(state), Ordering::Relaxed);
         while !fits(state) {
             let Some(victim) = state.shares.victim(principal, amount) else { return false };
@@ -144,7 +156,7 @@ impl Permit {
     /// not, the holder must take no more.
     pub fn grow(&mut self, amount: usize) -> bool {
         let state = &mut *self.pool.state.lock();
-        let had_room = self.pool.make_room(state, self.key.0, amount);
+        let had_room = self.pool.make_room(state, self.key.0, amount, self.pool.capacity);
         let Some(grant) = state.grants.get_mut(&self.key) else { return false };
         grant.amount += amount;
         state.shares.add(self.key.0, amount);

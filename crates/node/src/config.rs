@@ -220,12 +220,14 @@ pub(crate) fn file_settings(cluster: &Cluster, tuning: &Tuning) -> Vec<FileSetti
     const OWN_TUNING: [&str; 3] = ["relay_above_bytes_per_s", "round", "unsynced_copy_bytes"];
 
     let regions: Vec<_> = cluster.regions.iter().map(|region| region.name.as_str()).collect();
-    let regions = FileSetting { file: NodeFile::Cluster, name: "regions".into(), value: regions.join(", ") };
+    let shared = [("regions", regions.join(", ")), ("max_entry_bytes", cluster.max_entry_bytes.to_string())];
+    let shared =
+        shared.map(|(name, value)| FileSetting { file: NodeFile::Cluster, name: name.into(), value });
     let tuning = toml::Table::try_from(tuning).unwrap_or_default().into_iter();
     let tuning = tuning.filter(|(key, _)| !OWN_TUNING.contains(&key.as_str())).map(|(key, value)| {
         FileSetting { file: NodeFile::Config, name: format!("tuning.{key}"), value: value.to_string() }
     });
-    tuning.chain([regions]).collect()
+    tuning.chain(shared).collect()
 }
 
 pub fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {

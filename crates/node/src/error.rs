@@ -36,6 +36,11 @@ pub enum NodeError {
     System(io::Error),
     #[error("stopped, because the disk can no longer be trusted: {0}")]
     Halted(Failure),
+    #[error(
+        "stopped, because another process is running as {0}; stop that one first, or give this machine a name of its \
+         own with `sennit add-node`"
+    )]
+    Twin(String),
 }
 
 impl NodeError {

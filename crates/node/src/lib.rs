@@ -17,6 +17,7 @@
 //! |---|---|
 //! | `timeouts`, `clock`, `alarm`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
 //! | `config` | The node's settings |
+//! | `diagnostics` | Its messages, on their way to stderr |
 //! | `security`, `metrics` | TLS, tokens and grants; every metric |
 //! | `transport` | Frames on one connection |
 //! | `shared` | What all threads share, and the queues between them |
@@ -29,6 +30,7 @@ mod alarm;
 mod bucket;
 mod clock;
 mod config;
+mod diagnostics;
 mod dispatch;
 mod engine;
 mod error;

@@ -24,6 +24,8 @@ use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, 
 
 use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
 
+use crate::diagnostics::STDERR;
+
 const MAX_STOPWATCHES: usize = 16;
 
 type PoolLabel = [(&'static str, &'static str); 1];
@@ -205,6 +207,11 @@ impl Metrics {
             "dropped_peer_messages",
             "Messages to other nodes that were dropped because the link was down or full",
             self.dropped.clone(),
+        );
+        registry.register(
+            "dropped_log_lines",
+            "Messages that were not logged because stderr was not being read",
+            ConstCounter::new(STDERR.dropped_lines()),
         );
         registry.register(
             "append_seconds",

@@ -31,6 +31,7 @@ use crate::security::tokens::Tokens;
 use crate::shared::Shared;
 use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
+use crate::shared::processes::OwnStanding;
 use crate::shared::rounds::Rounds;
 use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
 use crate::{clock, http};
@@ -96,6 +97,8 @@ impl Node {
             origin,
             me: info,
             boot_id,
+            standing: OwnStanding::new(Instant::now()),
+            peers: Default::default(),
             version: server.version().into(),
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
@@ -140,7 +143,7 @@ impl Node {
     }
 
     /// Serves until `shutdown` completes, and then hands the node's lanes to others. It returns
-    /// sooner if the disk fails.
+    /// sooner if the disk fails, or if another process is running as this node.
     pub async fn serve_until(&mut self, shutdown: impl Future<Output = ()>) -> Result<(), NodeError> {
         let leave = async {
             shutdown.await;
@@ -151,6 +154,7 @@ impl Node {
         };
         tokio::select! {
             ended = &mut self.ended => ended.expect("the engine panicked").map_err(NodeError::Halted)?,
+            () = self.shared.standing.found_to_be_twin() => return Err(NodeError::Twin(self.shared.me.name.clone())),
             () = leave => warn!("stopping before every lane was handed over"),
         }
         tokio::time::sleep(FINAL_FLUSH_DELAY).await;

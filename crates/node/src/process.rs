@@ -1,16 +1,15 @@
-//! A node as a whole process: its signals and its logs.
+//! A node as a whole process: its signals and its panics.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::path::Path;
 use std::sync::Arc;
-use std::{env, panic, process, thread};
+use std::{panic, process, thread};
 
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::{Level, info};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
+use tracing::info;
 
-use crate::config::{LogFormat, Settings};
+use crate::config::Settings;
+use crate::diagnostics::{STDERR, log_to_stderr};
 use crate::error::NodeError;
 use crate::http;
 use crate::node::{Node, WrapDisk};
@@ -26,12 +25,12 @@ pub fn run(config_path: &Path, insecure: bool) -> Result<(), NodeError> {
 /// Like [`run`], with a layer of the caller's between the node and its data folder.
 pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) -> Result<(), NodeError> {
     let settings = Settings::load(config_path)?;
-    log_to_stderr(settings.config.log.unwrap_or_default());
+    log_to_stderr(settings.config.log.unwrap_or_default()).map_err(NodeError::System)?;
     abort_on_panic();
     raise_file_limit();
     grow_file_table();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(NodeError::System)?.block_on(async {
+    let outcome = runtime.map_err(NodeError::System)?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::System)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::System)?;
         let signalled = async {
@@ -44,29 +43,24 @@ pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) ->
         let outcome = node.serve_until(signalled).await;
         node.abandon();
         outcome.inspect(|()| info!("stopped"))
-    })
-}
-
-/// `SENNIT_LOG` chooses what is logged, as in `debug` or `info,sennit_node=debug`.
-fn log_to_stderr(format: LogFormat) {
-    let chosen = env::var("SENNIT_LOG").ok().and_then(|targets| targets.parse().ok());
-    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
-    let lines = match format {
-        LogFormat::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
-        LogFormat::Json => lines.json().flatten_event(true).boxed(),
-    };
-    // A program that embeds the node may have chosen its own subscriber.
-    tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
+    });
+    STDERR.await_written();
+    outcome
 }
 
 /// A node that has lost a thread could look alive to its peers while it does nothing. The HTTP thread is the
 /// exception: it holds none of the protocol's state, and a panic there fails only its request.
 fn abort_on_panic() {
-    let explain = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        explain(panic);
-        if thread::current().name() != Some(http::THREAD_NAME) {
+    // The usual hook writes to stderr itself, and so might never return.
+    panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or_default();
+        STDERR.push(format!("thread '{name}' {panic}\n").as_bytes());
+        if backtrace.status() == BacktraceStatus::Captured {
+            STDERR.push(backtrace.to_string().as_bytes());
+        }
+        if name != http::THREAD_NAME {
+            STDERR.await_written();
             process::abort();
         }
     }));
@@ -74,6 +68,7 @@ fn abort_on_panic() {
 
 #[cfg(test)]
 mod tests {
+    use std::env;
     use std::process::Command;
 
     use super::*;
@@ -82,13 +77,16 @@ mod tests {
     #[test]
     fn a_panic_aborts_the_node_unless_it_is_on_the_http_thread() {
         if let Ok(name) = env::var("SENNIT_PANIC_ON") {
+            log_to_stderr(Default::default()).unwrap();
             abort_on_panic();
             return drop(thread::Builder::new().name(name).spawn(|| panic!("planted")).unwrap().join());
         }
         let survives = |name| {
             let mut child = Command::new(env::current_exe().unwrap());
             child.arg("a_panic_aborts_the_node").current_dir(env::temp_dir()).env("SENNIT_PANIC_ON", name);
-            child.output().unwrap().status.success()
+            let output = child.output().unwrap();
+            assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("planted"));
+            output.status.success()
         };
         assert_eq!([http::THREAD_NAME, "acceptor"].map(survives), [true, false]);
     }

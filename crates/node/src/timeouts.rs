@@ -15,6 +15,8 @@ pub const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time for the network threads to send what the engine said last.
 pub const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
+/// How long a process that is ending waits for stderr to take its last lines.
+pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A thread does not sleep out a round with less than this left, since that would cost more than it saved.
 pub const MIN_ROUND_SLEEP: Duration = Duration::from_micros(40);
 /// A round takes no more of clients' requests once they have had this long, whatever they were charged.
@@ -68,6 +70,19 @@ pub const LINK_ACK_TIMEOUT: Duration = LINK_ACK_INTERVAL.saturating_mul(10);
 pub const QUEUED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A link is kept up for this long after it was last needed.
 pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+// Two processes with one node's name
+
+/// How long a node's address has to say which process is there. The caller waits meanwhile, for its `DIAL_TIMEOUT`.
+pub const INQUIRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process that is refused again after this long is running. Earlier calls may have outlived it in the listen queue.
+pub const TWIN_CONFIRMATION_DELAY: Duration = Duration::from_millis(500);
+/// A process stops once it has been refused for this long, by when its peers have confirmed it.
+pub const TWIN_EXIT_DELAY: Duration = Duration::from_secs(3);
+/// But not once it has run for this long. It may then be the one that the operator wants, so it keeps calling.
+pub const TWIN_MAX_AGE: Duration = Duration::from_secs(20);
+/// Reports name a refused process for this long after its last call.
+pub const TWIN_REPORT_AGE: Duration = Duration::from_secs(3600);
 
 // HTTP
 

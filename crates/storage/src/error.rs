@@ -23,6 +23,12 @@ pub enum OpenError {
          cannot change; restore them in the cluster file"
     )]
     OtherLayout { shards: u32, lanes: u16, stagger: u16 },
+    /// For the store's caller to give.
+    #[error(
+        "the data folder was written with the regions {0}, and none can be removed or moved, even once it is \
+         retired; restore them in the cluster file"
+    )]
+    OtherRegions(String),
     #[error(
         "the data folder has format version {0}, and this program reads versions {MIN_VERSION} to {VERSION}; \
          run the release that wrote it, or a later one"

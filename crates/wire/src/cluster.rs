@@ -13,12 +13,15 @@ use crate::{
 
 const MIN_DEFAULT_LANES: u16 = 16;
 
+/// The most that `max_entry_bytes` may be.
+pub const LARGEST_ENTRY_BYTES: u32 = 4 << 20;
+
 /// Chosen at random when a cluster is made, so that its nodes, disks and contexts fit no other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Wire)]
 #[serde(try_from = "String", into = "String")]
 pub struct ClusterId(pub u64);
 
-/// How one origin's shards map to lanes. It is fixed for the life of a cluster.
+/// How one origin's shards map to lanes. All but `max_entry_bytes` is fixed for the life of a cluster.
 ///
 /// ```text
 /// stagger = 2      lane 0    lane 1    lane 2    lane 3
@@ -48,6 +51,11 @@ impl Layout {
     /// The same cluster's layout for another origin.
     pub fn of(self, origin: Origin) -> Self {
         Self { origin, ..self }
+    }
+
+    /// Whether the two put every shard on the same lane.
+    pub fn has_same_lanes(&self, other: &Self) -> bool {
+        (self.shards, self.lanes, self.stagger) == (other.shards, other.lanes, other.stagger)
     }
 
     fn offset(&self) -> u32 {
@@ -179,7 +187,7 @@ pub struct Cluster {
     /// readers then need several lanes. `sennit init` sets it when there are more than 16 lanes. It can never change.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub stagger: u16,
-    /// The size of the largest entry. The default is 1 MiB.
+    /// The size of the largest entry. The default is 1 MiB. Clients learn it from their region's nodes, and take the least.
     #[serde(default = "Cluster::default_max_entry_bytes")]
     pub max_entry_bytes: u32,
     /// The certificate authority's PEM file, relative to this one. With it, everything speaks TLS.
@@ -226,7 +234,10 @@ impl Cluster {
         require((1..Stamp::MAX_LANE.0).contains(&self.lanes), "lanes must be from 1 to 4094")?;
         require(u32::from(self.lanes) <= self.shards, "there must be no more lanes than shards")?;
         require(self.stagger < self.lanes, "stagger must be less than lanes")?;
-        require((1..=4 << 20).contains(&self.max_entry_bytes), "max_entry_bytes must be from 1 to 4194304")?;
+        require(
+            (1..=LARGEST_ENTRY_BYTES).contains(&self.max_entry_bytes),
+            "max_entry_bytes must be from 1 to 4194304",
+        )?;
         require((1..=MAX_ORIGINS).contains(&self.regions.len()), "there must be 1 to 16 regions")?;
         require(distinct(self.regions.iter().map(|region| &region.name)), "two regions have the same name")?;
         require(distinct(nodes().map(|node| node.id)), "two nodes have the same id")?;

@@ -1,7 +1,7 @@
 //! The first frame in each direction of every connection. These types never gain a field, since they come before
 //! the two sides have agreed on a version.
 
-use crate::{ClusterId, Layout, NodeId, Origin, PROTOCOL_VERSION, VersionRange, Wire};
+use crate::{BootId, ClusterId, Layout, NodeId, Origin, PROTOCOL_VERSION, VersionRange, Wire};
 
 /// The port of an address that names none.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -16,6 +16,7 @@ pub const MAX_HELLO_BYTES: usize = 4096;
 pub struct Hello {
     pub versions: VersionRange,
     pub cluster: ClusterId,
+    /// A client gives that of its region.
     pub layout: Layout,
     /// The node that the caller means to reach.
     pub callee: NodeId,
@@ -26,8 +27,9 @@ pub struct Hello {
 pub enum Caller {
     #[wire(tag = 0)]
     Client { token: Option<String> },
+    /// A node that only asks which process is at the callee's address.
     #[wire(tag = 1)]
-    Node(NodeId),
+    Inquiry(NodeId),
     /// A client that has only a URL, and asks for the cluster file. See [`Hello::discovery`].
     #[wire(tag = 2)]
     Discovery { token: Option<String> },
@@ -37,6 +39,9 @@ pub enum Caller {
     /// One more connection for a node's stream.
     #[wire(tag = 4)]
     JoiningNode { node: NodeId, ticket: JoinTicket },
+    /// One process of a node, which opens a link.
+    #[wire(tag = 5)]
+    Node(NodeId, BootId),
 }
 
 /// 128 random bits that name a stream at its callee, and that only its caller was told.
@@ -54,6 +59,9 @@ pub enum Greeting {
     /// The answer to [`Caller::Discovery`], once its token has been accepted. The connection is closed after this.
     #[wire(tag = 2)]
     Described(Description),
+    /// The answer to [`Caller::Inquiry`]. The connection is closed after this.
+    #[wire(tag = 3)]
+    Running(BootId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -78,7 +86,7 @@ impl Hello {
 }
 
 /// Why a node refused a connection.
-#[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Rejection {
     /// The two sides share no version. The node names the nearest that it has.
     #[error(
@@ -89,7 +97,7 @@ pub enum Rejection {
     #[error("the node belongs to another cluster; check the addresses in the cluster file")]
     #[wire(tag = 1)]
     OtherCluster,
-    #[error("the node disagrees about shards, lanes, stagger or the entry limit; use its cluster file")]
+    #[error("the node disagrees about shards, lanes, stagger or the order of regions; use its cluster file")]
     #[wire(tag = 2)]
     OtherLayout,
     #[error("that address belongs to node {0}; check the addresses in the cluster file")]
@@ -98,13 +106,33 @@ pub enum Rejection {
     #[error("the token or certificate is missing, unknown or revoked")]
     #[wire(tag = 4)]
     Unauthenticated,
-    #[error("the node has too many connections")]
+    #[error("the node has too many connections, for its max_clients or its limit on open files")]
     #[wire(tag = 5)]
     Crowded,
-    #[error("the node could not understand the greeting")]
+    #[error("the greeting was not understood; check that the address is a node's, and not its HTTP port")]
     #[wire(tag = 6)]
     Malformed,
     #[error("the stream that this connection would join has ended, or belongs to another caller")]
     #[wire(tag = 7)]
     UnknownTicket,
+    #[error("another process is running under the caller's name")]
+    #[wire(tag = 8)]
+    Twin,
+}
+
+/// Why a client and a node cannot agree on TLS.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+pub enum TlsFault {
+    #[error("the node speaks only TLS; name the cluster's authority in the URL or the cluster file")]
+    Required,
+    #[error("the node does not speak TLS; check its address, and whether the cluster has an authority")]
+    Unsupported,
+    #[error(
+        "the node's certificate is not from the client's authority; connect with the cluster's authority.pem"
+    )]
+    OtherAuthority,
+    #[error("the node's certificate has expired, or is not valid yet; renew it, and check the clocks")]
+    Expired,
+    #[error("the certificate at that address has another name; check the addresses in the cluster file")]
+    OtherName,
 }

@@ -12,11 +12,12 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These four are filled in by the process around the protocol.
+    /// These five are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
     pub files: Vec<FileSetting>,
+    pub twins: Vec<TwinReport>,
     /// The region's settings, as this node has learned them.
     pub settings: RegionSettings,
     pub routes: Routes,
@@ -47,6 +48,16 @@ impl Report {
         let missing = self.replicas.iter().filter_map(|replica| replica.oldest_after(region.admitted));
         missing.map(|oldest| oldest.age_ms).max().unwrap_or(0)
     }
+}
+
+/// A process that this node has refused, because another was running under the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct TwinReport {
+    pub name: String,
+    /// The IP address that it called from.
+    pub host: String,
+    /// How long ago it last called.
+    pub age_ms: u64,
 }
 
 /// Something in one of a node's files that must be the same on other nodes.
@@ -95,6 +106,8 @@ pub struct ControllerReport {
     /// The region takes no appends, because it is being retired.
     #[wire(since = 6)]
     pub is_retiring: bool,
+    /// The lanes that keep changing generations.
+    pub churning_lanes: Vec<Lane>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

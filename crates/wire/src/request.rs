@@ -4,9 +4,9 @@ use bytes::Bytes;
 
 use crate::{
     Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
-    ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Report, Retain, Selection,
-    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TimePeak, TopicId, TopicListing,
-    Wire, WriterId, WriterState,
+    ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report, Retain, Selection,
+    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TimePeak, TlsFault, TopicId,
+    TopicListing, Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -315,6 +315,11 @@ pub enum Outage {
     #[wire(since = 5)]
     #[error("a task of this client has panicked; connect again, and please report this")]
     Panicked,
+    /// Nor these two. They end when a node accepts the client again.
+    #[error("the nodes turn this client away: {0}")]
+    Rejected(Rejection),
+    #[error("this client cannot connect to the nodes: {0}")]
+    Tls(TlsFault),
 }
 
 /// An operator's instruction to a region's controller.
@@ -362,6 +367,8 @@ pub struct Routes {
     pub origins: u8,
     /// Why the node takes no appends, if the cause is the whole region's.
     pub outage: Option<Outage>,
+    /// The limit in the node's cluster file.
+    pub max_entry_bytes: Option<u32>,
 }
 
 impl Routes {

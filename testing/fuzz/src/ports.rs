@@ -18,7 +18,8 @@ use sennit_node::provision::{self, ADMIN_TOKEN_FILE, Site};
 use sennit_node::{Node, NodeConfig};
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Bookmark, Caller, Cluster, Context, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange, Wire,
+    Bookmark, BootId, Caller, Cluster, Context, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange,
+    Wire,
 };
 use tempfile::TempDir;
 
@@ -73,15 +74,17 @@ fn attack_handshakes(_: &Samples, random: &mut Rng, tally: &mut Tally) {
 fn attack_door(_: &Samples, random: &mut Rng, tally: &mut Tally) {
     let victim = Victim::start();
     let (cluster, callee) = (&victim.cluster, victim.info().id);
-    let hellos = [Caller::Client { token: Some(victim.token.clone()) }, Caller::Node(callee)].map(|caller| {
-        framed(&Hello {
-            versions: VersionRange::SUPPORTED,
-            cluster: cluster.id,
-            layout: cluster.layout(),
-            callee,
-            caller,
-        })
-    });
+    let hellos = [Caller::Client { token: Some(victim.token.clone()) }, Caller::Node(callee, BootId(1))].map(
+        |caller| {
+            framed(&Hello {
+                versions: VersionRange::SUPPORTED,
+                cluster: cluster.id,
+                layout: cluster.layout(),
+                callee,
+                caller,
+            })
+        },
+    );
     let (welcome, malformed) =
         (Greeting::Welcome(PROTOCOL_VERSION), Greeting::Rejected(sennit_wire::Rejection::Malformed));
     for _ in 0..INPUTS_PER_CASE {

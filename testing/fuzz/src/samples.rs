@@ -9,8 +9,8 @@ use sennit_protocol::PeerMessage;
 use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    AdminCommand, Append, Body, Bookmark, BookmarkPart, Caller, Grants, Greeting, Hello, NewTopic, NodeId,
-    Rejection, Request, Response, Retain, Token, TopicId, VersionRange, Wire,
+    AdminCommand, Append, Body, Bookmark, BookmarkPart, BootId, Caller, Grants, Greeting, Hello, NewTopic,
+    NodeId, Rejection, Request, Response, Retain, Token, TopicId, VersionRange, Wire,
 };
 
 use crate::cluster::{self, Rig, Tap};
@@ -60,7 +60,8 @@ impl Samples {
     fn add_greetings_and_texts(&mut self, rig: &mut Rig) {
         let (cluster, user) = (cluster::file(), &mut rig.users[0]);
         let token = Token { grants: Grants::everything(), secret: Bytes::from_static(&[7; 16]) };
-        for caller in [Caller::Node(NodeId(1)), Caller::Client { token: Some(token.to_string()) }] {
+        for caller in [Caller::Node(NodeId(1), BootId(1)), Caller::Client { token: Some(token.to_string()) }]
+        {
             let (versions, layout) = (VersionRange::SUPPORTED, cluster.layout());
             self.value(
                 "greeting",

@@ -22,7 +22,7 @@ fn the_handshake_has_the_bytes_that_were_recorded() {
     let hello = |caller| Hello { versions, cluster: CLUSTER, layout, callee: NodeId(2), caller };
     check_frames(
         "hello",
-        [Caller::Client { token: Some("token".into()) }, Caller::Node(NodeId(9))].map(hello),
+        [Caller::Client { token: Some("token".into()) }, Caller::Inquiry(NodeId(9))].map(hello),
     );
     let ticket = JoinTicket(7, u64::MAX);
     let client = Caller::JoiningClient { token: Some("token".into()), ticket };

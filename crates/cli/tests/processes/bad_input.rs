@@ -5,8 +5,8 @@ use std::fs;
 use bytes::BytesMut;
 use sennit_wire::frame::{self, Framer, Front};
 use sennit_wire::{
-    Caller, Cluster, ClusterId, Context, Epoch, Greeting, Hello, Lane, NodeId, PROTOCOL_VERSION, Rejection,
-    Stamp, VersionRange, Wire,
+    BootId, Caller, Cluster, ClusterId, Context, Epoch, Greeting, Hello, Lane, NodeId, PROTOCOL_VERSION,
+    Rejection, Stamp, VersionRange, Wire,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -48,7 +48,7 @@ async fn strangers_and_malformed_frames_are_turned_away() {
         ),
         (framed(&Hello { cluster: ClusterId(1), ..hello() }), Rejection::OtherCluster),
         (
-            framed(&Hello { cluster: ClusterId(1), caller: Caller::Node(NodeId(2)), ..hello() }),
+            framed(&Hello { cluster: ClusterId(1), caller: Caller::Node(NodeId(2), BootId(1)), ..hello() }),
             Rejection::OtherCluster,
         ),
         (framed(&Hello { layout, ..hello() }), Rejection::OtherLayout),

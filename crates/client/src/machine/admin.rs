@@ -145,6 +145,9 @@ impl Operation for RunAdminCommand {
     type Output = Result<(), OrderError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.lockout() {
+            return Some(Err(OrderError::Outage(outage)));
+        }
         match self.take_answers(ctx) {
             Ok(true) => return Some(Ok(())),
             Ok(false) => {}

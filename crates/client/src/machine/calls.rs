@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time,
+    Anchor, Lane, Layout, NodeId, Outage, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time,
 };
 
 use super::read_stream::{AnswerFate, Answered, ReadStream};
@@ -236,14 +236,14 @@ impl Calls {
         self.calls.get(&id).is_some_and(|call| call.read_stream.is_open)
     }
 
-    /// Whether one of the mailbox's calls cannot be sent, because the nodes that could answer do not accept the token.
-    pub fn is_barred(&self, mailbox: Mailbox, view: &View) -> bool {
+    /// Why one of the mailbox's calls cannot be sent, if the nodes that could answer turn the client away.
+    pub fn bar(&self, mailbox: Mailbox, view: &View) -> Option<Outage> {
         let calls = self.owners.get(&mailbox).into_iter().flat_map(|owner| &owner.calls);
         let mut unsent =
             calls.map(|id| &self.calls[id]).filter(|it| it.request.is_some() && it.sent_to.is_none());
-        unsent.any(|call| match call.target {
-            Target::Head(lane) | Target::Replica(lane) => view.is_barred_from(lane),
-            Target::Node(_) => false,
+        unsent.find_map(|call| match call.target {
+            Target::Head(lane) | Target::Replica(lane) => view.bar(lane),
+            Target::Node(_) => None,
         })
     }
 

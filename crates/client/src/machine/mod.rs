@@ -35,8 +35,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Receipt, Refusal, RegionUuid, Request, Response,
-    Routes, ShardRanges, Stamp, Time,
+    Anchor, Cluster, NodeId, NodeInfo, Origin, Outage, ReadAnswer, Receipt, Refusal, RegionUuid, Request,
+    Response, Routes, ShardRanges, Stamp, Time,
 };
 
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
@@ -108,6 +108,37 @@ impl ClientCore {
     /// `node` does not accept the client's token. While no node does, everything fails at once.
     pub fn handle_barred(&mut self, now: Time, node: NodeId) {
         self.lose(now, node, Reach::Barred);
+    }
+
+    /// `node` will not accept the client until an operator acts. If that is so of the region, everything fails at once.
+    pub fn handle_rejected(&mut self, now: Time, node: NodeId, reason: Outage) {
+        self.lose(now, node, Reach::Rejected(reason));
+    }
+
+    /// The region's nodes, if the client can reach none of them.
+    pub(crate) fn nodes_if_all_lost(&self) -> Option<Vec<NodeInfo>> {
+        let nodes = || self.view.nodes.values();
+        nodes().all(|(_, reach)| reach.is_lost()).then(|| nodes().map(|(node, _)| node.clone()).collect())
+    }
+
+    /// Takes the addresses in a newer cluster file, unless routes have come meanwhile.
+    pub(crate) fn handle_rediscovered(&mut self, cluster: &Cluster) {
+        if let Some(region) = cluster.region(self.view.origin).filter(|_| self.view.offers.is_empty()) {
+            region.nodes.iter().for_each(|node| self.view.meet(node));
+        }
+    }
+
+    /// A node that [`Self::poll_new_node`] gave, as the region last described it.
+    pub(crate) fn node(&self, node: NodeId) -> &NodeInfo {
+        &self.view.nodes[&node].0
+    }
+
+    pub(crate) fn has_connection(&self, node: NodeId) -> bool {
+        self.view.reach(node).is_open()
+    }
+
+    pub(crate) fn max_entry_bytes(&self) -> u32 {
+        self.view.layout.max_entry_bytes
     }
 
     fn lose(&mut self, now: Time, node: NodeId, how: Reach) {

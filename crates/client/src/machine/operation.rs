@@ -7,8 +7,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Lane, Outage, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp,
-    StreamState, Time,
+    Anchor, Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, StreamState, Time,
 };
 
 use super::ClientCore;
@@ -60,12 +59,12 @@ impl<E: Operation> PendingOp<E> {
         output
     }
 
-    /// An operation that has waited in vain for a node that refuses the token ends as in an outage, and so says why.
+    /// An operation that has waited in vain for a node that turns the client away ends as in an outage, and so says why.
     fn fail_if_barred(&mut self, ctx: &mut OpContext) -> Option<E::Output> {
-        if ctx.view.outage.is_some() || !ctx.calls.is_barred(self.mailbox, ctx.view) {
+        if ctx.view.outage.is_some() {
             return None;
         }
-        ctx.view.outage = Some(Outage::TokenUnknown);
+        ctx.view.outage = Some(ctx.calls.bar(self.mailbox, ctx.view)?);
         let output = self.operation.poll(ctx);
         ctx.view.outage = None;
         output

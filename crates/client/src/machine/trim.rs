@@ -231,6 +231,9 @@ impl Operation for FindTrimmed {
     type Output = Result<Bookmark, ReadError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.lockout() {
+            return Some(Err(outage.into()));
+        }
         self.step(ctx).transpose()
     }
 

@@ -34,13 +34,23 @@ pub enum Reach {
     Down,
     /// It does not accept the client's token.
     Barred,
+    /// It has gone on turning the client away, for another reason.
+    Rejected(Outage),
     /// It belongs to another life of the region, whose indexes and stamps mean other entries.
     Recreated,
 }
 
 impl Reach {
     pub fn is_lost(self) -> bool {
-        matches!(self, Self::Down | Self::Barred | Self::Recreated)
+        matches!(self, Self::Down | Self::Barred | Self::Rejected(_) | Self::Recreated)
+    }
+
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Connected | Self::Recreated)
+    }
+
+    fn rejection(self) -> Option<Outage> {
+        if let Self::Rejected(reason) = self { Some(reason) } else { None }
     }
 }
 
@@ -128,9 +138,8 @@ impl View {
         view
     }
 
-    /// The first address given for a node stands, since the cluster file may know a better way there.
-    fn meet(&mut self, node: &NodeInfo) {
-        self.nodes.entry(node.id).or_insert_with(|| {
+    pub fn meet(&mut self, node: &NodeInfo) {
+        self.nodes.entry(node.id).and_modify(|(known, _)| known.clone_from(node)).or_insert_with(|| {
             self.new_nodes.push_back(node.clone());
             (node.clone(), Reach::Untried)
         });
@@ -156,9 +165,30 @@ impl View {
         self.has_lost_all(Reach::Barred)
     }
 
-    /// Whether the lane's head does not accept the token.
-    pub fn is_barred_from(&self, lane: Lane) -> bool {
-        self.replicas(lane).first().is_some_and(|head| self.reach(*head) == Reach::Barred)
+    /// Why the lane's head turns the client away, if it does. With no routes, any node may be the head.
+    pub fn bar(&self, lane: Lane) -> Option<Outage> {
+        match self.replicas(lane).first().map(|head| self.reach(*head)) {
+            Some(Reach::Barred) => Some(Outage::TokenUnknown),
+            Some(reach) => reach.rejection(),
+            None => self.nodes.values().find_map(|(_, reach)| reach.rejection()),
+        }
+    }
+
+    /// Why the region turns the client away: no node accepts it, and at least half reject it. Fewer prove nothing,
+    /// since the rest may be restarting while a stranger has one node's old address.
+    fn rejection(&self) -> Option<Outage> {
+        if !self.nodes.values().all(|(_, reach)| reach.is_lost()) {
+            return None;
+        }
+        let is_present = |id| self.routes.nodes.is_empty() || self.routes.nodes.iter().any(|it| it.id == id);
+        let present = || self.nodes.values().filter(|(node, _)| is_present(node.id));
+        let reasons = || present().filter_map(|(_, reach)| reach.rejection());
+        reasons().next().filter(|_| 2 * reasons().count() >= present().count())
+    }
+
+    /// The outage, if it is one in which no node will answer anything.
+    pub fn lockout(&self) -> Option<Outage> {
+        self.outage.filter(|it| matches!(it, Outage::Rejected(_) | Outage::Tls(_) | Outage::TokenUnknown))
     }
 
     /// Whether every node that answers has begun another history under the same cluster file.
@@ -206,6 +236,7 @@ impl View {
                 .keys()
                 .all(|node| self.empty_pongs.get(node).is_some_and(|it| *it >= FOUNDING_PINGS));
         let outage = is_stopped.then_some(Outage::Stopped).or(is_overdue.then_some(Outage::Unfounded));
+        let outage = outage.or(self.rejection());
         let outage = self.has_panicked.then_some(Outage::Panicked).or(self.history.outage()).or(outage);
         std::mem::replace(&mut self.outage, outage) != outage
     }
@@ -214,8 +245,7 @@ impl View {
         if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
             // A node of a recreated region is pinged too, in case its node comes back with the region's own UUID.
-            let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Recreated);
-            let connected = self.nodes.iter().filter(|(_, (_, reach))| is_open(*reach));
+            let connected = self.nodes.iter().filter(|(_, (_, reach))| reach.is_open());
             self.pinged = connected.map(|(node, _)| *node).collect();
             self.outbox.extend(self.pinged.iter().map(|node| (*node, Request::Ping)));
         }
@@ -226,6 +256,9 @@ impl View {
     /// The controller epoch can fall, if every disk that knew of the last has been lost or
     /// rolled back. So one that no connected node offers any more is given up.
     pub fn reroute(&mut self) -> Vec<Lane> {
+        // A head refuses a whole batch for one entry that is over its limit, and any node may become the head.
+        let limits = self.offers.values().filter_map(|routes| routes.max_entry_bytes);
+        self.layout.max_entry_bytes = limits.min().unwrap_or(self.layout.max_entry_bytes);
         let best = self.offers.values().max_by_key(|routes| (!routes.lanes.is_empty(), routes.version));
         let Some(routes) = best.cloned() else {
             return Vec::new();

@@ -403,10 +403,10 @@ impl SnapshotWriter {
             return Err(SnapshotError::Interrupted);
         }
         // An entry of a topic spends one byte on having no key or headers.
-        let limit = self.series.session.client().cluster().max_entry_bytes as usize - 1;
+        let limit = self.series.session.client().max_entry_bytes() as usize - 1;
         let limit = limit.clamp(WRITER_BYTES + 1, MAX_CHUNK_BYTES);
         while !data.is_empty() {
-            if self.chunk.len() == limit {
+            if self.chunk.len() >= limit {
                 self.submit_chunk().await?;
             }
             let piece = data.split_off(..data.len().min(limit - self.chunk.len())).expect("it is no longer");

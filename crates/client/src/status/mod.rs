@@ -4,12 +4,13 @@ mod display;
 mod lag;
 mod region;
 mod settings;
+mod twins;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use sennit_wire::{Cluster, NodeInfo, Origin, Rejection, Report};
+use sennit_wire::{Cluster, NodeInfo, Origin, Outage, Rejection, Report};
 use serde::Serialize;
 
 pub use self::lag::Lag;
@@ -229,11 +230,11 @@ impl Status {
     }
 
     /// A node that turns us away gives no report, and would pass for one that is down.
-    fn explain_silence(&mut self, node: &str, rejection: Rejection) {
+    fn explain_silence(&mut self, node: &str, rejection: Outage) {
         let cause = match rejection {
-            Rejection::Unauthenticated => "its tokens.toml lacks this token",
-            Rejection::OtherLayout => "its cluster.toml has other shards, lanes, stagger or max_entry_bytes",
-            Rejection::OtherCluster => "its cluster.toml is that of another cluster",
+            Outage::Rejected(Rejection::Unauthenticated) => "its tokens.toml lacks this token".into(),
+            Outage::Rejected(rejection) => rejection.to_string(),
+            Outage::Tls(fault) => fault.to_string(),
             _ => return,
         };
         if let Some(problem) = self.problems.iter_mut().find(|it| it.starts_with(&format!("{node} is down")))
@@ -328,6 +329,7 @@ impl Status {
             }
         }
         let living: Vec<_> = regions.iter().filter(|region| !is_retired(region.origin)).collect();
+        twins::describe(&living, &mut status);
         status.problems.extend(settings::unset_regions(&living));
         status.problems.extend(settings::differing_files(&living));
         status.warnings.extend(status.describe_upgrade());

@@ -210,6 +210,7 @@ impl<'a> RegionReports<'a> {
                 ));
             }
             self.describe_lanes(&controller, &mut problems, status);
+            problems.extend(self.describe_churn());
             self.describe_history(&controller, &mut problems);
             if problems.is_empty() {
                 self.describe_unknown_history(&mut problems);
@@ -519,6 +520,16 @@ impl<'a> RegionReports<'a> {
             disk_used_bytes: disk.used_bytes,
             disk_free_bytes: disk.free_bytes,
         }
+    }
+
+    fn describe_churn(&self) -> Option<String> {
+        let lanes: BTreeSet<_> = self.reports().flat_map(|it| &it.controller.churning_lanes).collect();
+        let example = lanes.first()?;
+        Some(format!(
+            "{}'s lanes keep changing replicas ({} of them, such as lane {example}); search the logs for \"placing a lane\"",
+            self.name,
+            lanes.len()
+        ))
     }
 
     fn describe_lanes(&self, controller: &ControllerReport, problems: &mut Vec<String>, status: &mut Status) {

@@ -71,7 +71,7 @@ impl HttpCaller {
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
-        self.state.clients.get(&self.credentials).await.map_err(Problem::unavailable)
+        Ok(self.state.clients.get(&self.credentials).await?)
     }
 
     pub fn forget_client(&self) {

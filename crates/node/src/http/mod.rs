@@ -153,7 +153,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
                 filter.check(request.uri().path(), request.headers())?;
             }
             if permit.borrow().is_none() {
-                permit.replace(state.connections.try_acquire(&caller.holder, 1));
+                permit.replace(state.connections.try_acquire_connection(&caller.holder));
             }
             if permit.borrow().is_some() {
                 place.take();

@@ -8,8 +8,8 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use sennit::{
-    AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, TopicError, TrimError,
-    Unknown,
+    AppendError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused,
+    TopicError, TrimError, Unknown,
 };
 use sennit_wire::Malformed;
 use serde::Serialize;
@@ -107,6 +107,12 @@ impl IntoResponse for Problem {
     }
 }
 
+impl From<ConnectError> for Problem {
+    fn from(error: ConnectError) -> Self {
+        Self { retryable: error.is_retryable(), ..Self::unavailable(error) }
+    }
+}
+
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, error) = match refusal {
@@ -133,10 +139,13 @@ impl From<AppendError> for Problem {
         match error {
             AppendError::Refused(Refused::Because(refusal)) => refusal.into(),
             AppendError::Refused(why @ (Refused::NeverSent(_) | Refused::Outage(_))) => {
-                Self::unavailable(why)
+                Self { retryable: error.is_retryable(), ..Self::unavailable(why) }
             }
             AppendError::Refused(why) => Self::bad_request(why),
             AppendError::Unknown(Unknown::TooOld) => Self::new(StatusCode::GONE, "too_old", error),
+            AppendError::Unknown(Unknown::Outage(_) | Unknown::ShutOut) => {
+                Self { retryable: false, ..Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error) }
+            }
             AppendError::Unknown(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
         }
     }
@@ -163,7 +172,9 @@ impl From<ContextError> for Problem {
         let message = format!("the context cannot be used: {error}");
         match error {
             ContextError::Refused(refusal) => refusal.into(),
-            ContextError::Unavailable | ContextError::Outage(_) => Self::unavailable(message),
+            ContextError::Unavailable | ContextError::Outage(_) => {
+                Self { retryable: error.is_retryable(), ..Self::unavailable(message) }
+            }
             ContextError::NotYetHere { .. } => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", message)
             }

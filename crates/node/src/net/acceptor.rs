@@ -2,7 +2,7 @@
 //! that will serve it, so that handshakes do not delay established connections.
 
 use std::cell::Cell;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,17 +12,19 @@ use sennit::transport::Socket;
 use sennit_gateway::{Authorization, Holder, Permit, Pool, accept};
 use sennit_protocol::Channel;
 use sennit_wire::{
-    Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
+    BootId, Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
 };
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
+use super::calling::inquire;
 use crate::security::tls;
 use crate::shared::Shared;
 use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
 use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
+use crate::shared::processes::PeerProcess;
 use crate::timeouts::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, TOKENS_RELOAD_INTERVAL};
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::send_one;
@@ -47,6 +49,7 @@ enum Identity {
     },
     Peer {
         node: NodeId,
+        process: Arc<PeerProcess>,
         permit: OwnedSemaphorePermit,
     },
     /// One more connection for a stream that is already established.
@@ -59,8 +62,8 @@ enum Identity {
 enum Verdict {
     /// The connection stays open, and holds the caller's permit until it closes.
     Serve(Identity),
-    /// The caller gets the cluster file, and nothing more.
-    Describe,
+    /// The caller gets this answer, and nothing more.
+    Answer(Greeting),
 }
 
 pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usize) {
@@ -92,7 +95,10 @@ async fn watch_tokens(shared: &Shared) {
 
 impl Acceptor {
     async fn receive(&self, tcp: TcpStream, address: SocketAddr) {
-        match timeout(HANDSHAKE_TIMEOUT, self.admit(tcp)).await.unwrap_or(Err(ConnectionError::Silent)) {
+        match timeout(HANDSHAKE_TIMEOUT, self.admit(tcp, address.ip()))
+            .await
+            .unwrap_or(Err(ConnectionError::Silent))
+        {
             Ok(()) => {}
             // A peer that dials several times at once hangs up on all but the quickest.
             Err(ConnectionError::Closed) => debug!(%address, "a caller hung up"),
@@ -106,7 +112,7 @@ impl Acceptor {
         }
     }
 
-    async fn admit(&self, tcp: TcpStream) -> Result<(), ConnectionError> {
+    async fn admit(&self, tcp: TcpStream, host: IpAddr) -> Result<(), ConnectionError> {
         let acceptor = self.shared.tls.as_ref().map(|tls| &tls.acceptor);
         let connection = Connection::new(Socket::accept(tcp, acceptor).await?);
         let negotiated = match connection.receive_one().await {
@@ -118,15 +124,14 @@ impl Acceptor {
             Ok(negotiated) => negotiated,
             Err((rejection, reason)) => return reject(&connection, rejection).await.and(Err(reason)),
         };
-        let judgement = self.authenticate(hello, &connection.socket());
-        let identity = match judgement {
+        let identity = match self.authenticate(hello, &connection, host).await {
             Ok(Verdict::Serve(identity)) => identity,
-            Ok(Verdict::Describe) => {
-                send_one(&connection, &Greeting::Described(self.describe())).await?;
+            Ok(Verdict::Answer(greeting)) => {
+                send_one(&connection, &greeting).await?;
                 timeout(CLOSE_TIMEOUT, connection.await_close()).await.ok();
                 return Ok(());
             }
-            Err(rejection) => return reject(&connection, rejection.clone()).await.and(Err(rejection.into())),
+            Err(rejection) => return reject(&connection, rejection).await.and(Err(rejection.into())),
         };
         send_one(&connection, &Greeting::Welcome(version)).await?;
         let io_threads = &self.shared.io_threads;
@@ -144,9 +149,10 @@ impl Acceptor {
                 };
                 io_threads.hand_over_client(io_threads.number_client(serial, open), accepted).await;
             }
-            Identity::Peer { node, permit } => {
+            Identity::Peer { node, process, permit } => {
                 let caller = LinkHeader::from_bytes(connection.receive_one().await?)?;
-                let accepted = AcceptedPeer { socket: connection.into_socket(), caller, version, permit };
+                let accepted =
+                    AcceptedPeer { socket: connection.into_socket(), caller, version, permit, process };
                 io_threads.hand_over_peer(node, accepted).await;
                 io_threads.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
             }
@@ -163,7 +169,9 @@ impl Acceptor {
         let max = take_number(&mut &bytes[..]).map_err(|_| malformed())?;
         let hello = Hello::from_bytes(bytes).ok();
         let ours = match hello.as_ref().map(|hello| &hello.caller) {
-            Some(Caller::Node(_) | Caller::JoiningNode { .. }) => self.shared.peer_versions(),
+            Some(Caller::Node(..) | Caller::Inquiry(_) | Caller::JoiningNode { .. }) => {
+                self.shared.peer_versions()
+            }
             _ => VersionRange::SUPPORTED,
         };
         // Another release's hello may have another shape, but its highest version comes first.
@@ -174,14 +182,19 @@ impl Acceptor {
         Ok((hello.ok_or_else(malformed)?, version))
     }
 
-    fn authenticate(&self, hello: Hello, socket: &Socket) -> Result<Verdict, Rejection> {
+    async fn authenticate(
+        &self,
+        hello: Hello,
+        connection: &Connection<Socket>,
+        host: IpAddr,
+    ) -> Result<Verdict, Rejection> {
         let shared = &self.shared;
         if hello.cluster != shared.cluster.id && !matches!(hello.caller, Caller::Discovery { .. }) {
             return Err(Rejection::OtherCluster);
         }
         // Nothing more is said to a caller, and no permit is taken, until it has shown who it is.
         let check_callee = || {
-            if hello.layout != shared.cluster.layout() {
+            if !hello.layout.has_same_lanes(&shared.cluster.layout()) {
                 Err(Rejection::OtherLayout)
             } else if hello.callee != shared.me.id {
                 Err(Rejection::OtherNode(shared.me.id))
@@ -189,22 +202,31 @@ impl Acceptor {
                 Ok(())
             }
         };
-        let is_node = |node| shared.tls.is_none() || tls::is_node(socket.certificate(), node);
+        let is_node = |node| shared.tls.is_none() || tls::is_node(connection.socket().certificate(), node);
         let take_permit = || self.peer_permits.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
         match hello.caller {
             Caller::Client { ref token } => {
                 let authorization =
                     shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
                 check_callee()?;
+                if hello.layout.origin != shared.origin {
+                    return Err(Rejection::OtherLayout);
+                }
                 let (abort, eviction) = AbortHandle::new_pair();
                 let holder = Holder { principal: authorization.principal(), abort };
-                let permit = self.client_permits.try_acquire(&holder, 1).ok_or(Rejection::Crowded)?;
+                let permit = self.client_permits.try_acquire_connection(&holder).ok_or(Rejection::Crowded)?;
                 Ok(Verdict::Serve(Identity::Client { authorization, holder, eviction, permit }))
             }
             // The cluster file need not list it: a node that was added later is not in this copy.
-            Caller::Node(node) if is_node(node) => {
+            Caller::Node(node, boot_id) if is_node(node) => {
                 check_callee()?;
-                Ok(Verdict::Serve(Identity::Peer { node, permit: take_permit()? }))
+                let permit = take_permit()?;
+                let process = self.admit_process(node, boot_id, host).await?;
+                Ok(Verdict::Serve(Identity::Peer { node, process, permit }))
+            }
+            Caller::Inquiry(node) if is_node(node) => {
+                check_callee()?;
+                Ok(Verdict::Answer(Greeting::Running(shared.boot_id)))
             }
             Caller::JoiningClient { ref token, ticket } => {
                 let authorization =
@@ -226,12 +248,30 @@ impl Acceptor {
                 }
                 _ => Err(Rejection::UnknownTicket),
             },
-            Caller::Node(_) | Caller::JoiningNode { .. } => Err(Rejection::Unauthenticated),
+            Caller::Node(..) | Caller::Inquiry(_) | Caller::JoiningNode { .. } => {
+                Err(Rejection::Unauthenticated)
+            }
             Caller::Discovery { ref token } => {
                 shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
-                Ok(Verdict::Describe)
+                Ok(Verdict::Answer(Greeting::Described(self.describe())))
             }
         }
+    }
+
+    /// A rival that does not answer may have lost its power, and the caller may be its successor at a new address.
+    async fn admit_process(
+        &self,
+        node: NodeId,
+        boot_id: BootId,
+        host: IpAddr,
+    ) -> Result<Arc<PeerProcess>, Rejection> {
+        let peers = &self.shared.peers;
+        let running = if peers.has_rival(node, boot_id) { inquire(&self.shared, node).await } else { None };
+        if running.is_some_and(|running| running != boot_id) {
+            peers.record_refusal(node, boot_id, host);
+            return Err(Rejection::Twin);
+        }
+        Ok(peers.accept(node, boot_id))
     }
 
     fn describe(&self) -> Description {

@@ -19,8 +19,8 @@ use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{ConnectionId, Input, PART_BYTES};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
-    Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares, TOPICS_PER_PAGE, WRITER_WINDOW,
-    Wire, page_parts,
+    LARGEST_ENTRY_BYTES, Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares,
+    TOPICS_PER_PAGE, WRITER_WINDOW, Wire, page_parts,
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::task::{spawn_local, yield_now};
@@ -386,8 +386,9 @@ impl ClientConnection {
     }
 }
 
+/// A client may have sent its entry under a higher limit than this node's. It must get a refusal, and not be cut off.
 fn max_request_bytes(layout: Layout) -> usize {
-    let largest = MAX_BATCH_BYTES.max(layout.max_entry_bytes as usize);
+    let largest = MAX_BATCH_BYTES.max(LARGEST_ENTRY_BYTES as usize);
     largest + FRAME_SLACK_BYTES + layout.all_lanes().count() * SIGNED_COMMIT_BYTES
 }
 

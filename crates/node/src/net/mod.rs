@@ -1,5 +1,6 @@
 //! Connections: accepting them, moving frames over them, and the threads that do it.
 
 pub mod acceptor;
+pub mod calling;
 pub mod client;
 pub mod worker;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use sennit::transport::{Socket, StripedStream};
 use sennit_protocol::{Channel, Input, LinkEvent};
-use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, Wire};
+use sennit_wire::{Caller, Greeting, JoinTicket, MAX_HELLO_BYTES, NodeId, Rejection, Wire};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -22,7 +22,7 @@ use tracing::{info, warn};
 
 use super::LinkAck;
 use super::link::{Link, LinkConnection};
-use crate::security::tls;
+use crate::net::calling::{hello, open_socket};
 use crate::shared::Shared;
 use crate::timeouts::{
     DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
@@ -82,21 +82,6 @@ pub async fn keep_up(link: Rc<Link>) {
         let pause = if dialler.rejected.get() { REJECTED_DIAL_INTERVAL } else { DIAL_INTERVAL };
         sleep(MIN_DIAL_INTERVAL).await;
         timeout(pause - MIN_DIAL_INTERVAL, link.dial_wanted.notified()).await.ok();
-    }
-}
-
-async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<Socket, ConnectionError> {
-    let tls = shared.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
-    Ok(Socket::call(shared.resolver.connect(address).await?, tls).await?)
-}
-
-fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {
-    Hello {
-        versions: shared.peer_versions(),
-        cluster: shared.cluster.id,
-        layout: shared.cluster.layout(),
-        callee,
-        caller,
     }
 }
 
@@ -174,7 +159,9 @@ impl Dialler {
             match Greeting::from_bytes(timeout(DIAL_TIMEOUT, connection.receive_one()).await??)? {
                 Greeting::Welcome(_) => Ok(()),
                 Greeting::Rejected(rejection) => Err(ConnectionError::Rejected(rejection)),
-                Greeting::Described(_) => Err(ConnectionError::Dropped("it described its cluster unasked")),
+                Greeting::Described(_) | Greeting::Running(_) => {
+                    Err(ConnectionError::Dropped("it answered another question"))
+                }
             }
         };
         let greeted = tokio::select! {
@@ -203,7 +190,9 @@ impl Dialler {
         let call = async {
             let connection =
                 Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
-            send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id))).await.map(|()| connection)
+            send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id, shared.boot_id)))
+                .await
+                .map(|()| connection)
         };
         timeout(DIAL_TIMEOUT, call).await?
     }
@@ -331,6 +320,10 @@ impl Dialler {
             ConnectionError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
             // TLS reports a certificate that either side will not accept as invalid data.
             ConnectionError::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
+            ConnectionError::Rejected(Rejection::Twin) => {
+                self.rejected.set(true);
+                self.link.worker.shared.standing.record_refusal();
+            }
             ConnectionError::Rejected(_) | ConnectionError::Malformed(_) => self.rejected.set(true),
             _ => {}
         }
@@ -358,7 +351,6 @@ impl Dialler {
     }
 
     fn peer_name(&self) -> String {
-        let found = self.link.worker.shared.directory.find(self.link.to);
-        found.map_or_else(|| self.link.to.to_string(), |(_, node)| node.name)
+        self.link.worker.shared.directory.name(self.link.to)
     }
 }

@@ -22,6 +22,7 @@ use crate::net::worker::Worker;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::{AcceptedPeer, LinkHeader};
+use crate::shared::processes::PeerProcess;
 use crate::timeouts::{LINK_ACK_INTERVAL, LINK_ACK_TIMEOUT, QUIET_ACK_INTERVAL};
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::send_one;
@@ -46,7 +47,7 @@ impl Inbound {
     }
 
     pub fn serve(&mut self, from: NodeId, accepted: AcceptedPeer<LinkHeader>) {
-        let AcceptedPeer { mut socket, caller: header, version, permit } = accepted;
+        let AcceptedPeer { mut socket, caller: header, version, permit, process } = accepted;
         let (worker, channel) = (self.worker.clone(), header.channel);
         if let Some((known, task)) = self.newest.get(&(from, channel, header.thread))
             && known.boot_id == header.boot_id
@@ -67,7 +68,7 @@ impl Inbound {
             let connection = Connection::new(stream);
             let Err(failure) = tokio::select! {
                 biased;
-                ended = receive(&worker, from, version, channel, &connection) => ended,
+                ended = receive(&worker, from, &process, version, channel, &connection) => ended,
                 ended = worker.shared.invitations.maintain(&connection, Invitee::Node(from)) => ended,
             };
             match failure {
@@ -85,6 +86,7 @@ impl Inbound {
 async fn receive(
     worker: &Worker,
     from: NodeId,
+    process: &PeerProcess,
     version: u32,
     channel: Channel,
     connection: &Connection,
@@ -111,6 +113,9 @@ async fn receive(
             () = &mut ack => (0, true),
             read_bytes = read => (read_bytes?, false),
         };
+        if process.is_replaced() {
+            return Err(ConnectionError::Dropped("another process has taken its name"));
+        }
         if ack_is_due {
             // A node that was rolled back just as the cluster moved on must not pass for a live one.
             let ours = worker.shared.peer_versions();

@@ -30,6 +30,10 @@ impl NodeDirectory {
         Some((origin, node))
     }
 
+    pub fn name(&self, node: NodeId) -> String {
+        self.find(node).map_or_else(|| node.to_string(), |(_, node)| node.name)
+    }
+
     /// The cluster file, brought up to date with the nodes that have been added or moved since it was
     /// read. Regions that it lacks stay out, since nodes do not tell each other their regions' names.
     pub fn update(&self, mut cluster: Cluster) -> Cluster {

@@ -41,7 +41,8 @@ impl Host for Shared {
 
     fn client_options(&self) -> ClientOptions {
         let region = self.cluster.region(self.origin).expect("a node's region is in its cluster file");
-        let mut options = ClientOptions::new(self.cluster.clone()).region(&region.name);
+        let mut options =
+            ClientOptions::new(self.directory.update(self.cluster.clone())).region(&region.name);
         for (node, address) in self.directory.dial_overrides() {
             options = options.dial(node, address);
         }

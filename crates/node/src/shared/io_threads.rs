@@ -8,6 +8,7 @@
 //! backlog can make a node look dead, and a backlog cannot delay an append.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::future::AbortRegistration;
 use rustc_hash::FxHashMap;
@@ -16,6 +17,8 @@ use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{BootId, Decoder, Encoder, Malformed, NodeId, Response, Wire};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::processes::PeerProcess;
 
 /// How far the engine may get ahead of a network thread before it waits. That thread never waits
 /// for a socket while it takes commands, so this is reached only if it is starved of a core.
@@ -52,6 +55,7 @@ pub struct AcceptedClient {
 
 /// A peer's connection that the acceptor has authenticated.
 pub struct AcceptedPeer<Caller> {
+    pub process: Arc<PeerProcess>,
     pub socket: Socket,
     pub caller: Caller,
     /// The highest protocol version that both sides speak.

@@ -5,6 +5,7 @@ mod host;
 pub mod inbox;
 pub mod invitations;
 pub mod io_threads;
+pub mod processes;
 pub mod rounds;
 
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use self::directory::NodeDirectory;
 use self::inbox::Inbox;
 use self::invitations::Invitations;
 use self::io_threads::IoThreads;
+use self::processes::{OwnStanding, PeerProcesses};
 use self::rounds::Rounds;
 use crate::metrics::Metrics;
 use crate::resources;
@@ -31,6 +33,8 @@ pub struct Shared {
     pub origin: Origin,
     pub me: NodeInfo,
     pub boot_id: BootId,
+    pub standing: OwnStanding,
+    pub peers: PeerProcesses,
     /// The server's [version](sennit_protocol::Server::version), as of its last round.
     pub version: AtomicU32,
     /// The way to the engine.
@@ -65,6 +69,7 @@ impl Shared {
     /// Fills in what the protocol cannot know.
     pub fn complete(&self, report: &mut Report) {
         resources::describe(report);
+        report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
     }
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Caller, ClusterId, Greeting, Hello, Layout, MIN_PROTOCOL_VERSION, NodeId, PROTOCOL_VERSION, Read, ReadId,
-    Rejection, Request, Response, Seek, Selection, Shard, Stamp, Stream, VersionRange,
+    BootId, Caller, ClusterId, Greeting, Hello, Layout, MIN_PROTOCOL_VERSION, NodeId, PROTOCOL_VERSION, Read,
+    ReadId, Rejection, Request, Response, Seek, Selection, Shard, Stamp, Stream, VersionRange,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -71,7 +71,7 @@ async fn a_bad_frame_closes_only_its_own_connection() {
     // A node that the cluster file does not list is let in, and then held to the same rules.
     let mut peer = Raw::plain(&fixture).await;
     assert_eq!(
-        peer.greet(&hello(&fixture, Caller::Node(NodeId(99)))).await,
+        peer.greet(&hello(&fixture, Caller::Node(NodeId(99), BootId(1)))).await,
         Some(Greeting::Welcome(PROTOCOL_VERSION))
     );
     peer.send(&(0_u8, (1_u64, 1_u64))).await;
@@ -98,7 +98,7 @@ async fn clients_beyond_the_limit_are_told_so_and_peers_still_get_in() {
     .await;
     let second = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Client { token: None })).await;
     assert_eq!(second, Some(Greeting::Rejected(Rejection::Crowded)));
-    let peer = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Node(NodeId(99)))).await;
+    let peer = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Node(NodeId(99), BootId(1)))).await;
     assert_eq!(peer, Some(Greeting::Welcome(PROTOCOL_VERSION)));
     drop(first);
     eventually(async || Raw::client(&fixture, None).await.is_some()).await;

@@ -90,6 +90,16 @@ impl Fixture {
         fs::write(self.config_file(name), config.to_toml()).unwrap();
     }
 
+    /// Running nodes and clients keep the file that they started with.
+    pub fn edit_cluster(&mut self, change: impl FnOnce(&mut Cluster)) {
+        change(&mut self.cluster);
+        fs::write(self.path(provision::CLUSTER_FILE), self.cluster.to_toml()).unwrap();
+    }
+
+    pub fn spare_address(&mut self) -> String {
+        site(&mut self.leases).address
+    }
+
     pub fn add_token(&self, name: &str, append: &str, read: &str) -> String {
         let grants =
             Grants { append: append.parse().unwrap(), read: read.parse().unwrap(), ..Grants::default() };

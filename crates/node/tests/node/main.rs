@@ -1,6 +1,7 @@
 //! Real nodes, on real sockets and files, inside the test's process.
 
 mod client_panics;
+mod cluster_edits;
 mod config;
 mod discovery;
 mod door;
@@ -10,8 +11,11 @@ mod groups;
 mod http;
 mod http_fields;
 mod links;
+mod moved_nodes;
 mod raw;
+mod rejections;
 mod relay;
 mod security;
 mod settings;
+mod twins;
 mod widening;

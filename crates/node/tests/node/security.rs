@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{
-    AdminCommand, Append, AppendId, Body, Bookmark, BookmarkPart, Caller, Epoch, Grants, Greeting, Lane,
-    NodeId, Origin, PROTOCOL_VERSION, Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request,
+    AdminCommand, Append, AppendId, Body, Bookmark, BookmarkPart, BootId, Caller, Epoch, Grants, Greeting,
+    Lane, NodeId, Origin, PROTOCOL_VERSION, Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request,
     Response, Retain, SNAPSHOT_SHARDS, Seek, Selection, Sequence, Shard, Stamp, Stream, Token, Wire,
     WriterId, put_batch_entry,
 };
@@ -91,7 +91,10 @@ async fn a_peer_must_hold_the_certificate_of_the_node_that_it_claims_to_be() {
     let (mut fixture, other) = (Fixture::secure(&[("east", 3)]), Fixture::secure(&[("east", 3)]));
     fixture.start("east-1");
     let claim = async |identity, name| {
-        Raw::tls(&fixture, identity).await.greet(&hello(&fixture, Caller::Node(fixture.node(name).id))).await
+        Raw::tls(&fixture, identity)
+            .await
+            .greet(&hello(&fixture, Caller::Node(fixture.node(name).id, BootId(1))))
+            .await
     };
     assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome(PROTOCOL_VERSION)));
     assert_eq!(claim(Some((&fixture, "east-2")), "east-3").await, UNAUTHENTICATED);

@@ -17,6 +17,9 @@ use crate::state::{Holding, Inventory, Placement, RangeState, Verdicts};
 
 #[derive(Default)]
 pub(crate) struct RangeMap {
+    /// How many copies each range should have: the `replicas` of the controller's leader, or until that is heard, this
+    /// node's. If each node went by its own, some would release the copies that others make.
+    pub wanted_copies: u8,
     /// This node is among them.
     pub nodes: BTreeMap<NodeId, NodeInventory>,
     /// What the inventories show the epoch lane to have admitted.
@@ -63,6 +66,10 @@ pub(crate) struct NodeInventory {
 }
 
 impl RangeMap {
+    pub fn new(wanted_copies: u8) -> Self {
+        Self { wanted_copies, ..Self::default() }
+    }
+
     /// The nodes that are up, and not forgotten.
     pub fn live(ctx: &NodeContext) -> impl Iterator<Item = (NodeId, &NodeInventory)> {
         let nodes = ctx.ranges.nodes.iter().map(|(node, holder)| (*node, holder));

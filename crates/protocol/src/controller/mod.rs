@@ -5,6 +5,7 @@
 
 mod balance;
 mod bootstrap;
+mod churn;
 mod consensus;
 mod divergence;
 mod failure_detector;
@@ -24,6 +25,7 @@ use sennit_wire::{AdminCommand, ControllerReport, NodeId, NodeInfo, Time, Wire};
 #[cfg(test)]
 pub(crate) use self::bootstrap::may_exclude_automatically;
 use self::bootstrap::{Bootstrap, PendingCommands};
+use self::churn::Churn;
 use self::consensus::Consensus;
 use self::divergence::Divergence;
 use self::failure_detector::FailureDetector;
@@ -65,6 +67,7 @@ pub(crate) struct Controller {
     pending: PendingCommands,
     prober: Prober,
     recent_work: RecentWork,
+    churn: Churn,
 }
 
 impl Controller {
@@ -89,6 +92,7 @@ impl Controller {
             pending: PendingCommands::default(),
             prober: Prober::default(),
             recent_work: RecentWork::default(),
+            churn: Churn::default(),
         }
     }
 
@@ -186,7 +190,8 @@ impl Controller {
         match message {
             ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(ctx, *map),
-            ControlMessage::Leading(controller_epoch) if controller_epoch >= self.promised => {
+            ControlMessage::Leading(controller_epoch, replicas) if controller_epoch >= self.promised => {
+                ctx.ranges.wanted_copies = replicas;
                 (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
                 // O17: a map of this controller says whether the region has moved, and is saved with the location.
@@ -231,7 +236,7 @@ impl Controller {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
             ControlMessage::Receiving => ctx.links.transfers.record_progress(ctx.now, from),
-            ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
+            ControlMessage::Leading(..) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
     }
 
@@ -291,7 +296,7 @@ impl Controller {
             send(ctx, from, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
         }
         if leads {
-            send(ctx, from, ControlMessage::Leading(self.promised));
+            send(ctx, from, ControlMessage::Leading(self.promised, ctx.tuning.replicas));
         }
         self.detector.handle_heartbeat(ctx.now, from, heartbeat);
     }
@@ -307,6 +312,7 @@ impl Controller {
             }
             let is_aside = |node| map.set_aside.contains(&node) || ctx.map.set_aside.contains(&node);
             ctx.health.commit_delays.forget(|node| is_aside(node) || is_aside(ctx.me.node));
+            self.churn.record(ctx.now, &ctx.map, &map);
             ctx.map = Arc::new(map);
         }
     }
@@ -430,7 +436,7 @@ impl Controller {
             self.adopt(ctx, map.clone());
             for node in map.present_nodes().filter(|_| leads) {
                 send(ctx, node, ControlMessage::Map(Box::new(map.clone())));
-                send(ctx, node, ControlMessage::Leading(self.promised));
+                send(ctx, node, ControlMessage::Leading(self.promised, ctx.tuning.replicas));
             }
         }
     }
@@ -453,6 +459,7 @@ impl Controller {
             is_stopped: self.divergence.is_stopped(),
             regions_ahead: ctx.regions_ahead().collect(),
             is_retiring: RemoteRegions::is_home_retiring(ctx),
+            churning_lanes: self.churn.lanes(ctx.now),
             replicas_wanted: possible.min(ctx.tuning.replicas.into()) as u8,
         }
     }
@@ -493,6 +500,7 @@ impl HardState {
             successions,
             location: ctx.remembered.location.clone(),
             commits: ctx.remembered.commits.clone(),
+            regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
         };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));
         ctx.remembered.is_stale = false;

@@ -137,7 +137,9 @@ impl HistoryKeeper {
                     .extend(self.vouched.contains_key(&(from, request.stream)).then_some((from, request)));
             }
             HistoryMessage::Vouch(vouch) => {
-                if let Some(range) = self.releaser.handle_vouch(ctx.now, from, vouch, ctx.tuning.replicas) {
+                if let Some(range) =
+                    self.releaser.handle_vouch(ctx.now, from, vouch, ctx.ranges.wanted_copies)
+                {
                     assert_ne!(from, ctx.me.node, "H2: a node vouched for its own release");
                     self.release(ctx, range.stream, range.indexes());
                 }

@@ -89,7 +89,7 @@ impl RepairPlan {
             ctx.map.is_serving(**node) && ctx.now - down_at(**node) < ctx.tuning.repair_after
         };
         let awaited: Vec<_> = plan.report.unheard.iter().filter(is_awaited).copied().collect();
-        let wanted = usize::from(ctx.tuning.replicas).min(ctx.map.present_nodes().count());
+        let wanted = usize::from(ctx.ranges.wanted_copies).min(ctx.map.present_nodes().count());
 
         for (lane, _) in ctx.map.placements() {
             for stream in ctx.cluster.origins().map(|origin| Stream { lane, origin }) {
@@ -295,7 +295,7 @@ impl StreamPlanner<'_> {
     }
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
-        report.unkept_ranges += u64::from(self.staying(range).count() < self.ctx.tuning.replicas.into());
+        report.unkept_ranges += u64::from(self.staying(range).count() < self.ctx.ranges.wanted_copies.into());
         let copies = range.sure_holders.len();
         // A member that has just left still has its copy, and needs a round trip to learn that the lane kept it.
         report.is_complete &= copies >= self.wanted || range.unverified == 0;
@@ -308,7 +308,7 @@ impl StreamPlanner<'_> {
 
     fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
         let others = self.staying(range).filter(|node| *node != self.ctx.me.node).count();
-        if range.holders.contains(&self.ctx.me.node) && others < usize::from(self.ctx.tuning.replicas) {
+        if range.holders.contains(&self.ctx.me.node) && others < usize::from(self.ctx.ranges.wanted_copies) {
             report.needed_ranges += 1;
             report.needed_bytes += range.bytes;
         }
@@ -388,7 +388,7 @@ impl StreamPlanner<'_> {
     }
 
     fn is_surplus_here(&self, range: &Range) -> bool {
-        let (me, replicas) = (self.ctx.me.node, usize::from(self.ctx.tuning.replicas));
+        let (me, replicas) = (self.ctx.me.node, usize::from(self.ctx.ranges.wanted_copies));
         let state = |node| {
             let (_, holding) = self.holdings.iter().find(|(holder, _)| *holder == node)?;
             holding.range_at(range.first)

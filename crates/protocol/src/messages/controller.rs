@@ -11,7 +11,8 @@ pub enum ControlMessage {
     /// An agreed map, from anyone who has it.
     Map(Box<ClusterMap>),
     /// The leader's answer to a heartbeat.
-    Leading(ControllerEpoch),
+    /// With the leader's `replicas`, which is in force while the nodes' settings differ.
+    Leading(ControllerEpoch, u8),
     Raft(ControllerEpoch, Box<RaftMessage>),
     /// Asks for a promise to have done with all earlier controller epoches.
     Prepare(ControllerEpoch),

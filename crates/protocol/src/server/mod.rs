@@ -98,11 +98,14 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let HardState { promised, map, baseline, addresses, boots, mut successions, commits, location } =
-            recovered
-                .hard_state
-                .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
-                .unwrap_or_default();
+        let saved = recovered
+            .hard_state
+            .and_then(|bytes| HardState::from_versioned_bytes(bytes).ok())
+            .unwrap_or_default();
+        saved.check_regions(&cluster)?;
+        let HardState {
+            promised, map, baseline, addresses, boots, mut successions, commits, location, ..
+        } = saved;
         successions.truncate(|stream| store.tip(stream).position.index);
         let mut ctx = NodeContext {
             now: now.time,
@@ -124,12 +127,12 @@ impl Server {
             stream_users: Default::default(),
             links: Default::default(),
             interval: Interval::new(now, tuning.round),
+            ranges: RangeMap::new(tuning.replicas),
             tuning,
             spare_signing_key,
             map: Arc::new(map),
             regions: RemoteRegions::default(),
             remote_copies: RemoteCopies::default(),
-            ranges: RangeMap::default(),
             store,
             may_mark_bucket_until: Time(0),
             scheduler: Scheduler::default(),

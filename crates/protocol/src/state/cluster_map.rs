@@ -395,6 +395,7 @@ impl ClusterMap {
             lanes: self.lanes.iter().map(route).collect(),
             origins: cluster.regions.len() as u8,
             outage: None,
+            max_entry_bytes: Some(cluster.max_entry_bytes),
         }
     }
 }

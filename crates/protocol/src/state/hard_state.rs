@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_wire::{Anchor, BASE_VERSION, BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
+use sennit_storage::OpenError;
+use sennit_wire::{Anchor, BASE_VERSION, BootId, Cluster, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -23,6 +24,9 @@ pub(crate) struct HardState {
     pub commits: SeenCommits,
     #[wire(since = 6)]
     pub location: Option<Location>,
+    /// The names in the cluster file that the node last ran with.
+    #[wire(since = 6)]
+    pub regions: Vec<String>,
 }
 
 /// Where a node's data is. A copy of it that exists beside the original is in another folder, or at another address (O17).
@@ -67,6 +71,19 @@ impl RecentBoots {
 }
 
 impl HardState {
+    /// Refuses a cluster file from which a region that has been met was removed, or in which it was moved. Readers
+    /// would wait for its entries for ever, and retention would stop waiting for it. A region may be renamed.
+    pub fn check_regions(&self, cluster: &Cluster) -> Result<(), OpenError> {
+        for (origin, name) in (0..).map(Origin).zip(&self.regions) {
+            let is_removed = cluster.region(origin).is_none();
+            let is_moved = cluster.origin_named(name).is_some_and(|listed| listed != origin);
+            if self.map.region_uuids.is_known(origin) && (is_removed || is_moved) {
+                return Err(OpenError::OtherRegions(self.regions.join(", ")));
+            }
+        }
+        Ok(())
+    }
+
     /// For the disk that a restore writes. Its map places no lane, so the first controller asks every node for its logs.
     pub fn of_restored_region(
         promised: ControllerEpoch,

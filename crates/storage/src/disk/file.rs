@@ -14,10 +14,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
+
 use super::{Capacity, Disk};
 use crate::format::names::{LOG_SUFFIX, SPARE};
 
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
+
+const SHORTAGE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const SHORTAGE_TRIES_PER_WARNING: u64 = 1000;
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -57,8 +62,30 @@ impl FileDisk {
         self.other_writers.close(name);
     }
 
+    /// Repeats `open` for as long as the process or the system is out of file descriptors, or of memory for one.
+    /// That says nothing of the disk, and the store would take an error for a failure or for damage.
+    fn outwait_shortage<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let is_shortage = |error: &_| {
+            matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+        };
+        let mut tries = 0;
+        loop {
+            let error = match open() {
+                Err(error) if is_shortage(&error) => error,
+                opened => return opened,
+            };
+            if tries % SHORTAGE_TRIES_PER_WARNING == 1 {
+                tracing::warn!(%error, "waiting for file descriptors; raise the limit on open files");
+            }
+            tries += 1;
+            self.readers.lock().clear();
+            thread::sleep(SHORTAGE_RETRY_INTERVAL);
+        }
+    }
+
     fn reader(&self, name: &str) -> io::Result<Arc<File>> {
-        self.readers.get(name, None, || File::open(self.path.join(name)).inspect(platform::forbid_readahead))
+        let open = || File::open(self.path.join(name)).inspect(platform::forbid_readahead);
+        self.outwait_shortage(|| self.readers.get(name, None, open))
     }
 
     fn writer(&self, name: &str) -> io::Result<Arc<File>> {
@@ -67,9 +94,10 @@ impl FileDisk {
         // a handle of its own, or one could take the other's error.
         let owner = Some(thread::current().id());
         if name.ends_with(LOG_SUFFIX) {
-            self.log_writers.get(name, owner, || open().inspect(|file| platform::set_direct(file, true)))
+            let open = || open().inspect(|file| platform::set_direct(file, true));
+            self.outwait_shortage(|| self.log_writers.get(name, owner, open))
         } else {
-            self.other_writers.get(name, None, open)
+            self.outwait_shortage(|| self.other_writers.get(name, None, open))
         }
     }
 }
@@ -118,7 +146,7 @@ impl ReadErrors {
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in self.outwait_shortage(|| fs::read_dir(&self.path))? {
             let entry = entry?;
             if let Ok(name) = entry.file_name().into_string() {
                 files.push((name, entry.metadata()?.len()));
@@ -130,7 +158,7 @@ impl Disk for FileDisk {
 
     fn create(&self, name: &str) -> io::Result<()> {
         self.remove(name)?;
-        File::create_new(self.path.join(name)).map(drop)
+        self.outwait_shortage(|| File::create_new(self.path.join(name))).map(drop)
     }
 
     fn create_or_reuse(&self, name: &str) -> io::Result<()> {
@@ -151,7 +179,7 @@ impl Disk for FileDisk {
     }
 
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
-        let file = File::create(self.path.join(name))?;
+        let file = self.outwait_shortage(|| File::create(self.path.join(name)))?;
         platform::allocate(&file, length).or_else(|_| file.write_all_at(&vec![0; length as usize], 0))
     }
 
@@ -186,7 +214,7 @@ impl Disk for FileDisk {
     }
 
     fn punch_hole(&self, name: &str, range: Range<u64>) -> io::Result<()> {
-        let file = OpenOptions::new().write(true).open(self.path.join(name))?;
+        let file = self.outwait_shortage(|| OpenOptions::new().write(true).open(self.path.join(name)))?;
         platform::punch_hole(&file, range.start, range.end - range.start)?;
         // Some filesystems count the blocks as free only then.
         file.sync_all()

@@ -35,7 +35,7 @@ impl Identity {
             Err(OpenError::OtherCluster { found: cluster, expected: self.cluster })
         } else if (node, origin) != (self.node, self.origin) {
             Err(OpenError::OtherNode { node, origin })
-        } else if fixed_part(layout) != fixed_part(self.layout) {
+        } else if !layout.has_same_lanes(&self.layout) {
             Err(OpenError::OtherLayout {
                 shards: layout.shards,
                 lanes: layout.lanes,
@@ -45,10 +45,6 @@ impl Identity {
             Ok(Some(version))
         }
     }
-}
-
-fn fixed_part(layout: Layout) -> (u32, u16, u16) {
-    (layout.shards, layout.lanes, layout.stagger)
 }
 
 impl Wire for Identity {

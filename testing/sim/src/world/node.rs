@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_protocol::{Config, ConnectionId, FolderId, Input, LinkEvent, Now, Output, Server, SigningKey};
+use sennit_protocol::{
+    Config, ConnectionId, FolderId, Input, LinkEvent, Now, Output, Server, SigningKey, Tuning,
+};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Response, Time};
 
@@ -34,6 +36,7 @@ pub struct SimNode {
     /// Nothing answers for the machine, so no one is told that its process is gone.
     pub is_silent: bool,
     pub role: NodeRole,
+    edited_tuning: Option<Tuning>,
     /// How much longer than usual each of its disk's jobs may take.
     pub disk_delay: Duration,
     /// How much longer than usual every one of its disk's jobs takes, and every message to or from it.
@@ -90,6 +93,7 @@ impl SimNode {
             process: None,
             is_silent: true,
             role,
+            edited_tuning: None,
             disk_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
@@ -145,7 +149,7 @@ impl World {
         let config = Config {
             cluster,
             node: id,
-            tuning: self.shape.tuning.clone(),
+            tuning: node.edited_tuning.as_ref().unwrap_or(&self.shape.tuning).clone(),
             spare_signing_key,
             folder: node.folder,
         };
@@ -173,6 +177,11 @@ impl World {
             self.give_order(id, AdminCommand::Found);
         }
         self.notify(Notice::Recovering { node: id, marks: BTreeSet::from([START_MARK]) });
+    }
+
+    /// Edits every node's file, which a node reads when it next starts. The checks still go by the shape's tuning.
+    pub fn set_tuning(&mut self, tuning: Tuning) {
+        self.nodes.iter_mut().for_each(|node| node.edited_tuning = Some(tuning.clone()));
     }
 
     /// Gives the order again wherever no lane has committed a record, since a controller that is lost takes it along.

@@ -41,6 +41,7 @@ mod restored_regions;
 mod restores;
 mod retention_changes;
 mod retirement;
+mod rolling_changes;
 mod runs;
 mod scripts;
 mod seeds;

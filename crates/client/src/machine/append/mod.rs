@@ -21,9 +21,7 @@ mod submit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{
-    Anchor, AppendId, Grants, Lane, Outage, Receipt, Refusal, Sequence, Stamp, Time, WriterId,
-};
+use sennit_wire::{Anchor, AppendId, Grants, Lane, Receipt, Refusal, Sequence, Stamp, Time, WriterId};
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
@@ -256,10 +254,10 @@ impl Appends {
         let (now, unknown, refused) = match view.outage {
             _ if view.is_shut_out() => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
             Some(outage) => (Time::NEVER, Unknown::Outage(outage), Refused::Outage(outage)),
-            None if view.is_barred_from(lane) => {
-                (now, Unknown::Outage(Outage::TokenUnknown), Refused::Outage(Outage::TokenUnknown))
-            }
-            None => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
+            None => match view.bar(lane) {
+                Some(reason) => (now, Unknown::Outage(reason), Refused::Outage(reason)),
+                None => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
+            },
         };
         while let Some((batch, was_sent)) =
             self.lane_writer(writer, lane).and_then(|lane_writer| lane_writer.pop_expired(now, view))

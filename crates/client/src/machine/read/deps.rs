@@ -57,6 +57,9 @@ impl Operation for FindDeps {
     type Output = Result<EpochVector, ReadError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.lockout() {
+            return Some(Err(outage.into()));
+        }
         let (stamp, view) = (self.stamp, &ctx.view);
         if stamp.lane() >= view.layout.epoch_lane() || view.has_pong && stamp.origin().0 >= view.origins {
             return Some(Err(ReadError::UnknownStamp(stamp)));

@@ -378,7 +378,9 @@ impl ReaderCore {
         }
         match ctx.view.outage {
             Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
-            Some(Outage::Panicked) => return Err(Outage::Panicked.into()),
+            Some(outage @ (Outage::Panicked | Outage::Rejected(_) | Outage::Tls(_))) => {
+                return Err(outage.into());
+            }
             // A follower that has seen the region's history waits for its disks to return.
             Some(Outage::Unfounded) if self.has_end() || ctx.view.after == Stamp::ZERO => {
                 return Err(Outage::Unfounded.into());
@@ -427,11 +429,7 @@ impl ReaderCore {
             && ctx.has_come(*self.following_since.get_or_insert(ctx.now) + ctx.view.tuning.timeout)
         {
             let lane = search.awaited(ctx);
-            return Err(if ctx.view.is_barred_from(lane) {
-                Outage::TokenUnknown.into()
-            } else {
-                ReadError::EndUnknown(lane)
-            });
+            return Err(ctx.view.bar(lane).map_or(ReadError::EndUnknown(lane), Into::into));
         }
         let newest = self.merge.newest.clock;
         self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
@@ -550,8 +548,8 @@ impl ReaderCore {
         let stalled_since = *self.stalled_since.get_or_insert(ctx.now);
         if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
             return Ok(());
-        } else if ctx.calls.is_barred(ctx.mailbox, ctx.view) {
-            return Err(Outage::TokenUnknown.into());
+        } else if let Some(reason) = ctx.calls.bar(ctx.mailbox, ctx.view) {
+            return Err(reason.into());
         }
         // An operator takes this error to mean that the read has all that the region holds.
         if ctx.view.outage == Some(Outage::Stopped) && self.merge.cursors().all(|it| it.first_end.is_some()) {

@@ -293,7 +293,7 @@ impl World {
                 views.any(|view| view.origin == self.home_of(session) && view.retired)
             }
             Outage::Stopped | Outage::RolledBack => !self.is_checked,
-            Outage::TokenUnknown | Outage::Panicked => false,
+            Outage::TokenUnknown | Outage::Panicked | Outage::Rejected(_) | Outage::Tls(_) => false,
         }
     }
 }
