@@ -13,6 +13,6 @@ RUN useradd --system --uid 10001 --user-group sennit \
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/dist/sennit /usr/local/bin/sennit
 USER 10001
-EXPOSE 7400 8400
+EXPOSE 7400 8400 9400
 ENTRYPOINT ["sennit"]
 CMD ["--help"]

@@ -118,7 +118,12 @@ impl Dev {
         };
         // The cluster is worth keeping even if nobody is reading.
         let (welcome, console) = (self.welcome(cluster.plan()), console(cluster));
-        let _ = writeln!(io::stdout(), "{headline} {welcome}\n\n{console}{}", urls(cluster));
+        let _ = writeln!(
+            io::stdout(),
+            "{headline} {welcome}\n\n{console}{}\n\n{}",
+            kafka(cluster),
+            urls(cluster)
+        );
         let mut mourned = BTreeSet::new();
         loop {
             for node in cluster.nodes() {
@@ -174,6 +179,18 @@ fn console(local: &LocalCluster) -> String {
     let scheme = if cluster.authority.is_some() { "https" } else { "http" };
     let address = cluster.regions[0].nodes.last().and_then(|node| node.http.as_ref());
     address.map(|it| format!("Watch it, split it and heal it at {scheme}://{it}/\n\n")).unwrap_or_default()
+}
+
+/// A bootstrap address for each region.
+fn kafka(local: &LocalCluster) -> String {
+    let cluster = local.cluster();
+    let width = cluster.regions.iter().map(|region| region.name.len()).max().unwrap_or_default();
+    let lines = cluster.regions.iter().map(|region| {
+        let addresses: Vec<&str> =
+            region.nodes.iter().filter_map(|node| node.kafka.as_deref()).take(2).collect();
+        format!("\n  {:width$}  bootstrap.servers={}", region.name, addresses.join(","))
+    });
+    format!("Give Kafka's clients:\n{}", lines.collect::<String>())
 }
 
 /// A URL for each region.

@@ -58,6 +58,7 @@ pub mod status;
 #[doc(hidden)]
 pub mod text;
 mod topics;
+mod topology;
 #[doc(hidden)]
 pub mod transport;
 mod writer;
@@ -91,6 +92,7 @@ pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 pub use status::Status;
+pub use topology::Topology;
 pub use writer::Writer;
 
 /// What [`Client::links`] gives: the newest epoch of each other origin that comes before an entry.

@@ -29,6 +29,8 @@ pub struct NodeConfig {
     /// On a node without tokens: more host names that HTTP requests may use, such as a load balancer's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub http_hosts: Vec<String>,
+    /// Where it listens for Kafka's clients. By default, its `kafka` address in the cluster file, which it must have.
+    pub kafka_listen: Option<String>,
     /// The threads that serve clients and replication. By default 1 to 6, by the number of cores.
     pub threads: Option<usize>,
     /// The most client connections. By default 50,000, or what the limit on open files allows.
@@ -131,6 +133,7 @@ impl NodeConfig {
         // The names in [dial] are not checked, since they may be of nodes that will be added later.
         self.dial.values().try_for_each(|address| check_address(address))?;
         cluster.nodes().try_for_each(|(_, node)| check_address(&node.address))?;
+        cluster.nodes().filter_map(|(_, node)| node.kafka.as_deref()).try_for_each(check_address)?;
         if self.threads.is_some_and(|threads| !(1..=64).contains(&threads)) {
             return Err("threads must be from 1 to 64".into());
         }
@@ -196,6 +199,11 @@ impl Settings {
             let mistake = format!("the cluster has no node {:?}; it has {}", config.name, names.join(", "));
             return Err(NodeError::mistake(path, mistake));
         };
+        if config.kafka_listen.is_some() && info.kafka.is_none() {
+            let mistake =
+                "kafka_listen is set, but the cluster file gives this node no `kafka` address to advertise";
+            return Err(NodeError::mistake(path, mistake));
+        }
         config.check(&cluster).map_err(|mistake| NodeError::mistake(path, mistake))?;
         Ok(Self { origin, info: info.clone(), config, cluster })
     }

@@ -68,6 +68,8 @@ impl Node {
         let address = resolve(config.listen.as_ref().unwrap_or(&info.address), may_be_exposed)?;
         let http_address = config.http_listen.as_ref().or(info.http.as_ref());
         let http_address = http_address.map(|address| resolve(address, may_be_exposed)).transpose()?;
+        let kafka_address = config.kafka_listen.as_ref().or(info.kafka.as_ref());
+        let kafka_address = kafka_address.map(|address| resolve(address, may_be_exposed)).transpose()?;
 
         let path = config.data;
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
@@ -87,6 +89,7 @@ impl Node {
         let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
         let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
+        let kafka_listener = kafka_address.map(listen).transpose()?;
 
         let (io_threads, specs) = IoThreads::new(config.threads.unwrap_or_else(usual_threads));
         let metrics = Metrics::default();
@@ -137,6 +140,12 @@ impl Node {
         if let Some(listener) = http_listener {
             node.spawn_async(http::THREAD_NAME, false, move |shared| {
                 http::serve(shared, listener, config.http_hosts)
+            })?;
+        }
+        if let Some(listener) = kafka_listener {
+            node.spawn_async(sennit_kafka::THREAD_NAME, false, move |shared| {
+                let options = sennit_kafka::Options { creates_topics: shared.dev_socket.is_some() };
+                sennit_kafka::serve(shared, listener, options)
             })?;
         }
         Ok(node)

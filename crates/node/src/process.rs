@@ -48,8 +48,8 @@ pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) ->
     outcome
 }
 
-/// A node that has lost a thread could look alive to its peers while it does nothing. The HTTP thread is the
-/// exception: it holds none of the protocol's state, and a panic there fails only its request.
+/// A node that has lost a thread could look alive to its peers while it does nothing. A gateway's thread is the
+/// exception: it holds none of the protocol's state, and a panic there fails only its request or connection.
 fn abort_on_panic() {
     // The usual hook writes to stderr itself, and so might never return.
     panic::set_hook(Box::new(|panic| {
@@ -59,7 +59,7 @@ fn abort_on_panic() {
         if backtrace.status() == BacktraceStatus::Captured {
             STDERR.push(backtrace.to_string().as_bytes());
         }
-        if name != http::THREAD_NAME {
+        if !matches!(name, http::THREAD_NAME | sennit_kafka::THREAD_NAME) {
             STDERR.await_written();
             process::abort();
         }
@@ -88,6 +88,9 @@ mod tests {
             assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("planted"));
             output.status.success()
         };
-        assert_eq!([http::THREAD_NAME, "acceptor"].map(survives), [true, false]);
+        assert_eq!(
+            [http::THREAD_NAME, sennit_kafka::THREAD_NAME, "acceptor"].map(survives),
+            [true, true, false]
+        );
     }
 }

@@ -41,12 +41,15 @@ const FOUNDING_NOTE: &str =
 
 /// HTTP is served this far above a node's own port.
 pub const HTTP_PORT_OFFSET: u16 = 1000;
+/// Kafka's clients are served this far above it.
+pub const KAFKA_PORT_OFFSET: u16 = 2000;
 
 /// Where a node will run, written as `HOST[:PORT][@ZONE]`.
 #[derive(Clone, Debug)]
 pub struct Site {
     pub address: String,
     pub http: Option<String>,
+    pub kafka: Option<String>,
     pub zone: String,
 }
 
@@ -67,6 +70,7 @@ impl FromStr for Site {
         Ok(Self {
             address: format!("{host}:{port}"),
             http: Some(format!("{host}:{http_port}")),
+            kafka: port.checked_add(KAFKA_PORT_OFFSET).map(|port| format!("{host}:{port}")),
             zone: zone.into(),
         })
     }
@@ -172,8 +176,8 @@ fn enlist(cluster: &mut Cluster, region: &str, site: &Site) -> Result<NodeInfo, 
     let number = |node: &NodeInfo| node.name.strip_prefix(region)?.strip_prefix('-')?.parse::<u32>().ok();
     let name =
         format!("{region}-{}", cluster.nodes().filter_map(|(_, node)| number(node)).max().unwrap_or(0) + 1);
-    let Site { address, http, zone } = site.clone();
-    let node = NodeInfo { id, name, address, http, zone };
+    let Site { address, http, kafka, zone } = site.clone();
+    let node = NodeInfo { id, name, address, http, zone, kafka };
     match cluster.regions.iter_mut().find(|listed| listed.name == region) {
         Some(listed) => listed.nodes.push(node.clone()),
         None => cluster.regions.push(Region { name: region.into(), nodes: vec![node.clone()] }),
@@ -201,8 +205,8 @@ pub fn write_node_files(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> R
     let key = KeyPair::from_pem(&read_text(&key_path)?);
     let issuer = Issuer::new(authority(cluster), key.map_err(|error| NodeError::mistake(&key_path, error))?);
 
-    // The certificate also names the node's hosts, which is what curl checks.
-    let addresses = [&node.address].into_iter().chain(&node.http);
+    // The certificate also names the node's hosts, which is what curl and Kafka's clients check.
+    let addresses = [&node.address].into_iter().chain(&node.http).chain(&node.kafka);
     let hosts =
         addresses.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']']).into()));
     let mut names = vec![node.name.clone(), tls::name_of_node(node.id).to_str().into_owned()];

@@ -163,6 +163,10 @@ pub struct NodeInfo {
     /// Nodes that may fail together share a zone. Empty means a zone of its own.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub zone: String,
+    /// Where Kafka's clients reach it, as `host:port`. Without one, the node is no Kafka broker.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[wire(since = 6)]
+    pub kafka: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

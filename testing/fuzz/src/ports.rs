@@ -207,7 +207,7 @@ impl Victim {
         watch_for_panics();
         let (folder, leases) = (TempDir::new().unwrap(), [lease(), lease()]);
         let [address, http] = leases.each_ref().map(|lease| lease.local_addr().unwrap().to_string());
-        let site = Site { address, http: Some(http), zone: String::new() };
+        let site = Site { address, http: Some(http), kafka: None, zone: String::new() };
         let cluster =
             provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])], &Default::default())
                 .unwrap();

@@ -318,6 +318,10 @@ impl ClientCore {
         self.view.after
     }
 
+    pub fn has_lost(&self, node: NodeId) -> bool {
+        self.view.reach(node).is_lost()
+    }
+
     pub fn routes(&self) -> &Routes {
         &self.view.routes
     }

@@ -124,6 +124,8 @@ pub struct NodeStatus {
     pub max_version: Option<u32>,
     pub address: String,
     pub http: Option<String>,
+    /// Its address for Kafka's clients.
+    pub kafka: Option<String>,
     pub draining: bool,
     pub forgotten: bool,
     /// It is down, and its region does not wait for it.

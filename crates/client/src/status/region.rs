@@ -507,6 +507,7 @@ impl<'a> RegionReports<'a> {
             max_version: report.map(|report| report.max_version),
             address: info.address.clone(),
             http: info.http.clone(),
+            kafka: info.kafka.clone(),
             draining: controller.draining.contains(&info.id),
             set_aside: controller.set_aside.contains(&info.id),
             needed_ranges: report.map_or(0, |report| report.history.needed_ranges),

@@ -160,7 +160,7 @@ fn site(leases: &mut Vec<UdpSocket>) -> Site {
             break address;
         }
     };
-    Site { address: address(), http: Some(address()), zone: String::new() }
+    Site { address: address(), http: Some(address()), kafka: Some(address()), zone: String::new() }
 }
 
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use sennit_node::provision::{self, HTTP_PORT_OFFSET};
+use sennit_node::provision::{self, HTTP_PORT_OFFSET, KAFKA_PORT_OFFSET};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, NodeId, NodeInfo, Origin, Region};
 
 use super::error::At;
@@ -55,13 +55,31 @@ impl Membership {
         let text = std::fs::read_to_string(file).at(file)?;
         let cluster = Cluster::parse(&text).map_err(io::Error::other).at(file)?;
         let mut ports = Ports::counting_from(None);
-        for address in cluster.nodes().flat_map(|(_, node)| [&node.address].into_iter().chain(&node.http)) {
-            ports.take(socket_address(address)?.port())?;
+        for (_, node) in cluster.nodes() {
+            for address in [&node.address].into_iter().chain(&node.http).chain(&node.kafka) {
+                ports.take(socket_address(address)?.port())?;
+            }
         }
-        Ok(Self { cluster, ports, prefers_usual_ports: false })
+        let mut membership = Self { cluster, ports, prefers_usual_ports: false };
+        if membership.cluster.nodes().any(|(_, node)| node.kafka.is_none()) {
+            membership.save(&plan.dir)?;
+        }
+        Ok(membership)
     }
 
-    pub fn save(&self, dir: &Path) -> Result<(), ClusterError> {
+    /// Gives a port for Kafka's clients to each node that lacks one. These come after all the other ports.
+    fn add_kafka_ports(&mut self) -> Result<(), ClusterError> {
+        let nodes = self.cluster.regions.iter_mut().flat_map(|region| &mut region.nodes);
+        for node in nodes.filter(|node| node.kafka.is_none()) {
+            let port = socket_address(&node.address)?.port();
+            let usual = self.prefers_usual_ports.then(|| port + KAFKA_PORT_OFFSET);
+            node.kafka = Some(self.ports.take_preferring(usual)?.to_string());
+        }
+        Ok(())
+    }
+
+    pub fn save(&mut self, dir: &Path) -> Result<(), ClusterError> {
+        self.add_kafka_ports()?;
         replace_file(&dir.join(CLUSTER_FILE), &self.cluster.to_toml())
     }
 
@@ -94,6 +112,7 @@ impl Membership {
             address: address.to_string(),
             http: Some(self.ports.take_preferring(usual_http)?.to_string()),
             zone: String::new(),
+            kafka: None,
         };
         region.nodes.push(node.clone());
         Ok(node)

@@ -1,0 +1,38 @@
+//! Which nodes hold which shards. Appends and reads route themselves, so only gateways and tools need this.
+
+use sennit_wire::{Layout, NodeId, NodeInfo, Route, Shard};
+
+use crate::Client;
+
+/// A region's nodes and lanes, as one client knew them at one moment.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    layout: Layout,
+    nodes: Vec<NodeInfo>,
+    lanes: Vec<Route>,
+}
+
+impl Client {
+    /// It asks no node, since nodes tell their clients of each change.
+    pub fn topology(&self) -> Topology {
+        let machine = &self.shared().state.lock().machine;
+        let routes = machine.routes();
+        Topology {
+            layout: self.cluster().layout().of(self.origin()),
+            nodes: routes.nodes.iter().filter(|node| !machine.has_lost(node.id)).cloned().collect(),
+            lanes: routes.lanes.clone(),
+        }
+    }
+}
+
+impl Topology {
+    /// The region's nodes, but for those that the client cannot reach.
+    pub fn nodes(&self) -> &[NodeInfo] {
+        &self.nodes
+    }
+
+    /// The nodes that hold a shard, its head first. It is empty until the region has placed its lanes.
+    pub fn replicas_of(&self, shard: Shard) -> &[NodeId] {
+        self.lanes.get(usize::from(self.layout.lane_of(shard).0)).map_or(&[], |route| &route.replicas)
+    }
+}

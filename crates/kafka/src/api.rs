@@ -1,0 +1,91 @@
+//! The requests that the broker understands, and the handler of each.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, ready};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+
+use crate::broker::Caller;
+use crate::frame::Request;
+use crate::{metadata, sasl};
+
+/// Each kind of request, with the newest version that is understood.
+const NEWEST: &[(ApiKey, i16)] = &[
+    (ApiKey::Metadata, 12),
+    (ApiKey::SaslHandshake, 1),
+    (ApiKey::ApiVersions, 3),
+    (ApiKey::SaslAuthenticate, 2),
+];
+
+/// What remains of a request once the next may begin. It gives the frame to send, which is empty if none is due.
+pub type Answer = LocalBoxFuture<'static, Result<Bytes>>;
+
+/// Does the part of a request that must come before the connection's next. That is all of it, but for waiting on appends.
+pub async fn begin(caller: &Arc<Caller>, request: Request) -> Result<Answer> {
+    check_version(&request)?;
+    let host = &*caller.broker.host;
+    let frame = match request.key {
+        ApiKey::ApiVersions => list_versions(&request),
+        ApiKey::Metadata => {
+            request.answer(&metadata::describe(caller, request.decode()?, request.version()).await?)
+        }
+        // A client may be set up for SASL though the node asks for no tokens.
+        ApiKey::SaslHandshake if !host.requires_tokens() => {
+            request.answer(&sasl::shake_hands(request.decode()?, request.version()))
+        }
+        ApiKey::SaslAuthenticate if !host.requires_tokens() => {
+            request.answer(&sasl::authenticate(host, request.decode()?).1)
+        }
+        key => bail!("a {key:?} request is out of place"),
+    };
+    Ok(ready(frame).boxed_local())
+}
+
+/// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.
+pub fn max_request_bytes(key: ApiKey) -> usize {
+    match key {
+        ApiKey::Produce => 16 << 20,
+        _ => 1 << 20,
+    }
+}
+
+fn versions(key: ApiKey, newest: i16) -> RangeInclusive<i16> {
+    key.valid_versions().min..=newest
+}
+
+fn is_understood(request: &Request) -> bool {
+    NEWEST
+        .iter()
+        .any(|&(key, newest)| key == request.key && versions(key, newest).contains(&request.version()))
+}
+
+/// `ApiVersions` is answered at any version, since it is how a client learns of the others.
+pub fn check_version(request: &Request) -> Result<()> {
+    let (key, version) = (request.key, request.version());
+    ensure!(
+        key == ApiKey::ApiVersions || is_understood(request),
+        "version {version} of {key:?} is not supported"
+    );
+    Ok(())
+}
+
+pub fn list_versions(request: &Request) -> Result<Bytes> {
+    let describe = |&(key, newest): &(ApiKey, i16)| {
+        ApiVersion::default()
+            .with_api_key(key as i16)
+            .with_min_version(*versions(key, newest).start())
+            .with_max_version(newest)
+    };
+    let list = ApiVersionsResponse::default().with_api_keys(NEWEST.iter().map(describe).collect());
+    if is_understood(request) {
+        request.answer(&list)
+    } else {
+        request.answer_at(0, &list.with_error_code(ResponseError::UnsupportedVersion.code()))
+    }
+}

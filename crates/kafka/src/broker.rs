@@ -1,0 +1,60 @@
+//! What all of a broker's connections share, and what one of them knows of its caller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit::{Client, ClientOptions, ConnectError};
+use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
+
+const MAX_CONNECTIONS: u64 = 16_384;
+/// Connections may hold one in this many of the files that the process may open.
+const FILES_PER_CONNECTION: u64 = 16;
+/// For requests that are arriving, or have yet to be answered.
+const MAX_REQUEST_BYTES: usize = 256 << 20;
+/// Kafka's clients wait 30 s by default, so they get our answer before they give up.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Whether a client's request for a topic's metadata may create it.
+    pub creates_topics: bool,
+}
+
+pub struct Broker {
+    pub host: Arc<dyn Host>,
+    pub options: Options,
+    pub clients: Clients,
+    pub connections: Arc<Pool>,
+    pub request_bytes: Arc<Pool>,
+}
+
+impl Broker {
+    pub fn new(host: Arc<dyn Host>, options: Options) -> Self {
+        let max_connections = MAX_CONNECTIONS.min(file_limit() / FILES_PER_CONNECTION) as usize;
+        Self {
+            clients: Clients::new(host.clone(), adjust),
+            connections: host.pool("kafka_connections", max_connections),
+            request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
+            options,
+            host,
+        }
+    }
+}
+
+fn adjust(options: ClientOptions) -> ClientOptions {
+    // Nobody could tell this client to connect again.
+    options.timeout(REQUEST_TIMEOUT).tune(|tuning| tuning.stops_on_rollback = false)
+}
+
+/// A connection that has authenticated.
+pub struct Caller {
+    pub broker: Arc<Broker>,
+    pub credentials: Credentials,
+    pub holder: Holder,
+}
+
+impl Caller {
+    pub async fn client(&self) -> Result<Client, ConnectError> {
+        self.broker.clients.get(&self.credentials).await
+    }
+}

@@ -1,0 +1,129 @@
+//! One connection. Its requests begin in order, and are answered in order, but a producer's may wait together.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{AbortHandle, Abortable};
+use kafka_protocol::messages::ApiKey;
+use sennit_gateway::{Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::api::{self, Answer};
+use crate::broker::{Broker, Caller};
+use crate::frame::Prefix;
+use crate::sasl;
+
+/// For TLS and SASL together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Room for the longest token.
+const MAX_HANDSHAKE_REQUEST_BYTES: usize = 16 << 10;
+/// A client asks for versions at most twice, names a mechanism, and shows its token.
+const MAX_HANDSHAKE_REQUESTS: usize = 4;
+/// As Kafka's `connections.max.idle.ms`. Clients close theirs a minute sooner.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// For the rest of a request that has begun to arrive, and for the caller to take an answer.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
+/// An idempotent producer has at most five requests in flight.
+const MAX_UNANSWERED: usize = 16;
+
+pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
+    let handshake = async {
+        let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
+        let credentials = authenticate(&*broker.host, &mut socket).await?;
+        anyhow::Ok((socket, credentials))
+    };
+    let (socket, credentials) =
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.context("it did not authenticate")??;
+    let (abort, eviction) = AbortHandle::new_pair();
+    let holder = Holder { principal: credentials.authorization.principal(), abort };
+    let _permit =
+        broker.connections.try_acquire_connection(&holder).context("its token has too many connections")?;
+    drop(slot);
+
+    let caller = Arc::new(Caller { broker, credentials, holder });
+    let ((input, output), (begun, due)) = (tokio::io::split(socket), mpsc::channel(MAX_UNANSWERED));
+    let work = async {
+        tokio::select! {
+            biased;
+            ended = begin_requests(&caller, input, begun) => ended,
+            ended = send_answers(output, due) => ended,
+            ended = await_revocation(&caller) => ended,
+        }
+    };
+    Abortable::new(work, eviction).await.context("another token needed its share")?
+}
+
+async fn authenticate(
+    host: &dyn Host,
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> Result<Credentials> {
+    if let Some(anyone) = host.authenticate(None) {
+        return Ok(anyone);
+    }
+    for _ in 0..MAX_HANDSHAKE_REQUESTS {
+        let prefix = Prefix::read(socket).await?;
+        prefix.check_size(MAX_HANDSHAKE_REQUEST_BYTES)?;
+        let request = prefix.read_rest(socket).await?;
+        api::check_version(&request)?;
+        match request.key {
+            ApiKey::ApiVersions => send(socket, &api::list_versions(&request)?).await?,
+            ApiKey::SaslHandshake => {
+                send(socket, &request.answer(&sasl::shake_hands(request.decode()?, request.version()))?)
+                    .await?
+            }
+            ApiKey::SaslAuthenticate => {
+                let (credentials, response) = sasl::authenticate(host, request.decode()?);
+                send(socket, &request.answer(&response)?).await?;
+                return credentials.context("its token is not in force");
+            }
+            key => bail!("it sent {key:?} before it showed a token"),
+        }
+    }
+    bail!("it showed no token")
+}
+
+async fn begin_requests(
+    caller: &Arc<Caller>,
+    mut input: impl AsyncRead + Unpin,
+    begun: mpsc::Sender<(Answer, Permit)>,
+) -> Result<()> {
+    loop {
+        let place = begun.reserve().await?;
+        let prefix = timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??;
+        prefix.check_size(api::max_request_bytes(prefix.key))?;
+        let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
+        let request =
+            timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
+        place.send((api::begin(caller, request).await?, permit));
+    }
+}
+
+async fn send_answers(
+    mut output: impl AsyncWrite + Unpin,
+    mut due: mpsc::Receiver<(Answer, Permit)>,
+) -> Result<()> {
+    while let Some((answer, _permit)) = due.recv().await {
+        send(&mut output, &answer.await?).await?;
+    }
+    Ok(())
+}
+
+async fn send(output: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> Result<()> {
+    let write = async {
+        output.write_all(frame).await?;
+        output.flush().await
+    };
+    Ok(timeout(TRANSFER_TIMEOUT, write).await.context("it did not take an answer")??)
+}
+
+async fn await_revocation(caller: &Caller) -> Result<()> {
+    while caller.broker.host.is_valid(&caller.credentials.authorization.fingerprint) {
+        sleep(REVOCATION_INTERVAL).await;
+    }
+    bail!("its token was revoked")
+}

@@ -1,0 +1,80 @@
+//! Kafka's frames: a length, a header and a body. A frame that cannot be understood ends its connection, as in Kafka.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::{BufMut, Bytes, BytesMut};
+use kafka_protocol::messages::{ApiKey, RequestHeader, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+/// The key and the version, which begin every header.
+const KIND_BYTES: usize = 4;
+
+/// The first bytes of a request. They are enough to decide whether to read the rest.
+#[derive(Clone, Copy)]
+pub struct Prefix {
+    pub bytes: usize,
+    pub key: ApiKey,
+    version: i16,
+}
+
+impl Prefix {
+    pub async fn read(input: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
+        let bytes = input.read_u32().await? as usize;
+        ensure!(bytes >= KIND_BYTES, "a request of {bytes} bytes has no header");
+        let (key, version) = (input.read_i16().await?, input.read_i16().await?);
+        let key = ApiKey::try_from(key).map_err(|_| anyhow!("{key} is not a kind of Kafka request"))?;
+        Ok(Self { bytes, key, version })
+    }
+
+    pub fn check_size(&self, max_bytes: usize) -> Result<()> {
+        let Self { bytes, key, .. } = self;
+        ensure!(*bytes <= max_bytes, "a {key:?} request has {bytes} bytes, and the limit is {max_bytes}");
+        Ok(())
+    }
+
+    /// The caller has [checked the size](Self::check_size).
+    pub async fn read_rest(self, input: &mut (impl AsyncRead + Unpin)) -> Result<Request> {
+        let mut frame = BytesMut::with_capacity(self.bytes).limit(self.bytes);
+        frame.put_i16(self.key as i16);
+        frame.put_i16(self.version);
+        while frame.has_remaining_mut() {
+            ensure!(input.read_buf(&mut frame).await? > 0, "the caller left in the middle of a request");
+        }
+        let mut body = frame.into_inner().freeze();
+        let header = RequestHeader::decode(&mut body, self.key.request_header_version(self.version))?;
+        Ok(Request { key: self.key, header, body })
+    }
+}
+
+/// A request whose body has yet to be decoded.
+pub struct Request {
+    pub key: ApiKey,
+    pub header: RequestHeader,
+    body: Bytes,
+}
+
+impl Request {
+    pub fn version(&self) -> i16 {
+        self.header.request_api_version
+    }
+
+    pub fn decode<Body: Decodable>(&self) -> Result<Body> {
+        Body::decode(&mut self.body.clone(), self.version())
+            .with_context(|| format!("a {:?} request is malformed", self.key))
+    }
+
+    /// The frame that answers it.
+    pub fn answer<Body: Encodable + HeaderVersion>(&self, body: &Body) -> Result<Bytes> {
+        self.answer_at(self.version(), body)
+    }
+
+    pub fn answer_at<Body: Encodable + HeaderVersion>(&self, version: i16, body: &Body) -> Result<Bytes> {
+        let header = ResponseHeader::default().with_correlation_id(self.header.correlation_id);
+        let bytes = header.compute_size(Body::header_version(version))? + body.compute_size(version)?;
+        let mut frame = BytesMut::with_capacity(size_of::<i32>() + bytes);
+        frame.put_i32(bytes.try_into()?);
+        header.encode(&mut frame, Body::header_version(version))?;
+        body.encode(&mut frame, version)?;
+        Ok(frame.freeze())
+    }
+}

@@ -1,0 +1,45 @@
+//! A Kafka broker in each node. A region appears as one Kafka cluster, and a shard as a partition.
+//!
+//! It reaches the log only through the SDK's public API, with its caller's token. Any broker serves any partition, so
+//! it holds nothing that a restart could lose.
+//!
+//! | Module | Its question |
+//! |---|---|
+//! | `frame` | How is a request read, and its answer written? |
+//! | `broker` | What do all connections share, and who is calling? |
+//! | `metadata` | Which brokers, topics and partitions are there? |
+//! | `sasl` | Which token does a caller have? |
+//! | `api` | Which requests are understood, and who handles each? |
+//! | `connection` | In what order are a connection's requests handled and answered? |
+
+mod api;
+mod broker;
+mod connection;
+mod frame;
+mod metadata;
+mod sasl;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use sennit_gateway::{Host, accept};
+use tracing::debug;
+
+use self::broker::Broker;
+pub use self::broker::Options;
+
+pub const THREAD_NAME: &str = "kafka";
+
+/// Serves Kafka's clients for ever. It must run in a local runtime.
+pub async fn serve(host: Arc<dyn Host>, listener: TcpListener, options: Options) {
+    let broker = Arc::new(Broker::new(host, options));
+    let callers = accept(listener, |tcp, address, slot| {
+        let connection = connection::serve(broker.clone(), tcp, slot);
+        async move {
+            if let Err(error) = connection.await {
+                debug!(%address, "closed a Kafka connection: {error:#}");
+            }
+        }
+    });
+    tokio::join!(callers, broker.clients.close_revoked());
+}

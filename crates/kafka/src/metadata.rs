@@ -1,0 +1,109 @@
+//! The region's brokers, and its topics' partitions.
+
+use anyhow::Result;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
+use kafka_protocol::protocol::StrBytes;
+use sennit::{Client, NodeId, NodeInfo, Refusal, Shard, Topic, TopicError, Topology};
+
+use crate::broker::Caller;
+
+/// As Kafka's `num.partitions`.
+const CREATED_PARTITIONS: u32 = 1;
+
+pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
+    let (host, client) = (&caller.broker.host, caller.client().await?);
+    let may_create = caller.broker.options.creates_topics && request.allow_auto_topic_creation;
+    let mut found = Vec::new();
+    let mut missing = Vec::new();
+    match request.topics {
+        // Version 0 has no null, so it asks for all topics with an empty list.
+        Some(mut wanted) if version > 0 || !wanted.is_empty() => {
+            wanted.sort_by(|one, other| one.name.cmp(&other.name));
+            wanted.dedup_by(|one, other| one.name == other.name);
+            for topic in wanted {
+                match find(&client, topic.name.as_ref(), may_create).await {
+                    Ok(topic) => found.push(topic),
+                    Err(error) => missing.push(
+                        MetadataResponseTopic::default().with_name(topic.name).with_error_code(error.code()),
+                    ),
+                }
+            }
+        }
+        _ => found = client.topics().await?,
+    }
+    let brokers = Brokers::new(client.topology(), host.me());
+    let region = client.region_name(host.origin());
+    Ok(MetadataResponse::default()
+        .with_cluster_id(Some(format!("{}-{region}", host.cluster().id).into()))
+        .with_controller_id(broker_id(host.me().id))
+        .with_topics(found.iter().map(|topic| brokers.describe_topic(topic)).chain(missing).collect())
+        .with_brokers(brokers.up))
+}
+
+async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Result<Topic, ResponseError> {
+    let name = name.ok_or(ResponseError::UnknownTopicId)?.as_str();
+    let found = match client.topic(name).await {
+        Err(TopicError::Unknown(_)) if may_create => client.create_topic(name, CREATED_PARTITIONS).await,
+        found => found,
+    };
+    found.map_err(|error| match error {
+        TopicError::Bad(_) | TopicError::Collision(_) => ResponseError::InvalidTopicException,
+        TopicError::Unknown(_) => ResponseError::UnknownTopicOrPartition,
+        TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
+        _ => ResponseError::LeaderNotAvailable,
+    })
+}
+
+struct Brokers {
+    topology: Topology,
+    /// In order of id. This one is always among them.
+    up: Vec<MetadataResponseBroker>,
+}
+
+impl Brokers {
+    fn new(topology: Topology, me: &NodeInfo) -> Self {
+        let others = topology.nodes().iter().filter(|node| node.id != me.id);
+        let mut up: Vec<_> = others.chain([me]).filter_map(describe_broker).collect();
+        up.sort_by_key(|broker| broker.node_id);
+        Self { topology, up }
+    }
+
+    fn describe_topic(&self, topic: &Topic) -> MetadataResponseTopic {
+        MetadataResponseTopic::default()
+            .with_name(Some(TopicName(topic.name().to_owned().into())))
+            .with_partitions(topic.shards().map(|shard| self.describe_partition(shard)).collect())
+    }
+
+    /// Any broker would do as the leader, but the shard's head saves a hop.
+    fn describe_partition(&self, shard: Shard) -> MetadataResponsePartition {
+        let mut replicas: Vec<_> = self.topology.replicas_of(shard).iter().copied().map(broker_id).collect();
+        replicas.retain(|replica| self.up.iter().any(|broker| broker.node_id == *replica));
+        if replicas.is_empty() {
+            replicas.push(self.up[shard.number() as usize % self.up.len()].node_id);
+        }
+        MetadataResponsePartition::default()
+            .with_partition_index(shard.number() as i32)
+            .with_leader_id(replicas[0])
+            .with_isr_nodes(replicas.clone())
+            .with_replica_nodes(replicas)
+    }
+}
+
+fn describe_broker(node: &NodeInfo) -> Option<MetadataResponseBroker> {
+    let (host, port) = node.kafka.as_ref()?.rsplit_once(':')?;
+    let host = StrBytes::from(host.trim_matches(['[', ']']).to_owned());
+    Some(
+        MetadataResponseBroker::default()
+            .with_node_id(broker_id(node.id))
+            .with_host(host)
+            .with_port(port.parse().ok()?),
+    )
+}
+
+fn broker_id(node: NodeId) -> BrokerId {
+    BrokerId(node.0 as i32)
+}
