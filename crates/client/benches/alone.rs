@@ -97,7 +97,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
     socket.set_nodelay(true)?;
     let route = |lane: Lane| Route { generation: Generation(1), replicas: vec![NodeId(lane.0 % NODES)] };
     let (mut input, mut output) = (BytesMut::new(), Framer::default());
-    output.push(&Greeting::Welcome(PROTOCOL_VERSION));
+    output.push(&Greeting::Welcome(CLIENT_VERSION));
     output.push(&Response::Routes(Box::new(Routes {
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()
@@ -110,11 +110,11 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
             return Ok(());
         }
         while let Ok(Front::Message(message)) = frame::take(&mut input, frame::MAX_FRAME_BYTES) {
-            if let Some(response) = Request::from_bytes_at(message, PROTOCOL_VERSION)
+            if let Some(response) = Request::from_bytes_at(message, CLIENT_VERSION)
                 .ok()
                 .and_then(|request| answer(&history, request))
             {
-                output.push_at(PROTOCOL_VERSION, &response).expect("it is the newest version");
+                output.push_at(CLIENT_VERSION, &response).expect("it is the newest version");
             }
         }
     }

@@ -162,7 +162,7 @@ impl Dialer {
 
     fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
         let (cluster, layout) = (self.cluster.id, self.cluster.layout().of(self.origin));
-        Hello { versions: VersionRange::SUPPORTED, cluster, layout, callee, caller }
+        Hello { versions: VersionRange::CLIENT, cluster, layout, callee, caller }
     }
 
     /// Opens one more connection for the stream that was given `ticket`.
@@ -251,7 +251,7 @@ async fn connect(
     let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
     let version =
         match timeout(SILENCE, greet(&mut socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
-            Greeting::Welcome(version) if VersionRange::SUPPORTED.contains(version) => version,
+            Greeting::Welcome(version) if VersionRange::CLIENT.contains(version) => version,
             _ => return Err(Malformed("it chose no protocol version that was offered").into()),
         };
     let stream = SharedStream(Mutex::new(StripedStream::new(socket)));

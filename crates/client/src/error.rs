@@ -724,8 +724,6 @@ pub enum RetireError {
     TwoHistories { region: String },
     #[error("{survivor} cannot reach {region}")]
     CutOff { region: String, survivor: String },
-    #[error("first end the upgrade, with `sennit admin finalize`")]
-    Unfinalized,
     #[error(
         "{region} takes no more appends, but some region has yet to get its last entries; see `sennit status`, and \
          run this again"

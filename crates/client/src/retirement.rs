@@ -189,16 +189,17 @@ impl<'a> Survey<'a> {
             Some(RetireError::Silent { region: name(silent) })
         } else if let Some(forked) = everyone().find(|it| has_two_histories(*it)) {
             Some(RetireError::TwoHistories { region: name(forked) })
-        } else if let Some(survivor) = self.survivors.iter().copied().find(is_cut_off) {
-            Some(RetireError::CutOff { region: name(self.region), survivor: name(survivor) })
         } else {
-            (!self.can_be_stopped()).then_some(RetireError::Unfinalized)
+            self.survivors
+                .iter()
+                .copied()
+                .find(is_cut_off)
+                .map(|survivor| RetireError::CutOff { region: name(self.region), survivor: name(survivor) })
         }
     }
 
-    /// Until an upgrade is finalized, a controller's map has no place for the order.
     fn can_be_stopped(&self) -> bool {
-        self.of(self.region).iter().any(|it| it.controller.founded && it.version >= 6)
+        self.of(self.region).iter().any(|it| it.controller.founded)
     }
 
     fn may_take_appends(&self) -> bool {

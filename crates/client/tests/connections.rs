@@ -21,7 +21,7 @@ impl Peer {
     }
 
     async fn welcome(listener: &TcpListener) -> Self {
-        let mut peer = Self::accept(listener, Greeting::Welcome(PROTOCOL_VERSION)).await;
+        let mut peer = Self::accept(listener, Greeting::Welcome(CLIENT_VERSION)).await;
         let lanes = vec![Route { generation: Generation(1), replicas: vec![NodeId(1)] }; 2];
         peer.say(Response::Routes(Box::new(Routes { version: (1, 1), lanes, ..Routes::default() }))).await;
         peer.say(Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) }).await;
@@ -30,14 +30,14 @@ impl Peer {
 
     async fn say(&mut self, message: impl Wire) {
         let mut framer = Framer::default();
-        framer.push_at(PROTOCOL_VERSION, &message).unwrap();
+        framer.push_at(CLIENT_VERSION, &message).unwrap();
         self.0.write_all(&framer.drain().collect::<Vec<_>>().concat()).await.unwrap();
     }
 
     async fn hear<T: Wire>(&mut self) -> Option<T> {
         loop {
             if let Front::Message(message) = frame::take(&mut self.1, frame::MAX_FRAME_BYTES).unwrap() {
-                return Some(T::from_bytes_at(message, PROTOCOL_VERSION).unwrap());
+                return Some(T::from_bytes_at(message, CLIENT_VERSION).unwrap());
             }
             self.0.read_buf(&mut self.1).await.ok().filter(|read| *read > 0)?;
         }

@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Record, RegionSettings, Schema, Wire};
+use sennit_wire::{Cluster, Decoder, Record, RegionSettings, STORE_FORMAT, Schema, Wire};
 
 use crate::archive::LaneManifest;
 use crate::config::Tuning;
@@ -16,7 +16,7 @@ pub fn state(bytes: &Bytes) -> bool {
     LaneState::from_versioned_bytes(bytes.clone())
         .map(|state| {
             black_box((
-                state.to_versioned_bytes(PROTOCOL_VERSION),
+                state.to_versioned_bytes(STORE_FORMAT),
                 state.agreements.into_open().open_reservations().count(),
             ))
         })

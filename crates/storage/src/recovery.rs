@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::{io, vec};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, MIN_PROTOCOL_VERSION, Origin, Record, Stream, Wire};
+use sennit_wire::{Index, Lane, MIN_PEER_VERSION, Origin, Record, Stream, Wire, store_format_at};
 
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::IndexDirectory;
@@ -100,7 +100,7 @@ pub fn recover(
     }
     // An older program must refuse the folder from before anything is written that it cannot read.
     // Should this file be lost, the label that opens each new segment has the same effect.
-    let labelled = version.unwrap_or(0).max(MIN_PROTOCOL_VERSION);
+    let labelled = version.unwrap_or(0).max(store_format_at(MIN_PEER_VERSION));
     if version != Some(labelled) {
         blob::write_file(disk, names::IDENTITY, &identity.label(labelled))?;
     }

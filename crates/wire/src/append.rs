@@ -63,7 +63,6 @@ pub struct Append {
     pub controller_epoch: u64,
     pub body: Body,
     /// The furthest record that the client has seen in each lane, unless it has sent that on this connection already.
-    #[wire(since = 5)]
     pub seen: Vec<SignedCommit>,
 }
 

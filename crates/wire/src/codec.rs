@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, Hash};
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 
-use crate::{BASE_VERSION, PROTOCOL_VERSION, Schema, TooNew};
+use crate::{BASE_VERSION, CLIENT_VERSION, PEER_VERSION, Schema, TooNew};
 
 /// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
 const SHARE_BYTES: usize = 2048;
@@ -319,7 +319,7 @@ impl Decoder {
             }
             None => Ok(BASE_VERSION),
         })?;
-        if version > PROTOCOL_VERSION {
+        if version > PEER_VERSION.max(CLIENT_VERSION) {
             return Err(Malformed("it is of a later protocol version"));
         }
         let outer = (self.version, self.is_labelled);

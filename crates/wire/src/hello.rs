@@ -1,7 +1,7 @@
 //! The first frame in each direction of every connection. These types never gain a field, since they come before
 //! the two sides have agreed on a version.
 
-use crate::{BootId, ClusterId, Layout, NodeId, Origin, PROTOCOL_VERSION, VersionRange, Wire};
+use crate::{BootId, ClusterId, Layout, NodeId, Origin, VersionRange, Wire};
 
 /// The port of an address that names none.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -76,7 +76,7 @@ impl Hello {
     /// The caller does not know the cluster, the layout or the callee yet, so the node ignores them.
     pub fn discovery(token: Option<String>) -> Self {
         Self {
-            versions: VersionRange::SUPPORTED,
+            versions: VersionRange::CLIENT,
             cluster: ClusterId(0),
             layout: Layout::new(0, 0, 0),
             callee: NodeId(0),
@@ -89,9 +89,7 @@ impl Hello {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Rejection {
     /// The two sides share no version. The node names the nearest that it has.
-    #[error(
-        "the node speaks protocol version {0}, and this program's newest is {PROTOCOL_VERSION}; upgrade the older side"
-    )]
+    #[error("the node speaks protocol version {0}, and this program does not; use the same release for both")]
     #[wire(tag = 0)]
     Version(u32),
     #[error("the node belongs to another cluster; check the addresses in the cluster file")]

@@ -116,7 +116,6 @@ pub struct Page {
     /// How long the replica held it back to share a write. Asking for the next any sooner is of no use.
     pub lingered_us: u32,
     /// For a local page with entries. With its last record, it makes a [`SignedCommit`](crate::SignedCommit).
-    #[wire(since = 5)]
     pub signature: Option<u64>,
 }
 

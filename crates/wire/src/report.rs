@@ -12,11 +12,13 @@ pub struct Report {
     pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
-    /// These five are filled in by the process around the protocol.
+    /// These six are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
     pub peak_rss_bytes: u64,
     pub files: Vec<FileSetting>,
+    /// For each node that turns this one away for its version: its region, and the version that it speaks.
+    pub other_versions: Vec<(Origin, u32)>,
     pub twins: Vec<TwinReport>,
     /// The region's settings, as this node has learned them.
     pub settings: RegionSettings,
@@ -32,7 +34,6 @@ pub struct Report {
     pub scheduler: SchedulerReport,
     pub totals: Totals,
     /// Whether nothing expires until an operator confirms the settings. Only the epoch lane's head is sure to know.
-    #[wire(since = 5)]
     pub is_retention_suspended: bool,
 }
 
@@ -104,7 +105,6 @@ pub struct ControllerReport {
     /// How many replicas each lane should have.
     pub replicas_wanted: u8,
     /// The region takes no appends, because it is being retired.
-    #[wire(since = 6)]
     pub is_retiring: bool,
     /// The lanes that keep changing generations.
     pub churning_lanes: Vec<Lane>,
@@ -149,19 +149,14 @@ pub struct BucketReport {
     /// The last of those errors, if it was within ten seconds.
     pub error: Option<String>,
     /// Why the region changes nothing in the bucket, and the first lane that shows it. `lacks_identity` is set too.
-    #[wire(since = 5)]
     pub mismatch: Option<(Lane, BucketMismatch)>,
     /// It has read every object of the lanes that it leads within this time. None if it has yet to.
-    #[wire(since = 5)]
     pub scrub_age_ms: Option<u64>,
     /// Of the lanes that it leads: the lost records that every node of every living region has said that it lacks, or has trimmed in part.
-    #[wire(since = 5)]
     pub unrepairable: Vec<Damage>,
     /// Of those lanes: the untrimmed records whose loss an operator has accepted.
-    #[wire(since = 5)]
     pub accepted: Vec<Damage>,
     /// The request asked for a later check of the bucket than one of those lanes has had.
-    #[wire(since = 5)]
     pub is_unchecked: bool,
     /// The region's disks were copied or moved, so the bucket may be the original's. `lacks_identity` is set too.
     pub is_inherited: bool,
@@ -202,7 +197,6 @@ pub struct ReplicaReport {
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
     /// At the head, in a region that is being retired: the epoch of the lane's last append, once it can have no other.
-    #[wire(since = 6)]
     pub final_epoch: Option<Epoch>,
 }
 
@@ -255,7 +249,6 @@ pub struct RegionReport {
     /// It has admitted another history of this origin than we have, so its entries are not admitted.
     pub disagrees_about: Option<Origin>,
     /// It is out of reach of this node, and of every node that has lately pinged this one.
-    #[wire(since = 5)]
     pub has_no_path: bool,
 }
 

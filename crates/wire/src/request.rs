@@ -5,8 +5,8 @@ use bytes::Bytes;
 use crate::{
     Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
     ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report, Retain, Selection,
-    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TimePeak, TlsFault, TopicId,
-    TopicListing, Wire, WriterId, WriterState,
+    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TlsFault, TopicId, TopicListing,
+    Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -44,7 +44,6 @@ pub enum Request {
         id: u64,
         /// Each head is to compare its lane with the bucket, unless it has done so within this time. The answer does not
         /// wait for that, but [says so](crate::BucketReport::is_unchecked).
-        #[wire(since = 5)]
         checked_within_ms: Option<u64>,
     },
     /// To every node of a region, until reports show that it has taken effect.
@@ -60,7 +59,6 @@ pub enum Request {
         anchor: Anchor,
         /// The furthest place that the anchor stands for, be it an entry or a bound. A restore may have kept all up to
         /// there, though not the anchor's record.
-        #[wire(since = 5)]
         place: Option<Stamp>,
     },
     /// To any replica of the epoch lane: asks for up to `limit` topics, by id, from its committed state.
@@ -88,7 +86,6 @@ pub enum Request {
         lane: Lane,
         cutoffs: Vec<SharedCutoff>,
         /// The furthest record that the client has seen in each lane.
-        #[wire(since = 5)]
         seen: Vec<SignedCommit>,
     },
     /// To any replica of the lane: asks how far the stream's selected shards are trimmed. One that cannot tell answers
@@ -153,10 +150,8 @@ pub enum Response {
         /// If the head is batching, when it takes batches.
         timing: Option<BatchTiming>,
         /// For an atomic append: a record with which each other lane had its part. An answer to a retry may lack them.
-        #[wire(since = 5)]
         parts: Vec<Anchor>,
         /// With the lane and the position, it makes a [`SignedCommit`].
-        #[wire(since = 5)]
         signature: Option<u64>,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
@@ -178,7 +173,6 @@ pub enum Response {
         /// Where the head's copies of the lane end, which [anchors](Anchor) all that it has admitted.
         copies: Vec<(Origin, Position)>,
         /// With the lane and the state's position, it makes a [`SignedCommit`].
-        #[wire(since = 5)]
         signature: Option<u64>,
     },
     Report {
@@ -240,7 +234,6 @@ pub enum Response {
         refusal: Option<SettingsRefusal>,
     },
     /// The next [part](crate::page_parts) of the encoding of a large [`Self::Read`]. The connection puts them together.
-    #[wire(since = 5)]
     PagePart {
         cursor: u64,
         bytes: Bytes,
@@ -255,25 +248,6 @@ impl Response {
         match self {
             Self::Read { id, answer } if !answer.is_warning() => Some(id.cursor),
             _ => None,
-        }
-    }
-
-    /// Prepares it for a client of version 4, which would take a [peak](StreamState::peak) for a time in the far future.
-    /// Its search for a time is given the bound that it needs, and its `status` the true times.
-    pub fn remove_peaks(&mut self) {
-        let bound = |state: &mut StreamState| {
-            (state.wall_ms, state.peak) = (state.latest_ms(), TimePeak::default());
-        };
-        match self {
-            Self::Read { answer: ReadAnswer::Page(page), .. } => bound(&mut page.through),
-            Self::Read { answer: ReadAnswer::Trimmed(last), .. } => bound(last),
-            Self::Report { report, .. } => {
-                for replica in &mut report.replicas {
-                    let copies = replica.copies.iter_mut().flat_map(|it| [&mut it.tip, &mut it.offered]);
-                    copies.chain([&mut replica.tip]).for_each(|state| state.peak = TimePeak::default());
-                }
-            }
-            _ => {}
         }
     }
 }
@@ -312,7 +286,6 @@ pub enum Outage {
     )]
     TokenUnknown,
     /// Nor this. The client's state can no longer be trusted, so it lasts for as long as the client does.
-    #[wire(since = 5)]
     #[error("a task of this client has panicked; connect again, and please report this")]
     Panicked,
     /// Nor these two. They end when a node accepts the client again.
@@ -343,10 +316,8 @@ pub enum AdminCommand {
     Finalize(u32),
     /// Lets the region go on without records that it has lost. It is ignored unless they are
     /// [unrepairable](crate::BucketReport::unrepairable), or are its own and [damaged](crate::ReplicaReport::damaged).
-    #[wire(since = 5)]
     AcceptLoss(Damage),
     /// Has this region take no more appends, while it goes on shipping. It is the first step of retiring it.
-    #[wire(since = 6)]
     StopAppends,
     /// Lets a region whose disks were copied or moved write to the bucket that they name. It is part of `mark-bucket`.
     AdoptBucket,
@@ -391,23 +362,4 @@ pub struct Route {
     pub generation: Generation,
     /// The head first.
     pub replicas: Vec<NodeId>,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// BUG-630.
-    #[test]
-    fn a_client_of_version_4_is_told_a_real_time_for_a_trimmed_record() {
-        let (wall_ms, peak) = (1_800_000_000_000, TimePeak::covering(1_800_000_400_000));
-        let last = StreamState { wall_ms, peak, ..StreamState::default() };
-        let trimmed = |last| Response::Read {
-            id: ReadId { cursor: 0, serial: 0 },
-            answer: ReadAnswer::Trimmed(Box::new(last)),
-        };
-        let mut response = trimmed(last);
-        response.remove_peaks();
-        assert_eq!(response, trimmed(StreamState { wall_ms: last.latest_ms(), ..StreamState::default() }));
-    }
 }

@@ -93,7 +93,6 @@ pub struct TopicListing {
     /// Its count of shards when this region first logged it, which never changes.
     pub first_shards: u32,
     /// The count by which this region places keys. Zero stands for the count of shards.
-    #[wire(since = 5)]
     pub key_modulus: u32,
 }
 

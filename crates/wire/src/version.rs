@@ -1,18 +1,37 @@
-//! Versions of the encoding. One number covers sockets and disks.
+//! Versions of the encoding: one between nodes, one for clients, and one for what is stored.
 //!
 //! A field or a variant that a version adds is marked `#[wire(since = N)]`, and a value is always encoded *at* some
 //! version, as in Kafka's protocol. So no byte is spent on tags or lengths, and a new program can write exactly what
-//! an old one reads. CONTRIBUTING.md has the rules, and journal/120 the reasons.
+//! an old one reads.
+//!
+//! Some types are both sent and stored, and a mark has one number. So the three share a scale: a release takes the next
+//! number, and gives it to those that it changes. CONTRIBUTING.md has the rules, and journal/120 and 210 the reasons.
 
 use std::fmt;
 
 use crate::Wire;
 
-/// The newest version that this program speaks.
-pub const PROTOCOL_VERSION: u32 = 6;
+/// The newest version that this program speaks to other nodes.
+pub const PEER_VERSION: u32 = 6;
 
-/// The oldest. It is the newest of the oldest release that an upgrade can roll from.
-pub const MIN_PROTOCOL_VERSION: u32 = 6;
+/// The oldest. It is the newest of the oldest release that an upgrade can roll from, node by node.
+pub const MIN_PEER_VERSION: u32 = 6;
+
+/// The newest version that is spoken between a client and a node.
+pub const CLIENT_VERSION: u32 = 6;
+
+/// The oldest.
+pub const MIN_CLIENT_VERSION: u32 = 6;
+
+/// The newest format of data folders and buckets. All from [`BASE_VERSION`] on are read, and always will be.
+pub const STORE_FORMAT: u32 = 6;
+
+const _: () = assert!(STORE_FORMAT <= PEER_VERSION, "nodes send each other what they store");
+
+/// The format that a node writes while it speaks this version to the others.
+pub fn store_format_at(peer_version: u32) -> u32 {
+    peer_version.min(STORE_FORMAT)
+}
 
 /// The version before any `since`, at which a value is encoded unless another is given. It never changes.
 pub const BASE_VERSION: u32 = 4;
@@ -27,11 +46,12 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// All that this program speaks.
-    pub const SUPPORTED: Self = Self::at_least(MIN_PROTOCOL_VERSION);
+    /// What this program speaks as a client, or to one.
+    pub const CLIENT: Self = Self { max: CLIENT_VERSION, min: MIN_CLIENT_VERSION };
 
-    pub const fn at_least(min: u32) -> Self {
-        Self { max: PROTOCOL_VERSION, min }
+    /// What a node that runs at `version` speaks to the others. They must be able to read what it sends.
+    pub const fn peer(version: u32) -> Self {
+        Self { max: PEER_VERSION, min: version }
     }
 
     pub fn contains(self, version: u32) -> bool {
@@ -127,7 +147,7 @@ mod tests {
 
     #[test]
     fn a_value_of_a_later_version_is_refused_by_its_label() {
-        let bytes = Old::Ping.to_versioned_bytes(PROTOCOL_VERSION + 1);
+        let bytes = Old::Ping.to_versioned_bytes(PEER_VERSION + 1);
         assert_eq!(Old::from_versioned_bytes(bytes), Err(Malformed("it is of a later protocol version")));
     }
 

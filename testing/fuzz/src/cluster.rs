@@ -12,7 +12,7 @@ use sennit::machine::{
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, SigningKey, Tuning};
 use sennit_storage::{Identity, MemoryDisk, Options, Scratch, Store};
 use sennit_wire::{
-    AdminCommand, BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, PROTOCOL_VERSION, Principal, Region,
+    AdminCommand, BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, PEER_VERSION, Principal, Region,
     RegionSettings, Request, Response, Shard, Time,
 };
 
@@ -92,7 +92,7 @@ impl Rig {
             };
             let server = Server::new(config, BootId(u64::from(node) + 1), store, recovered, now);
             let mut server = server.expect("an empty disk has no state");
-            for command in [AdminCommand::Finalize(PROTOCOL_VERSION), AdminCommand::Found] {
+            for command in [AdminCommand::Finalize(PEER_VERSION), AdminCommand::Found] {
                 let request = Request::Admin { id: 0, command };
                 server
                     .handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });

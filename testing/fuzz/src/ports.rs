@@ -18,8 +18,7 @@ use sennit_node::provision::{self, ADMIN_TOKEN_FILE, Site};
 use sennit_node::{Node, NodeConfig};
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Bookmark, BootId, Caller, Cluster, Context, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange,
-    Wire,
+    Bookmark, BootId, CLIENT_VERSION, Caller, Cluster, Context, Greeting, Hello, NodeInfo, VersionRange, Wire,
 };
 use tempfile::TempDir;
 
@@ -77,7 +76,7 @@ fn attack_door(_: &Samples, random: &mut Rng, tally: &mut Tally) {
     let hellos = [Caller::Client { token: Some(victim.token.clone()) }, Caller::Node(callee, BootId(1))].map(
         |caller| {
             framed(&Hello {
-                versions: VersionRange::SUPPORTED,
+                versions: VersionRange::CLIENT,
                 cluster: cluster.id,
                 layout: cluster.layout(),
                 callee,
@@ -86,7 +85,7 @@ fn attack_door(_: &Samples, random: &mut Rng, tally: &mut Tally) {
         },
     );
     let (welcome, malformed) =
-        (Greeting::Welcome(PROTOCOL_VERSION), Greeting::Rejected(sennit_wire::Rejection::Malformed));
+        (Greeting::Welcome(CLIENT_VERSION), Greeting::Rejected(sennit_wire::Rejection::Malformed));
     for _ in 0..INPUTS_PER_CASE {
         let mutant = mutate::sealed(&hellos[random.usize(..2)], &hellos[1], random);
         let mut stream = victim.call(&victim.info().address);

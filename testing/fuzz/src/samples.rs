@@ -62,7 +62,7 @@ impl Samples {
         let token = Token { grants: Grants::everything(), secret: Bytes::from_static(&[7; 16]) };
         for caller in [Caller::Node(NodeId(1), BootId(1)), Caller::Client { token: Some(token.to_string()) }]
         {
-            let (versions, layout) = (VersionRange::SUPPORTED, cluster.layout());
+            let (versions, layout) = (VersionRange::CLIENT, cluster.layout());
             self.value(
                 "greeting",
                 &Hello { versions, cluster: cluster.id, layout, callee: NodeId(0), caller },

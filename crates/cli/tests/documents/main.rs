@@ -18,3 +18,4 @@ mod operations;
 mod pages;
 mod protocol;
 mod terminal;
+mod versions;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, KeyedError, Start, Until};
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
-use sennit_wire::PROTOCOL_VERSION;
+use sennit_wire::STORE_FORMAT;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -45,7 +45,7 @@ async fn folders_of_this_program_are_read_back_and_written_to() {
     let is_kept = is_recording() && releases().all(|release| release != package);
     let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
     record(&folders).await;
-    fs::write(folders.join(version::SCHEMA_FILE), version::schema(PROTOCOL_VERSION)).unwrap();
+    fs::write(folders.join(version::SCHEMA_FILE), version::schema(STORE_FORMAT)).unwrap();
     read_back_and_write_to(&folders).await;
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use bytes::BytesMut;
 use sennit_wire::frame::{self, Framer, Front};
 use sennit_wire::{
-    BootId, Caller, Cluster, ClusterId, Context, Epoch, Greeting, Hello, Lane, NodeId, PROTOCOL_VERSION,
+    BootId, CLIENT_VERSION, Caller, Cluster, ClusterId, Context, Epoch, Greeting, Hello, Lane, NodeId,
     Rejection, Stamp, VersionRange, Wire,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,7 +34,7 @@ async fn strangers_and_malformed_frames_are_turned_away() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     let cluster = rig.cluster.cluster();
     let hello = || Hello {
-        versions: VersionRange::SUPPORTED,
+        versions: VersionRange::CLIENT,
         cluster: cluster.id,
         layout: cluster.layout(),
         callee: NodeId(1),
@@ -44,7 +44,7 @@ async fn strangers_and_malformed_frames_are_turned_away() {
     for (bytes, rejection) in [
         (
             framed(&Hello { versions: VersionRange { max: 999, min: 998 }, ..hello() }),
-            Rejection::Version(PROTOCOL_VERSION),
+            Rejection::Version(CLIENT_VERSION),
         ),
         (framed(&Hello { cluster: ClusterId(1), ..hello() }), Rejection::OtherCluster),
         (
@@ -53,7 +53,7 @@ async fn strangers_and_malformed_frames_are_turned_away() {
         ),
         (framed(&Hello { layout, ..hello() }), Rejection::OtherLayout),
         (framed(&Hello { callee: NodeId(2), ..hello() }), Rejection::OtherNode(NodeId(1))),
-        (framed(&PROTOCOL_VERSION), Rejection::Malformed),
+        (framed(&CLIENT_VERSION), Rejection::Malformed),
         (b"GET / HTTP/1.1\r\n\r\n".into(), Rejection::Malformed),
     ] {
         assert_eq!(greeting_after(&cluster, &bytes).await, Some(Greeting::Rejected(rejection)));

@@ -17,7 +17,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use sennit_lab::cluster::Fault;
-use sennit_wire::PROTOCOL_VERSION;
+use sennit_wire::PEER_VERSION;
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -26,8 +26,8 @@ use tokio::task::JoinHandle;
 
 use self::rig::{BINARY, CENTRAL, EAST, LANES, Rig, Running, Scratch, patiently, until};
 
-const OLD: u32 = PROTOCOL_VERSION;
-const NEW: u32 = PROTOCOL_VERSION + 1;
+const OLD: u32 = PEER_VERSION;
+const NEW: u32 = PEER_VERSION + 1;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn an_upgrade_rolls_forward_and_back_under_load_until_it_is_finalized() {

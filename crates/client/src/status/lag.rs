@@ -101,23 +101,32 @@ impl Lag {
         let is_relay = |source: &Origin| *source != origin && region(*source).is_none_or(reaches);
         let relay = lanes.iter().filter_map(|lane| lane.source).find(is_relay);
         let relay = relay.map(|relay| region_name(to.cluster, relay));
-        lag.cause =
-            if to.has_retired(origin) {
-                Some(format!("{} is retired", lag.from))
-            } else if is_impostor {
-                Some(format!("one of {} and {} was created anew, so they are strangers", lag.from, lag.to))
-            } else if !lag.reachable {
-                Some(relay.map_or("the link is down".into(), |relay| {
+        let other_version = to.reports().flat_map(|report| &report.other_versions).find(|it| it.0 == origin);
+        lag.cause = if to.has_retired(origin) {
+            Some(format!("{} is retired", lag.from))
+        } else if is_impostor {
+            Some(format!("one of {} and {} was created anew, so they are strangers", lag.from, lag.to))
+        } else if let Some((_, version)) = other_version
+            && !lag.reachable
+        {
+            Some(format!(
+                "{} speaks protocol version {version}, so the two are split until they run the same release",
+                lag.from
+            ))
+        } else if !lag.reachable {
+            Some(
+                relay.map_or("the link is down".into(), |relay| {
                     format!("the link is down; relayed by {relay}")
-                }))
-            } else {
-                let waiting = from.into_iter().chain([to]).find_map(waiting_lane).filter(|_| !lag.caught_up);
-                let slowest =
-                    lanes.iter().max_by_key(|lane| lane.lag_ms).filter(|lane| lane.lag_ms >= NOTABLE_MS);
-                waiting
-                    .or(relay.map(|relay| format!("relayed by {relay}")))
-                    .or(slowest.map(|slowest| format!("{} is behind", to.lane_name(slowest.lane))))
-            };
+                }),
+            )
+        } else {
+            let waiting = from.into_iter().chain([to]).find_map(waiting_lane).filter(|_| !lag.caught_up);
+            let slowest =
+                lanes.iter().max_by_key(|lane| lane.lag_ms).filter(|lane| lane.lag_ms >= NOTABLE_MS);
+            waiting
+                .or(relay.map(|relay| format!("relayed by {relay}")))
+                .or(slowest.map(|slowest| format!("{} is behind", to.lane_name(slowest.lane))))
+        };
         lag
     }
 }

@@ -172,7 +172,7 @@ impl Acceptor {
             Some(Caller::Node(..) | Caller::Inquiry(_) | Caller::JoiningNode { .. }) => {
                 self.shared.peer_versions()
             }
-            _ => VersionRange::SUPPORTED,
+            _ => VersionRange::CLIENT,
         };
         // Another release's hello may have another shape, but its highest version comes first.
         let theirs = hello.as_ref().map_or(VersionRange { max, min: max }, |hello| hello.versions);

@@ -156,9 +156,6 @@ impl Clients {
             if let Response::Report { report, .. } = &mut response {
                 self.worker.shared.complete(report);
             }
-            if client.version < 5 {
-                response.remove_peaks();
-            }
             if let Some(flow) = response.bulk_flow() {
                 pages.push((flow, response));
                 return None;
@@ -173,10 +170,10 @@ impl Clients {
         }
     }
 
-    /// A very large page goes in several frames, so that others can overtake it. A client of 0.3 gets it whole.
+    /// A very large page goes in several frames, so that others can overtake it.
     fn frame_page(&self, version: u32, cursor: u64, page: Response) -> SmallVec<[Frame; 1]> {
         let whole = self.worker.frames_at(version, [page]);
-        if version < 5 || page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
+        if page_parts(size(&whole).saturating_sub(PREFIX_BYTES)).count() <= 1 {
             return smallvec![whole];
         }
         let encoded = Bytes::from(whole.concat()).slice(PREFIX_BYTES..);

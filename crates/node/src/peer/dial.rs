@@ -292,6 +292,7 @@ impl Dialler {
         let Link { channel, dial_wanted, .. } = &*self.link;
         self.may_send_early.set(true);
         self.rejected.set(false);
+        self.note_other_version(None);
         dial_wanted.notify_one();
         if !self.last_logged.take().is_empty() {
             info!(peer = self.peer_name(), ?channel, "a link is up");
@@ -315,7 +316,17 @@ impl Dialler {
         self.log_failure(failure);
     }
 
+    fn note_other_version(&self, version: Option<u32>) {
+        self.link.worker.shared.directory.set_other_version(self.link.to, version);
+    }
+
     fn handle_failure(&self, failure: &ConnectionError) {
+        match failure {
+            ConnectionError::Rejected(Rejection::Version(version)) => self.note_other_version(Some(*version)),
+            // The close may have overtaken a rejection.
+            ConnectionError::Closed => {}
+            _ => self.note_other_version(None),
+        }
         match failure {
             ConnectionError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
             // TLS reports a certificate that either side will not accept as invalid data.

@@ -9,16 +9,31 @@ pub struct NodeDirectory {
     nodes: RwLock<BTreeMap<NodeId, (Origin, NodeInfo)>>,
     /// The config's `[dial]` table, which outranks both.
     dial_overrides: BTreeMap<String, String>,
+    /// What each node speaks that shares no version with this one.
+    other_versions: RwLock<BTreeMap<NodeId, u32>>,
 }
 
 impl NodeDirectory {
     pub fn new(cluster: &Cluster, dial_overrides: BTreeMap<String, String>) -> Self {
         let nodes = cluster.nodes().map(|(origin, node)| (node.id, (origin, node.clone()))).collect();
-        Self { nodes: RwLock::new(nodes), dial_overrides }
+        Self { nodes: RwLock::new(nodes), dial_overrides, other_versions: RwLock::default() }
     }
 
     pub fn insert(&self, origin: Origin, node: NodeInfo) {
         self.nodes.write().insert(node.id, (origin, node));
+    }
+
+    /// The node has turned this one away, since it speaks `version`. None if it has since done anything else.
+    pub fn set_other_version(&self, node: NodeId, version: Option<u32>) {
+        match version {
+            Some(version) => self.other_versions.write().insert(node, version),
+            None => self.other_versions.write().remove(&node),
+        };
+    }
+
+    pub fn other_versions(&self) -> Vec<(Origin, u32)> {
+        let versions = self.other_versions.read();
+        versions.iter().filter_map(|(node, version)| Some((self.find(*node)?.0, *version))).collect()
     }
 
     /// A node's region, and the node with the address at which to reach it from here.

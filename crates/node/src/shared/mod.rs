@@ -63,12 +63,13 @@ pub struct Shared {
 impl Shared {
     /// The versions that another node may speak. It must be able to read what this one sends.
     pub fn peer_versions(&self) -> VersionRange {
-        VersionRange::at_least(self.version.load(Ordering::Relaxed))
+        VersionRange::peer(self.version.load(Ordering::Relaxed))
     }
 
     /// Fills in what the protocol cannot know.
     pub fn complete(&self, report: &mut Report) {
         resources::describe(report);
+        report.other_versions = self.directory.other_versions();
         report.twins = self.peers.twins(&self.directory);
         report.files = self.file_settings.iter().cloned().chain([self.tokens.file_setting()]).collect();
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    BootId, Caller, ClusterId, Greeting, Hello, Layout, MIN_PROTOCOL_VERSION, NodeId, PROTOCOL_VERSION, Read,
+    BootId, CLIENT_VERSION, Caller, ClusterId, Greeting, Hello, Layout, MIN_CLIENT_VERSION, NodeId, Read,
     ReadId, Rejection, Request, Response, Seek, Selection, Shard, Stamp, Stream, VersionRange,
 };
 
@@ -40,16 +40,16 @@ async fn a_mistaken_hello_is_told_what_is_wrong() {
     ] {
         assert_eq!(Raw::plain(&fixture).await.greet(&hello).await, Some(Greeting::Rejected(rejection)));
     }
-    let future = (PROTOCOL_VERSION + 1, "a hello of some other shape".to_owned());
+    let future = (CLIENT_VERSION + 1, "a hello of some other shape".to_owned());
     let greeting = Raw::plain(&fixture).await.greet(&future).await;
-    assert_eq!(greeting, Some(Greeting::Rejected(Rejection::Version(PROTOCOL_VERSION))));
+    assert_eq!(greeting, Some(Greeting::Rejected(Rejection::Version(CLIENT_VERSION))));
 
     // Release 0.2 speaks version 3, and can read this answer: see `greeting-1` among the recorded formats.
     let old = ((3u32, good.cluster), (good.layout, (good.callee, good.caller.clone())));
     let greeting = Raw::plain(&fixture).await.greet(&old).await;
-    assert_eq!(greeting, Some(Greeting::Rejected(Rejection::Version(MIN_PROTOCOL_VERSION))));
-    let newer = Hello { versions: VersionRange { max: PROTOCOL_VERSION + 2, min: PROTOCOL_VERSION }, ..good };
-    assert_eq!(Raw::plain(&fixture).await.greet(&newer).await, Some(Greeting::Welcome(PROTOCOL_VERSION)));
+    assert_eq!(greeting, Some(Greeting::Rejected(Rejection::Version(MIN_CLIENT_VERSION))));
+    let newer = Hello { versions: VersionRange { max: CLIENT_VERSION + 2, min: CLIENT_VERSION }, ..good };
+    assert_eq!(Raw::plain(&fixture).await.greet(&newer).await, Some(Greeting::Welcome(CLIENT_VERSION)));
 
     let mut browser = Raw::plain(&fixture).await;
     browser.write(b"GET / HTTP/1.1\r\nHost: sennit\r\n\r\n").await;
@@ -72,7 +72,7 @@ async fn a_bad_frame_closes_only_its_own_connection() {
     let mut peer = Raw::plain(&fixture).await;
     assert_eq!(
         peer.greet(&hello(&fixture, Caller::Node(NodeId(99), BootId(1)))).await,
-        Some(Greeting::Welcome(PROTOCOL_VERSION))
+        Some(Greeting::Welcome(CLIENT_VERSION))
     );
     peer.send(&(0_u8, (1_u64, 1_u64))).await;
     peer.send(&Bytes::from_static(b"not a message")).await;
@@ -99,7 +99,7 @@ async fn clients_beyond_the_limit_are_told_so_and_peers_still_get_in() {
     let second = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Client { token: None })).await;
     assert_eq!(second, Some(Greeting::Rejected(Rejection::Crowded)));
     let peer = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Node(NodeId(99), BootId(1)))).await;
-    assert_eq!(peer, Some(Greeting::Welcome(PROTOCOL_VERSION)));
+    assert_eq!(peer, Some(Greeting::Welcome(sennit_wire::PEER_VERSION)));
     drop(first);
     eventually(async || Raw::client(&fixture, None).await.is_some()).await;
 }

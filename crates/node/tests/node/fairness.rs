@@ -199,7 +199,7 @@ async fn a_flood_of_report_requests_takes_turns_with_other_tokens() {
     let (mut client, mut requests) = (Raw::client(&fixture, Some(&hog)).await.unwrap(), Framer::default());
     for id in 0..FLOOD {
         requests
-            .push_at(sennit_wire::PROTOCOL_VERSION, &Request::Report { id, checked_within_ms: None })
+            .push_at(sennit_wire::CLIENT_VERSION, &Request::Report { id, checked_within_ms: None })
             .unwrap();
     }
     client.write(&requests.drain().collect::<Vec<_>>().concat()).await;

@@ -7,7 +7,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use sennit_wire::frame::{self, Framer, Front};
-use sennit_wire::{Caller, Greeting, Hello, PROTOCOL_VERSION, Response, VersionRange, Wire};
+use sennit_wire::{CLIENT_VERSION, Caller, Greeting, Hello, Response, VersionRange, Wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -27,7 +27,7 @@ pub struct Raw {
 
 pub fn hello(fixture: &Fixture, caller: Caller) -> Hello {
     let (cluster, callee) = (&fixture.cluster, fixture.node(CALLEE).id);
-    Hello { versions: VersionRange::SUPPORTED, cluster: cluster.id, layout: cluster.layout(), callee, caller }
+    Hello { versions: VersionRange::CLIENT, cluster: cluster.id, layout: cluster.layout(), callee, caller }
 }
 
 impl Raw {
@@ -82,7 +82,7 @@ impl Raw {
         let secure = fixture.cluster.authority.is_some();
         let mut raw = if secure { Self::tls(fixture, None).await } else { Self::plain(fixture).await };
         let greeting = raw.greet(&hello(fixture, Caller::Client { token: token.map(Into::into) })).await;
-        (greeting == Some(Greeting::Welcome(PROTOCOL_VERSION))).then_some(raw)
+        (greeting == Some(Greeting::Welcome(CLIENT_VERSION))).then_some(raw)
     }
 
     pub async fn greet(&mut self, hello: &impl Wire) -> Option<Greeting> {
@@ -92,7 +92,7 @@ impl Raw {
 
     pub async fn send(&mut self, message: &impl Wire) {
         let mut framer = Framer::default();
-        framer.push_at(PROTOCOL_VERSION, message).unwrap();
+        framer.push_at(CLIENT_VERSION, message).unwrap();
         self.write(&framer.drain().collect::<Vec<_>>().concat()).await;
     }
 
@@ -104,7 +104,7 @@ impl Raw {
 
     /// Returns nothing once the node has closed the connection.
     pub async fn receive<T: Wire>(&mut self) -> Option<T> {
-        self.receive_at(PROTOCOL_VERSION).await
+        self.receive_at(CLIENT_VERSION).await
     }
 
     pub async fn receive_at<T: Wire>(&mut self, version: u32) -> Option<T> {

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{
     AdminCommand, Append, AppendId, Body, Bookmark, BookmarkPart, BootId, Caller, Epoch, Grants, Greeting,
-    Lane, NodeId, Origin, PROTOCOL_VERSION, Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request,
+    Lane, NodeId, Origin, PEER_VERSION, Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request,
     Response, Retain, SNAPSHOT_SHARDS, Seek, Selection, Sequence, Shard, Stamp, Stream, Token, Wire,
     WriterId, put_batch_entry,
 };
@@ -96,7 +96,7 @@ async fn a_peer_must_hold_the_certificate_of_the_node_that_it_claims_to_be() {
             .greet(&hello(&fixture, Caller::Node(fixture.node(name).id, BootId(1))))
             .await
     };
-    assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome(PROTOCOL_VERSION)));
+    assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome(PEER_VERSION)));
     assert_eq!(claim(Some((&fixture, "east-2")), "east-3").await, UNAUTHENTICATED);
     assert_eq!(claim(None, "east-2").await, UNAUTHENTICATED);
     assert_eq!(claim(Some((&other, "east-2")), "east-2").await, None);

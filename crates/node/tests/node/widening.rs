@@ -8,7 +8,7 @@ use futures::future::join_all;
 use sennit::{Client, ClientOptions, Reader, Session, Start, Until};
 use sennit_node::provision::CLUSTER_FILE;
 use sennit_wire::stripe::{MAX_CONNECTIONS, Reassembler, Signal, Striper};
-use sennit_wire::{Caller, Greeting, JoinTicket, NodeId, PROTOCOL_VERSION, Rejection};
+use sennit_wire::{CLIENT_VERSION, Caller, Greeting, JoinTicket, NodeId, Rejection};
 
 use crate::fixture::{Fixture, PATIENCE, eventually, patiently};
 use crate::http::Port;
@@ -188,7 +188,7 @@ async fn an_added_connection_needs_the_ticket_and_the_token_and_a_spare_permit()
     eventually(async || {
         let (greeting, added) = join(client(&owner, ticket), None).await;
         held.push(added);
-        greeting == Greeting::Welcome(PROTOCOL_VERSION)
+        greeting == Greeting::Welcome(CLIENT_VERSION)
     })
     .await;
 

@@ -472,7 +472,7 @@ impl Publisher {
         let lane = log.lane;
         self.checked_at = Some(ctx.now);
 
-        let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.version());
+        let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.store.version());
         if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
             return;
         }
@@ -490,8 +490,9 @@ impl Publisher {
             as_of: tip.position,
             id: ctx.random.u64(..),
             manifest: manifest.clone(),
-            cutoffs: (cutoffs != self.published.cutoffs)
-                .then(|| (log.state.retention.explicit_epoch, cutoffs.to_versioned_rope(ctx.version()))),
+            cutoffs: (cutoffs != self.published.cutoffs).then(|| {
+                (log.state.retention.explicit_epoch, cutoffs.to_versioned_rope(ctx.store.version()))
+            }),
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
             ends_knock,

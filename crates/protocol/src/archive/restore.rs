@@ -27,8 +27,8 @@ use sennit_storage::{
 };
 use sennit_wire::{
     ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
-    PROTOCOL_VERSION, Position, Record, RegionSettings, RegionUuid, Selection, Shard, Stamp, Stream,
-    StreamState, Tombstone, Trailing, Wire,
+    Position, Record, RegionSettings, RegionUuid, STORE_FORMAT, Selection, Shard, Stamp, Stream, StreamState,
+    Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -609,8 +609,8 @@ impl Restore {
         }
         store.checkpoint(Vec::new());
         // A restored cluster is a new one, with no older program to stay readable for.
-        if store.version() < PROTOCOL_VERSION {
-            store.raise_version(PROTOCOL_VERSION);
+        if store.version() < STORE_FORMAT {
+            store.raise_version(STORE_FORMAT);
         }
         let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
         store.set_hard_state(HardState::of_restored_region(
@@ -627,7 +627,7 @@ impl Restore {
                     (state.settings.retain_age_ms, state.settings.retain_bytes) = (None, None);
                 }
             }
-            let state = state.to_versioned_bytes(PROTOCOL_VERSION);
+            let state = state.to_versioned_bytes(STORE_FORMAT);
             store.install(local.lane, *streams[&local].last.stream_state(), state);
         }
         streams.values().for_each(|restored| store.add(restored.last.clone()));

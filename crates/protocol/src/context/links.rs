@@ -91,8 +91,12 @@ impl NodeContext {
                 true => self.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
                 false => Timing::default(),
             };
-            let message =
-                PeerMessage { version: self.version(), region_uuid: self.region_uuid(), timing, message };
+            let message = PeerMessage {
+                version: self.peer_version(),
+                region_uuid: self.region_uuid(),
+                timing,
+                message,
+            };
             self.outputs.push_back(Output::Peer { to, message });
         }
     }

@@ -16,6 +16,8 @@ pub(crate) struct Remembered {
     pub commits: SeenCommits,
     /// Where this node was when it last followed a running controller.
     pub location: Option<Location>,
+    /// The version that an upgrade was last finalized at, or 0.
+    pub peer_version: u32,
     /// Some commits have been heard of since they were last saved. They are too frequent to be saved at once.
     pub has_unsaved_commits: bool,
     /// Something here must be saved with this round's write.

@@ -264,7 +264,7 @@ impl Controller {
         map.verified_regions.clear();
         map.set_retired_by_someone(ctx.origin, is_retired);
         self.consensus =
-            Some(Consensus::found(ctx.me.boot_id, ctx.tuning.failure_timeout, map, ctx.version()));
+            Some(Consensus::found(ctx.me.boot_id, ctx.tuning.failure_timeout, map, ctx.store.version()));
         self.detector.mark_dirty();
     }
 }

@@ -420,7 +420,7 @@ impl Controller {
                 &map,
                 view::min_members(&ctx.tuning, &map).min(ctx.tuning.replicas.into()),
             );
-            consensus.propose(&map, ctx.version());
+            consensus.propose(&map, ctx.store.version());
             self.detector.mark_dirty();
             self.agree(ctx);
         }
@@ -500,9 +500,10 @@ impl HardState {
             successions,
             location: ctx.remembered.location.clone(),
             commits: ctx.remembered.commits.clone(),
+            peer_version: ctx.remembered.peer_version,
             regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
         };
-        ctx.store.set_hard_state(state.to_versioned_bytes(ctx.version()));
+        ctx.store.set_hard_state(state.to_versioned_bytes(ctx.store.version()));
         ctx.remembered.is_stale = false;
     }
 }

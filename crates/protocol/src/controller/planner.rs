@@ -181,7 +181,7 @@ impl Planner {
                 AdminCommand::Retire(origin) if ctx.remote_origins().any(|it| it == origin) => {
                     map.retired.insert(origin);
                 }
-                AdminCommand::StopAppends => map.is_retiring = ctx.version() >= 6,
+                AdminCommand::StopAppends => map.is_retiring = true,
                 AdminCommand::AdoptBucket => map.inherited_buckets.clear(),
                 AdminCommand::Forget(_)
                 | AdminCommand::Retire(_)

@@ -20,7 +20,7 @@ use sennit_wire::{
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::log::{RecordBuilder, RegionAction};
-use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit};
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit, legacy};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -114,15 +114,9 @@ pub(super) fn merge(
     }
 }
 
-/// Version 0.3 moved a region's keys when its count was raised, and told no other region where they had been. It also
-/// drops what newer nodes log of rival counts. So each head logs those again, until one has done so at version 5.
+/// Logs the rival counts of shards that an older release left out of the log.
 pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) {
-    let amended = |(id, topic): (&TopicId, &CatalogueEntry)| {
-        let definition = topic.definition.clone().with_keys_placed_by(topic.first_shards);
-        (definition.key_stride != 0 && !topic.has_logged_moduli).then_some((*id, definition))
-    };
-    let definitions: Vec<_> = builder.state.catalogue.topics.iter().filter_map(amended).collect();
-    for (id, definition) in definitions {
+    for (id, definition) in legacy::unlogged_counts(&builder.state.catalogue) {
         log(ctx, builder, definition);
         let moduli = builder.state.catalogue.topics[&id].key_moduli.clone();
         change(ctx, builder, CatalogueChange::KeyModuli(id, moduli));

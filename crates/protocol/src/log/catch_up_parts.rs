@@ -89,12 +89,12 @@ impl CatchUpParts {
     ) -> ReplicationMessage {
         let state_bytes = || match &message {
             ReplicationMessage::CatchUp(catch_up) => catch_up.state.as_ref().map_or(0, Rope::len),
-            _ => message.to_versioned_rope(ctx.version()).len(),
+            _ => message.to_versioned_rope(ctx.peer_version()).len(),
         };
         if state_bytes() <= CATCH_UP_PART_BYTES {
             return message;
         }
-        let whole = message.to_versioned_rope(ctx.version());
+        let whole = message.to_versioned_rope(ctx.peer_version());
         let outgoing = Outgoing {
             subject,
             id: ctx.random.u64(..),

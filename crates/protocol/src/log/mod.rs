@@ -361,7 +361,7 @@ impl Log {
         let catch_up = CatchUp {
             generation_history: self.state.generation_history.clone(),
             tip,
-            state: (!has_tip).then(|| self.state.to_versioned_rope(ctx.version())),
+            state: (!has_tip).then(|| self.state.to_versioned_rope(ctx.store.version())),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
             admitted: self.admitted_histories(ctx),
         };

@@ -191,7 +191,7 @@ impl RecordBuilder {
             self.tags.follow(&self.state.tags, change);
             self.bookkeeping_bytes += change.bytes();
         }
-        self.changes.at_version(ctx.version(), |out| change.encode(out));
+        self.changes.at_version(ctx.store.version(), |out| change.encode(out));
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
         self.state.apply(change, &ctx.tuning);
     }

@@ -12,14 +12,12 @@ pub enum ArchiveMessage {
         progress: UploadProgress,
     },
     /// Is this object, which the head is about to commit, in the bucket that has this marker?
-    #[wire(since = 5)]
     LookFor {
         stream: Stream,
         object: Box<Object>,
         marker: Marker,
         is_disputed: bool,
     },
-    #[wire(since = 5)]
     Sighting {
         stream: Stream,
         object: Box<Object>,

@@ -33,7 +33,6 @@ pub(crate) struct Promise {
     pub boot_id: BootId,
     pub map: ClusterMap,
     pub timeline: Timeline,
-    #[wire(since = 5)]
     pub commits: SeenCommits,
     /// Whether the node's folder or address has changed since it last followed a controller. None if it never has.
     pub has_moved: Option<bool>,
@@ -73,13 +72,10 @@ pub(crate) struct NodeHealth {
     /// Every lane of which it has any records, in order.
     pub lanes: Vec<ReplicaStatus>,
     /// The other regions that answer it.
-    #[wire(since = 5)]
     pub reaches: Vec<Origin>,
     /// Its disk is busy with large states, or just was, and is fast enough.
-    #[wire(since = 5)]
     pub is_writing_state: bool,
     /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.
-    #[wire(since = 5)]
     pub is_sending_large_record: bool,
     pub bucket: BucketAccess,
 }
@@ -112,7 +108,6 @@ pub(crate) struct ReplicaStatus {
     /// From a serving member: how each other region's copy of the lane compares with its log.
     pub remote_copies: Vec<(Origin, Comparison)>,
     /// It is fetching the lane's state in parts, or is sending it so to a member.
-    #[wire(since = 5)]
     pub is_moving_state: bool,
 }
 

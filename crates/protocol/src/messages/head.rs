@@ -30,22 +30,16 @@ pub enum HeadMessage {
     /// From the epoch lane: topics that it has committed, with their counts of shards.
     ShardCounts(Vec<(TopicId, u32)>),
     /// To the epoch lane, from that of a region whose retention waits to read this one's log.
-    #[wire(since = 5)]
     CatalogueQuery(Origin, HeadTime),
     /// The answer: the newest epoch in which the region has logged a topic.
-    #[wire(since = 5)]
     Catalogued { region: Origin, asked: HeadTime, newest_definition: Epoch },
     /// From an epoch lane that has yet to read so far, perhaps because its disks are full.
-    #[wire(since = 5)]
     RetentionsQuery(Origin, HeadTime),
     /// The answer: every topic of the region.
-    #[wire(since = 5)]
     Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, TopicRetention)> },
     /// To every region's epoch lane, from a head that still does not know a shard that a client has named.
-    #[wire(since = 5)]
     ShardQuery { region: Origin, lane: Lane, shard: Shard, asked: HeadTime },
     /// The answer, from a region in which no topic has that shard.
-    #[wire(since = 5)]
     ShardUnknown { region: Origin, shard: Shard, asked: HeadTime },
     /// To the same lane of every other region, from a head that has missed records of `origin`.
     TotalsQuery { region: Origin, origin: Origin, from: Shard },
@@ -69,7 +63,6 @@ pub(crate) struct ClockUpdate {
     pub count: u64,
     pub latest: Vec<Admission>,
     /// The newest committed record.
-    #[wire(since = 5)]
     pub position: Position,
 }
 
@@ -95,7 +88,6 @@ pub(crate) struct LaneProgress {
     /// The generation whose replicas have those copies.
     pub generation: Generation,
     /// With that, the lane's newest committed record (C10).
-    #[wire(since = 6)]
     pub index: u64,
 }
 

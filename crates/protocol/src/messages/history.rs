@@ -20,7 +20,6 @@ pub(crate) struct InventoryUpdate {
     /// None if the receiver has acknowledged this version.
     pub inventory: Option<Inventory>,
     /// The sender's wall clock.
-    #[wire(since = 5)]
     pub wall_ms: Option<u64>,
 }
 

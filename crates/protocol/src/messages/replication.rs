@@ -50,9 +50,7 @@ pub enum ReplicationMessage {
     },
     Retention(RetentionMessage),
     /// Takes the place of a `CatchUp`, a `CommitInfo` or a `TrimScanned` that has much of the lane's state in it.
-    #[wire(since = 5)]
     CatchUpPart(CatchUpPart),
-    #[wire(since = 5)]
     CatchUpPartRequest {
         id: u64,
         offset: u64,
@@ -108,7 +106,6 @@ pub(crate) struct Ack {
     /// It wants to hear of each commit at once.
     pub has_readers: bool,
     /// A [large message](crate::context::Transfers) has just been using its link.
-    #[wire(since = 5)]
     pub is_link_busy: bool,
 }
 

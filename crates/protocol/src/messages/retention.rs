@@ -27,7 +27,6 @@ pub enum RetentionMessage {
     },
     Sizes(Origin, Vec<HeldRange>),
     /// To the head: the stream went through these before our region joined the cluster.
-    #[wire(since = 5)]
     MissedRestores(Origin, Vec<RestorePoint>),
 }
 
@@ -50,7 +49,6 @@ pub(crate) struct Usage {
     pub newest_entry: Epoch,
     /// Empty without `retain_bytes`.
     pub sizes: Sizes,
-    #[wire(since = 5)]
     pub sent: HeadTime,
 }
 
@@ -73,13 +71,10 @@ pub(crate) struct Horizons {
     /// None if every topic has the cluster's retention.
     pub topics: Option<TopicHorizons>,
     /// The epoch lane's newest committed record. The policy that they follow from is the one in force there.
-    #[wire(since = 5)]
     pub as_of: Position,
     /// When the lane sent the last [`Usage`] that came before them. Their lease counts from then.
-    #[wire(since = 5)]
     pub asked: HeadTime,
     /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention meanwhile.
-    #[wire(since = 5)]
     pub shipped: EpochVector,
 }
 

@@ -41,7 +41,6 @@ pub enum ShippingMessage {
         copy_end: Position,
     },
     /// To a region that joined after the cluster was restored, for as long as its pulls show that it lacks them.
-    #[wire(since = 5)]
     RestorePoints(Stream, Vec<RestorePoint>),
 }
 
@@ -113,7 +112,6 @@ pub struct Pull {
     /// With any other: the receiver cannot reach their holders, so a member that lacks them should fetch them.
     pub is_requested: bool,
     /// With a pull of the growing end: how many of the stream's restore points the receiver's lane has.
-    #[wire(since = 5)]
     pub restore_points: Option<u64>,
 }
 
@@ -135,7 +133,6 @@ pub(crate) enum FeedStatus {
     Trimmed(TrimPoint),
     /// For history: these records are not on the source's disk, though its region may have uploaded them. Either the bucket has
     /// lost them, or they are another node's to send. Neither is a loss for a reader (O4).
-    #[wire(since = 5)]
     Evicted {
         first: Index,
         last: Index,

@@ -21,7 +21,8 @@ use super::size::place_at;
 use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::messages::TopicHorizons;
-use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, SUSPENSION_AGE_MS, age_ms};
+use crate::state::legacy::SUSPENSION_AGE_MS;
+use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
 
 impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.

@@ -104,7 +104,16 @@ impl Server {
             .unwrap_or_default();
         saved.check_regions(&cluster)?;
         let HardState {
-            promised, map, baseline, addresses, boots, mut successions, commits, location, ..
+            promised,
+            map,
+            baseline,
+            addresses,
+            boots,
+            mut successions,
+            commits,
+            location,
+            peer_version,
+            ..
         } = saved;
         successions.truncate(|stream| store.tip(stream).position.index);
         let mut ctx = NodeContext {
@@ -122,6 +131,7 @@ impl Server {
                 successions,
                 commits,
                 location,
+                peer_version,
                 ..Remembered::default()
             },
             stream_users: Default::default(),
@@ -258,7 +268,7 @@ impl Server {
 
     /// The protocol version that the cluster runs at, as far as this node has heard.
     pub fn version(&self) -> u32 {
-        self.ctx.version()
+        self.ctx.peer_version()
     }
 
     /// The bucket on which to run each [`Output::Bucket`].
@@ -310,7 +320,7 @@ impl Server {
     fn states(&self) -> Vec<(Lane, Rope)> {
         let logs =
             self.replicas.iter().map(Replica::log).filter(|log| self.ctx.tip(log.lane).position.index > 0);
-        logs.map(|log| (log.lane, log.state.to_versioned_rope(self.ctx.version()))).collect()
+        logs.map(|log| (log.lane, log.state.to_versioned_rope(self.ctx.store.version()))).collect()
     }
 
     pub(crate) fn checkpoint(&mut self) {

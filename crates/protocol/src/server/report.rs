@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::Store;
-use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
+use sennit_wire::{DiskReport, Epoch, Index, Lane, PEER_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server};
 use crate::context::{RangeMap, RemoteRegions};
@@ -108,8 +108,8 @@ impl Server {
         };
         Report {
             node: ctx.me.node,
-            version: ctx.version(),
-            max_version: PROTOCOL_VERSION,
+            version: ctx.peer_version(),
+            max_version: PEER_VERSION,
             wall_ms: ctx.wall_ms,
             settings: ctx.store.settings().clone(),
             is_retention_suspended: self

@@ -8,7 +8,7 @@
 //! that committed a record is on every disk of some replica set. So while promise 1 holds, it is an ancestor of
 //! every later one, and no two nodes disagree.
 //!
-//! One time in 65,536, two children also draw the same number. From protocol version 5 each therefore begins its count of
+//! One time in 65,536, two children also draw the same number. Each therefore begins its count of
 //! generations at random too. Their records then have different positions, and their ancestries different *bases*.
 //!
 //! See journal/174.
@@ -24,7 +24,7 @@ const REMEMBERED: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Ancestry(
     Vec<ControllerEpoch>,
-    /// The generation that each counts from, if it was formed at version 5.
+    /// The generation that each counts from. One that an older release formed may have none.
     #[wire(since = 5)]
     Vec<Generation>,
 );

@@ -91,12 +91,11 @@ pub(crate) struct CatalogueEntry {
     /// Once regions are known to disagree on the count of shards, the count by which each places keys (K1). Those of
     /// the other regions are for a restore.
     pub key_moduli: BTreeMap<Origin, u32>,
-    /// Whether every replica is sure to have those. One that ran version 0.3 has dropped them.
+    /// Whether every replica is sure to have those. See [`super::legacy::unlogged_counts`].
     pub has_logged_moduli: bool,
 }
 
-/// An entry as it is encoded. Its `key_moduli` end its definition, where version 0.3 passes over them. So they are kept
-/// before an upgrade is finalized too.
+/// An entry as it is encoded. Its `key_moduli` end its definition.
 mod encoded {
     use super::*;
 

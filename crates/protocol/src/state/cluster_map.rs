@@ -236,7 +236,7 @@ pub(crate) struct ClusterMap {
     /// The regions that have been heard to have retired this one, and are believed.
     #[wire(since = 5)]
     pub retired_by: BTreeSet<Origin>,
-    /// That of the first leader to plan at version 5.
+    /// That of the first leader which found the map without one.
     #[wire(since = 5)]
     pub signing_key: Option<SigningKey>,
     /// An operator has begun to retire this region, so it takes no appends (C11).
@@ -270,8 +270,8 @@ impl Exclusion {
 }
 
 impl ClusterMap {
-    /// Whether some region has retired this one, which is `home`. Version 4 cannot store which, and keeps the mark
-    /// where version 0.3 never looks: no region is compared with itself.
+    /// Whether some region has retired this one, which is `home`. It is for when `retired_by` cannot say which.
+    /// The mark can mean nothing else, since no region is compared with itself.
     pub fn is_retired_by_someone(&self, home: Origin) -> bool {
         self.verified_regions.contains(&home)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sennit_storage::OpenError;
-use sennit_wire::{Anchor, BASE_VERSION, BootId, Cluster, Lane, NodeId, NodeInfo, Origin, Position, Wire};
+use sennit_wire::{Anchor, BootId, Cluster, Lane, NodeId, NodeInfo, Origin, Position, STORE_FORMAT, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
@@ -27,6 +27,8 @@ pub(crate) struct HardState {
     /// The names in the cluster file that the node last ran with.
     #[wire(since = 6)]
     pub regions: Vec<String>,
+    #[wire(since = 6)]
+    pub peer_version: u32,
 }
 
 /// Where a node's data is. A copy of it that exists beside the original is in another folder, or at another address (O17).
@@ -97,7 +99,7 @@ impl HardState {
             retired,
             ..ClusterMap::default()
         };
-        Self { promised, map, ..Self::default() }.to_versioned_bytes(BASE_VERSION)
+        Self { promised, map, ..Self::default() }.to_versioned_bytes(STORE_FORMAT)
     }
 }
 

@@ -11,12 +11,9 @@ pub(crate) struct Inventory {
     /// The marker of the bucket that it sees.
     pub marker: Marker,
     /// What it has found in that bucket, for the lanes that it is a member of.
-    #[wire(since = 5)]
     pub verdicts: Verdicts,
     /// O11: the pause that it has been keeping since before it took this inventory, or zero.
-    #[wire(since = 5)]
     pub eviction_pause: u64,
-    #[wire(since = 5)]
     pub settings_revision: u64,
 }
 

@@ -46,7 +46,7 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
-    /// Only version 0.4 used this, and it is kept so that its states decode.
+    /// Nothing uses this, and it is kept so that stored states decode.
     #[wire(since = 5)]
     pub rival_topics: BTreeSet<TopicId>,
     #[wire(since = 5)]
@@ -104,7 +104,7 @@ pub(crate) enum Change {
     /// The topic has at least this many shards.
     #[wire(tag = 14)]
     ShardCount(TopicId, u32),
-    /// Only version 0.4 wrote this.
+    /// Only stored records have this.
     #[wire(tag = 15, since = 5)]
     RivalTopic(TopicId),
     /// The restores that this origin's stream went through before this region joined.

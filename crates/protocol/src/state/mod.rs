@@ -5,6 +5,7 @@
 //! | [`cluster_map`] | Which processes hold which lane. The controller agrees on it. |
 //! | [`hard_state`] | What a node keeps on disk outside any lane's log. |
 //! | [`inventory`] | Which records a node says that it holds. |
+//! | [`legacy`] | What older releases stored. |
 //! | [`lane`] | All that a lane remembers besides its entries. The other modules are its parts. |
 
 mod admissions;
@@ -19,6 +20,7 @@ mod hard_state;
 mod inventory;
 mod keys;
 mod lane;
+pub(crate) mod legacy;
 mod paged_map;
 mod paged_queue;
 mod producers;
@@ -49,8 +51,7 @@ pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::producers::ProducedRun;
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
-    AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState,
-    SUSPENSION_AGE_MS, TrimPoint, age_ms,
+    AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint, age_ms,
 };
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};

@@ -8,8 +8,6 @@
 //! table   rows  open: (key  row)…  closed: (first key  page)…
 //! page    (key  weight  length  row)…
 //! ```
-//!
-//! Version 4 has a plain list of rows instead, which takes a pass over all of them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -19,10 +17,8 @@ use std::ops::{Deref, Range};
 use bytes::Bytes;
 use sennit_wire::{Decoder, Encoder, Malformed, Schema, Wire, take_number, take_slice};
 
+use super::legacy::{self, PAGED_SINCE, Paged};
 use super::seeded_map::SeededMap;
-
-/// The version that first has pages. The rows in them are always of this version.
-pub const PAGED_SINCE: u32 = 5;
 
 /// A page ends with the row that gives it this size, and is divided once it has grown to twice as much.
 const PAGE_BYTES: usize = 3 << 10;
@@ -37,9 +33,6 @@ pub const MAX_OPEN_WEIGHT: usize = 1 << 16;
 pub const SOUND: &str = "a replica writes only valid pages";
 
 pub trait Row: Wire + Clone {
-    /// Whether version 4 encodes it as a page does.
-    const IS_UNCHANGED: bool;
-
     /// About how much weight each call of [`PagedMap::close_beyond`] may close, on average.
     const CLOSING_RATE: usize = usize::MAX;
 
@@ -230,32 +223,6 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> PagedMap<K, V> {
         }
         open.for_each(|(key, row)| visitor(*key, Ok(row)));
     }
-
-    fn encode_as_list(&self, out: &mut Encoder) {
-        self.visit(|key, row| {
-            key.encode(out);
-            match row {
-                Ok(open) => open.encode(out),
-                Err((closed, page)) if V::IS_UNCHANGED => out.copy(&page[closed.body.clone()]),
-                Err((closed, page)) => closed.decode::<V>(page).encode(out),
-            }
-        });
-    }
-
-    fn decode_list(len: usize, input: &mut Decoder) -> Result<Self, Malformed> {
-        let (mut pages, mut last) = (PageWriter::default(), None);
-        for _ in 0..len {
-            let key = K::decode(input)?;
-            if last.replace(key) >= Some(key) {
-                return Err(Malformed("a table's rows are out of order"));
-            }
-            match input.with_bytes(V::decode)? {
-                (row, body) if V::IS_UNCHANGED => pages.push_body(key, row.weight(), body),
-                (row, _) => pages.push_row(key, &row),
-            }
-        }
-        Ok(Self { len, pages: pages.finish().collect(), ..Self::default() })
-    }
 }
 
 impl<K: Wire + Copy + Ord + Hash, V: Row> Wire for PagedMap<K, V> {
@@ -265,10 +232,39 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Wire for PagedMap<K, V> {
     }
 
     fn encode(&self, out: &mut Encoder) {
-        out.varint(self.len as u64);
-        if out.version() < PAGED_SINCE {
-            return self.encode_as_list(out);
+        legacy::encode_paged(self, out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        legacy::decode_paged(input)
+    }
+}
+
+impl<K: Wire + Copy + Ord + Hash, V: Row> Paged for PagedMap<K, V> {
+    type List = Vec<(K, V)>;
+
+    fn from_list(list: Self::List) -> Result<Self, Malformed> {
+        if !list.is_sorted_by(|one, next| one.0 < next.0) {
+            return Err(Malformed("a table's rows are out of order"));
         }
+        let (len, mut pages) = (list.len(), PageWriter::default());
+        for (key, row) in list {
+            pages.push_row(key, &row);
+        }
+        Ok(Self { len, pages: pages.finish().collect(), ..Self::default() })
+    }
+
+    #[cfg(test)]
+    fn to_list(&self) -> Self::List {
+        let mut list = Vec::new();
+        self.visit(|key, row| {
+            list.push((key, row.map_or_else(|(closed, page)| closed.decode(page), V::clone)))
+        });
+        list
+    }
+
+    fn encode_pages(&self, out: &mut Encoder) {
+        out.varint(self.len as u64);
         out.varint(self.order.len() as u64);
         for key in &self.order {
             key.encode(out);
@@ -277,11 +273,8 @@ impl<K: Wire + Copy + Ord + Hash, V: Row> Wire for PagedMap<K, V> {
         self.pages.encode(out);
     }
 
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+    fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed> {
         let len = input.take(take_number)?;
-        if input.version() < PAGED_SINCE {
-            return Self::decode_list(len, input);
-        }
         let open = Vec::<(K, V)>::decode(input)?;
         Ok(Self {
             len,
@@ -377,12 +370,6 @@ impl<K: Wire + Copy> PageWriter<K> {
         parts.iter().for_each(|part| self.page.extend_from_slice(part));
     }
 
-    fn push_body(&mut self, key: K, weight: usize, body: &[u8]) {
-        put_header(&mut self.scratch, key, weight, body.len());
-        let header = self.scratch.split();
-        self.push(key, &[&header, body]);
-    }
-
     fn push_row(&mut self, key: K, row: &impl Row) {
         put_row(&mut self.scratch, key, row);
         let whole = self.scratch.split();
@@ -405,15 +392,13 @@ mod tests {
     use super::*;
 
     impl Row for Vec<u64> {
-        const IS_UNCHANGED: bool = true;
-
         fn weight(&self) -> usize {
             self.len()
         }
     }
 
     #[test]
-    fn it_does_what_a_plain_map_does_and_version_4_cannot_tell_them_apart() {
+    fn it_does_what_a_plain_map_does_and_is_read_from_one() {
         for seed in 0..30 {
             let mut random = fastrand::Rng::with_seed(seed);
             let (mut paged, mut plain) = (PagedMap::<u64, Vec<u64>>::default(), BTreeMap::new());

@@ -1,6 +1,4 @@
 //! A queue whose middle stays encoded, in immutable pages, for the same reason as a [paged map](super::paged_map)'s rows.
-//!
-//! Version 4 has a plain list, which is those pages end to end.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -8,7 +6,8 @@ use std::fmt;
 use bytes::Bytes;
 use sennit_wire::{Decoder, Encoder, Malformed, Schema, Wire};
 
-use super::paged_map::{PAGED_SINCE, SOUND};
+use super::legacy::{self, PAGED_SINCE, Paged};
+use super::paged_map::SOUND;
 
 /// Every page has exactly this many, so it is part of the format.
 const PAGE_ITEMS: usize = 512;
@@ -66,23 +65,37 @@ impl<T: Wire + Copy> Wire for PagedQueue<T> {
     }
 
     fn encode(&self, out: &mut Encoder) {
-        if out.version() < PAGED_SINCE {
-            out.varint(self.len() as u64);
-            self.front.iter().for_each(|item| item.encode(out));
-            self.pages.iter().for_each(|page| out.raw(page));
-            self.back.iter().for_each(|item| item.encode(out));
-        } else {
-            self.front.encode(out);
-            self.pages.encode(out);
-            self.back.encode(out);
-        }
+        legacy::encode_paged(self, out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        legacy::decode_paged(input)
+    }
+}
+
+impl<T: Wire + Copy> Paged for PagedQueue<T> {
+    type List = Vec<T>;
+
+    fn from_list(list: Vec<T>) -> Result<Self, Malformed> {
         let mut queue = Self::default();
-        if input.version() >= PAGED_SINCE {
-            (queue.front, queue.pages) = Wire::decode(input)?;
-        }
+        list.into_iter().for_each(|item| queue.push_back(item));
+        Ok(queue)
+    }
+
+    #[cfg(test)]
+    fn to_list(&self) -> Vec<T> {
+        self.iter().collect()
+    }
+
+    fn encode_pages(&self, out: &mut Encoder) {
+        self.front.encode(out);
+        self.pages.encode(out);
+        self.back.encode(out);
+    }
+
+    fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed> {
+        let (front, pages) = Wire::decode(input)?;
+        let mut queue = Self { front, pages, back: Vec::new() };
         Vec::decode(input)?.into_iter().for_each(|item| queue.push_back(item));
         Ok(queue)
     }
@@ -99,7 +112,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_does_what_a_plain_queue_does_and_version_4_cannot_tell_them_apart() {
+    fn it_does_what_a_plain_queue_does_and_is_read_from_one() {
         let mut random = fastrand::Rng::with_seed(0);
         let (mut paged, mut plain) = (PagedQueue::default(), VecDeque::new());
         for _ in 0..300 {

@@ -61,8 +61,6 @@ struct KeptRun {
 }
 
 impl Row for Producer {
-    const IS_UNCHANGED: bool = true;
-
     fn weight(&self) -> usize {
         self.runs.len()
     }

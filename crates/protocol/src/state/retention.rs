@@ -8,6 +8,8 @@ use sennit_wire::{
     Cutoffs, Epoch, EpochVector, Index, Origin, PerOrigin, ShardStamps, Stamp, StreamState, Wire,
 };
 
+use super::legacy::SUSPENSION_AGE_MS;
+
 /// How far applications have trimmed a lane's shards, in each origin's stream.
 pub(crate) type ExplicitCutoffs = BTreeMap<Origin, ShardStamps>;
 
@@ -22,16 +24,13 @@ pub(crate) struct RetentionState {
     pub explicit_epoch: Epoch,
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     pub topic_ages: BTreeMap<u64, Ages>,
-    /// How version 5 records [a suspension](Self::is_suspended).
+    /// Read it through [`Self::is_suspended()`], which also knows its older form.
     #[wire(since = 5)]
     pub is_suspended: bool,
     /// In the epoch lane: the catalogue has every topic that any region had logged by the time that these epochs were shipped.
     #[wire(since = 5)]
     pub checked: EpochVector,
 }
-
-/// Version 4 records a suspension as samples under this key of [`RetentionState::topic_ages`]. No topic can have that age.
-pub(crate) const SUSPENSION_AGE_MS: u64 = 0;
 
 impl RetentionState {
     /// In the epoch lane: it may have lost a change of policy, so nothing expires until an operator confirms that (T9).

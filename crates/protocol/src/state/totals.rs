@@ -31,8 +31,6 @@ impl ShardTotal {
 }
 
 impl Row for ShardTotal {
-    const IS_UNCHANGED: bool = true;
-
     fn weight(&self) -> usize {
         0
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit_storage::{Disk, JobQueue, MemoryDisk, Scratch};
 use sennit_wire::{
-    AdminCommand, Append, Cluster, Generation, Lane, NodeId, PROTOCOL_VERSION, Principal, Request, Response,
+    AdminCommand, Append, Cluster, Generation, Lane, NodeId, Principal, Request, Response, STORE_FORMAT,
     Time, WRITER_WINDOW, Wire,
 };
 
@@ -111,7 +111,7 @@ impl FullRegion {
         let logs = replicas.iter().map(|it| it.log()).filter(|log| ctx.tip(log.lane).position.index > 0);
         let states =
             logs.map(|log| (log.lane, LaneState { dedup: self.state.dedup.clone(), ..log.state.clone() }));
-        let states = states.map(|(lane, state)| (lane, state.to_versioned_bytes(PROTOCOL_VERSION))).collect();
+        let states = states.map(|(lane, state)| (lane, state.to_versioned_bytes(STORE_FORMAT))).collect();
         ctx.store.checkpoint(states);
         while let Some(job) = ctx.store.poll_job() {
             ctx.store.handle_done(job.run(&self.nodes[node].disk, &mut Scratch::default())).unwrap();
@@ -276,7 +276,7 @@ impl FullRegion {
     }
 
     fn assert_got_each_state_once(&self, node: usize) {
-        let needed = u64::from(LANES + 1) * self.state.to_versioned_rope(PROTOCOL_VERSION).len() as u64;
+        let needed = u64::from(LANES + 1) * self.state.to_versioned_rope(STORE_FORMAT).len() as u64;
         let received = self.nodes[node].received_bytes;
         assert!((needed..needed + MB).contains(&received), "it needed {needed} bytes, and got {received}");
     }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use sennit_storage::Scratch;
 use sennit_wire::{
-    Append, AppendId, Body, Cluster, Damage, Encoder, Epoch, Lane, NodeId, Origin, PROTOCOL_VERSION,
-    Principal, Request, Sequence, Shard, Stamp, Tag, WRITER_WINDOW, Wire, WriterId, put_batch_entry,
+    Append, AppendId, Body, Cluster, Damage, Encoder, Epoch, Lane, NodeId, Origin, Principal, Request,
+    STORE_FORMAT, Sequence, Shard, Stamp, Tag, WRITER_WINDOW, Wire, WriterId, put_batch_entry,
 };
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, open, place};
@@ -76,7 +76,7 @@ impl Filler {
 
 fn pieces(state: &LaneState) -> Vec<Bytes> {
     let mut out = Encoder::default();
-    out.versioned(PROTOCOL_VERSION, |out| state.encode(out));
+    out.versioned(STORE_FORMAT, |out| state.encode(out));
     out.drain().collect()
 }
 
@@ -89,7 +89,7 @@ fn encoding_work(state: &LaneState) -> usize {
 
 /// The most that it takes to encode the state, to clone it, or to decode it.
 fn work(state: &LaneState) -> usize {
-    let whole = state.to_versioned_bytes(PROTOCOL_VERSION);
+    let whole = state.to_versioned_bytes(STORE_FORMAT);
     let decoded = pieces(&LaneState::from_versioned_bytes(whole.clone()).unwrap());
     let unpacked = decoded.iter().filter(|piece| !whole.as_ptr_range().contains(&piece.as_ptr()));
     encoding_work(state).max(unpacked.map(Bytes::len).sum())
@@ -128,7 +128,7 @@ fn many_names_with_all_of_their_numbers_are_little_work() {
 
 #[test]
 fn numbers_that_rise_evenly_take_no_room() {
-    let bytes = Filler::new().names(100, WRITER_WINDOW, 1).state.to_versioned_bytes(PROTOCOL_VERSION).len();
+    let bytes = Filler::new().names(100, WRITER_WINDOW, 1).state.to_versioned_bytes(STORE_FORMAT).len();
     assert!(bytes <= 100 * 200, "{bytes} bytes");
 }
 
@@ -142,7 +142,7 @@ fn a_full_queue_of_tags_is_little_work() {
     assert_is_little_work(&filler.state);
 }
 
-/// Lanes whose first head wrote a full state to its disk as release 0.3.0 would have, and was then restarted.
+/// Lanes whose first head wrote a full state to its disk in the oldest format, and was then restarted.
 struct FullLane {
     nodes: Vec<Process>,
     lanes: u16,
@@ -246,7 +246,7 @@ impl FullLane {
     fn happen(&mut self, node: u16, event: Event) {
         for effect in self.nodes[usize::from(node)].step(event) {
             let Effect::Send(to, message @ Message::Replica(..)) = effect else { continue };
-            let bytes = message.to_versioned_rope(PROTOCOL_VERSION).len();
+            let bytes = message.to_versioned_rope(STORE_FORMAT).len();
             self.largest_message_bytes = self.largest_message_bytes.max(bytes);
             let is_of_parts = matches!(
                 &message,
@@ -282,7 +282,7 @@ fn has_part(message: &Message) -> bool {
 /// A follower joins the lanes over a thin link. Checks that the head sends it each part once.
 fn assert_no_part_is_sent_twice(lanes: u16, part_ticks: u32, is_first_repeated: bool) -> FullLane {
     let filler = Filler::new().names(600, WRITER_WINDOW, 1 << 30);
-    let parts = filler.state.to_versioned_rope(PROTOCOL_VERSION).len().div_ceil(1 << 20);
+    let parts = filler.state.to_versioned_rope(STORE_FORMAT).len().div_ceil(1 << 20);
     let mut lane = FullLane::with_lanes(filler, 0, lanes);
     (lane.part_ticks, lane.is_next_part_repeated) = (part_ticks, is_first_repeated);
     lane.place(vec![member(0, 1), member(1, 0)]);
@@ -313,7 +313,7 @@ fn a_new_head_and_a_new_follower_get_a_large_state_in_small_messages() {
     for faults in [0, 30] {
         let filler = Filler::new().names(600, WRITER_WINDOW, 1 << 30);
         let (table, bytes) =
-            (filler.state.dedup.to_bytes(), filler.state.to_versioned_rope(PROTOCOL_VERSION).len());
+            (filler.state.dedup.to_bytes(), filler.state.to_versioned_rope(STORE_FORMAT).len());
         let mut lane = FullLane::new(filler, faults);
         lane.place(vec![member(1, 0), member(2, 0)]);
         assert!((1..3).all(|node| lane.state(node).dedup.to_bytes() == table));
@@ -327,9 +327,8 @@ fn a_new_head_and_a_new_follower_get_a_large_state_in_small_messages() {
 #[ignore = "open bug: BUG-361"]
 #[should_panic(expected = "bytes became")]
 fn open_bug_a_checkpoint_does_not_grow_with_the_numbers_of_named_writers() {
-    let bytes = |names| {
-        Filler::new().names(names, WRITER_WINDOW, 1000).state.to_versioned_rope(PROTOCOL_VERSION).len()
-    };
+    let bytes =
+        |names| Filler::new().names(names, WRITER_WINDOW, 1000).state.to_versioned_rope(STORE_FORMAT).len();
     let (few, many) = (bytes(300), bytes(1200));
     assert!(many < few + MAX_WORK_BYTES, "{few} bytes became {many}");
 }
@@ -338,7 +337,7 @@ fn open_bug_a_checkpoint_does_not_grow_with_the_numbers_of_named_writers() {
 #[ignore = "open bug: BUG-361"]
 #[should_panic(expected = "the checkpoint has")]
 fn open_bug_a_checkpoint_does_not_grow_with_writers_and_their_receipts() {
-    let bytes = Filler::new().writers(81_000, 16).state.to_versioned_rope(PROTOCOL_VERSION).len();
+    let bytes = Filler::new().writers(81_000, 16).state.to_versioned_rope(STORE_FORMAT).len();
     assert!(bytes <= 2 * MAX_WORK_BYTES, "the checkpoint has {bytes} bytes");
 }
 
@@ -431,7 +430,7 @@ fn a_holder_sends_a_trim_of_many_shards_in_small_messages() {
         let message = Message::Replica(Lane(0), ReplicaMessage { generation, body });
         for effect in lane.nodes[1].step(Event::Peer(NodeId(0), message)) {
             let Effect::Send(_, Message::Replica(_, ReplicaMessage { body, .. })) = effect else { continue };
-            assert!(body.to_versioned_rope(PROTOCOL_VERSION).len() <= MAX_WORK_BYTES + 100);
+            assert!(body.to_versioned_rope(STORE_FORMAT).len() <= MAX_WORK_BYTES + 100);
             let CatchUpPart(part) = body else { continue };
             match parts.handle_part(lane.nodes[0].server.parts().0, NodeId(1), part) {
                 Some(Retention(RetentionMessage::TrimScanned(_, trim))) => whole = Some(trim),

@@ -133,7 +133,7 @@ impl Process {
                 Input::Peer {
                     from,
                     message: PeerMessage {
-                        version: sennit_wire::PROTOCOL_VERSION,
+                        version: sennit_wire::PEER_VERSION,
                         region_uuid: RegionUuid(1),
                         timing: Default::default(),
                         message,

@@ -15,8 +15,8 @@ use super::reader::unless_lost;
 use super::writer::{checked, checksummed, damaged};
 use super::{Bucket, FileIdentity, RegionFolder};
 
-/// Ends every marker but those of version 0.3.
-const LAST_LINE: &str = "The names of its manifests have this file's checksum.\n";
+/// Ends every marker but [the oldest](super::legacy).
+pub(super) const LAST_LINE: &str = "The names of its manifests have this file's checksum.\n";
 
 /// What a node last found where its region's identity should be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -73,15 +73,6 @@ impl Marker {
             bucket.put(&folder.of_original(), checksummed((marker, file).to_bytes()))?;
         }
         Ok(())
-    }
-
-    /// Whether version 0.3 wrote it. If not, an operator has marked the bucket since that version's manifests.
-    pub(super) fn is_of_0_3(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<bool> {
-        let bytes = bucket.get(&folder.of_marker(), None)?;
-        match self == Self::Present(checksum(&bytes)) {
-            true => Ok(!bytes.ends_with(LAST_LINE.as_bytes())),
-            false => Err(io::Error::other("the bucket's marker has just changed")),
-        }
     }
 
     pub fn is_present(self) -> bool {

@@ -25,6 +25,7 @@
 mod bucket;
 mod cache;
 pub(crate) mod job;
+mod legacy;
 mod marker;
 mod reader;
 mod standing;

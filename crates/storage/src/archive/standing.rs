@@ -6,8 +6,6 @@
 //! GENERATION-INDEX-ID.MARKER.VERSIONS
 //! the record that it is as of, the bucket's marker then, and how many objects each origin's archive had taken
 //! ```
-//!
-//! Version 0.3 wrote no marker and no versions, and ignores them. Its manifests are judged by their record alone.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -15,7 +13,7 @@ use std::{fmt, io};
 use sennit_wire::{Generation, Index, Lane, Position, Stream};
 
 use super::writer::SECOND_COPY;
-use super::{Bucket, Marker, Object, RegionFolder, sortable};
+use super::{Bucket, Marker, Object, RegionFolder, legacy, sortable};
 
 /// What a lane's committed state says that the bucket must look like.
 #[derive(Clone)]
@@ -46,8 +44,8 @@ pub enum Standing {
 }
 
 /// The name of a manifest, or of a file of cutoffs.
-struct LaneFile {
-    as_of: Position,
+pub(super) struct LaneFile {
+    pub as_of: Position,
     marker: Marker,
     versions: Vec<u64>,
 }
@@ -95,9 +93,9 @@ impl Expectation {
         let mut lacking = None;
         for (stream, object) in &self.latest {
             let is_unnamed = |names: &[String]| -> io::Result<bool> {
-                let is_older = stream.origin == folder.region && is_untagged_and_older(marker, names, object);
                 Ok(self.is_unnamed(names, marker, *stream)
-                    || (is_older && marker.is_of_0_3(bucket, folder)?))
+                    || (stream.origin == folder.region
+                        && legacy::precedes(bucket, folder, marker, names, object)?))
             };
             let is_wanted = self.looks_for_latest || is_unnamed(&names)?;
             if is_wanted && !exists(bucket, &folder.path_of(*stream, object))? {
@@ -126,14 +124,8 @@ impl Expectation {
     }
 }
 
-/// Whether the lane has manifests of version 0.3, all from before this object of its own region, and no others that count.
-fn is_untagged_and_older(marker: Marker, names: &[String], object: &Object) -> bool {
-    let newest = under(Marker::Unknown, names).map(|file| file.as_of.index).max();
-    under(marker, names).next().is_none() && newest.is_some_and(|index| index <= object.last())
-}
-
 /// The files that were written while the bucket had this marker, oldest first.
-fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = LaneFile> {
+pub(super) fn under(marker: Marker, names: &[String]) -> impl Iterator<Item = LaneFile> {
     names.iter().filter_map(|name| LaneFile::parse(name)).filter(move |file| file.marker == marker)
 }
 

@@ -14,7 +14,7 @@ use crate::{Identity, Trim};
 
 /// The newest version of a data folder, which covers all in it but the indexes. A folder has the version that its
 /// cluster [runs at](crate::Store::version).
-pub const VERSION: u32 = sennit_wire::PROTOCOL_VERSION;
+pub const VERSION: u32 = sennit_wire::STORE_FORMAT;
 
 /// The oldest version that is still read, which is that of release 0.3.
 pub const MIN_VERSION: u32 = sennit_wire::BASE_VERSION;

@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
-use sennit_wire::{NodeId, Origin, PROTOCOL_VERSION, Request, Response, Route, Time, Wire};
+use sennit_wire::{CLIENT_VERSION, NodeId, Origin, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
 use crate::rng::{RngExt, ms};
@@ -288,9 +288,9 @@ impl World {
 
 fn through_bytes(message: Message) -> Message {
     fn round_trip<T: Wire>(value: &T) -> T {
-        let bytes = value.to_versioned_bytes(PROTOCOL_VERSION);
+        let bytes = value.to_versioned_bytes(CLIENT_VERSION);
         let decoded = T::from_versioned_bytes(bytes.clone()).expect("a message decodes");
-        assert_eq!(decoded.to_versioned_bytes(PROTOCOL_VERSION), bytes, "a message changed on the wire");
+        assert_eq!(decoded.to_versioned_bytes(CLIENT_VERSION), bytes, "a message changed on the wire");
         decoded
     }
     match message {

@@ -130,8 +130,6 @@ struct NamedWriterState {
 }
 
 impl Row for WriterReceipts {
-    const IS_UNCHANGED: bool = true;
-
     /// Writers that take turns, with thousands of receipts each, stay open. Otherwise each append would decode and
     /// encode them all. An append adds far less than this to the table, so quiet writers are still closed.
     const CLOSING_RATE: usize = 128;
@@ -143,8 +141,6 @@ impl Row for WriterReceipts {
 }
 
 impl Row for NamedWriterState {
-    const IS_UNCHANGED: bool = false;
-
     fn weight(&self) -> usize {
         self.atomics.weight()
     }

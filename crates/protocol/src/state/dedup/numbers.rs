@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use sennit_wire::{Decoder, Encoder, Malformed, Schema, WRITER_WINDOW, Wire, put_varint, take_varint};
 
-use crate::state::paged_map::PAGED_SINCE;
+use crate::state::legacy::{self, PAGED_SINCE, Paged};
 
 /// How many of a named writer's atomic appends it can ask about when it opens again.
 pub const LISTED_ATOMICS: usize = WRITER_WINDOW as usize;
@@ -73,7 +73,6 @@ impl Numbers {
     }
 }
 
-/// Version 4 has only the list and `forgotten_through`.
 impl Wire for Numbers {
     fn describe(schema: &mut Schema) {
         <(Vec<u64>, u64)>::describe(schema);
@@ -81,23 +80,38 @@ impl Wire for Numbers {
     }
 
     fn encode(&self, out: &mut Encoder) {
-        if out.version() < PAGED_SINCE {
-            return self.listed().encode(out);
-        }
+        legacy::encode_paged(self, out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        legacy::decode_paged(input)
+    }
+}
+
+impl Paged for Numbers {
+    /// With `forgotten_through`.
+    type List = (Vec<u64>, u64);
+
+    fn from_list((unpacked, forgotten_through): Self::List) -> Result<Self, Malformed> {
+        let mut numbers = Self { packed: Bytes::new(), unpacked, forgotten_through };
+        numbers.pack();
+        Ok(numbers)
+    }
+
+    #[cfg(test)]
+    fn to_list(&self) -> Self::List {
+        self.listed()
+    }
+
+    fn encode_pages(&self, out: &mut Encoder) {
         self.unpacked.encode(out);
         self.forgotten_through.encode(out);
         self.packed.encode(out);
     }
 
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+    fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed> {
         let (unpacked, forgotten_through) = Wire::decode(input)?;
-        let mut numbers = Self { packed: Bytes::new(), unpacked, forgotten_through };
-        if input.version() < PAGED_SINCE {
-            numbers.pack();
-        } else {
-            numbers.packed = Bytes::decode(input)?;
-        }
-        Ok(numbers)
+        Ok(Self { unpacked, forgotten_through, packed: Bytes::decode(input)? })
     }
 }
 

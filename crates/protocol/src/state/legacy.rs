@@ -1,0 +1,62 @@
+//! What older releases stored, and how it becomes today's types. No other file of this crate names a version, but in the
+//! `since` mark of a stored field.
+//!
+//! | Format | Release | What differs |
+//! |---|---|---|
+//! | 4 | 0.3, and 0.4 until it was finalized | Tables are plain lists. A suspension of retention is an age of 0. |
+//! | 5 | 0.4 | Only fields are missing, which read as their defaults. |
+//!
+//! The tests in `testing/stored` open what those programs really wrote.
+
+use sennit_wire::{Decoder, Encoder, Malformed, TopicDefinition, TopicId, Wire};
+
+use super::{Catalogue, CatalogueEntry};
+
+/// The format that first has pages. The rows in them are always of this format.
+pub(super) const PAGED_SINCE: u32 = 5;
+
+/// Format 4 records a suspension as samples under this key of [`super::RetentionState::topic_ages`]. No topic has that age.
+pub(crate) const SUSPENSION_AGE_MS: u64 = 0;
+
+/// A collection that is encoded as pages, and that format 4 has as a plain list.
+pub(super) trait Paged: Sized {
+    type List: Wire;
+
+    fn encode_pages(&self, out: &mut Encoder);
+
+    fn decode_pages(input: &mut Decoder) -> Result<Self, Malformed>;
+
+    fn from_list(list: Self::List) -> Result<Self, Malformed>;
+
+    /// Tests make old data with this. They also compare by it, since equal collections may be paged differently.
+    #[cfg(test)]
+    fn to_list(&self) -> Self::List;
+}
+
+pub(super) fn encode_paged(value: &impl Paged, out: &mut Encoder) {
+    #[cfg(test)]
+    if out.version() < PAGED_SINCE {
+        return value.to_list().encode(out);
+    }
+    out.require_version(PAGED_SINCE, "a paged collection");
+    value.encode_pages(out);
+}
+
+pub(super) fn decode_paged<T: Paged>(input: &mut Decoder) -> Result<T, Malformed> {
+    if input.version() < PAGED_SINCE {
+        return T::from_list(Wire::decode(input)?);
+    }
+    T::decode_pages(input)
+}
+
+/// The topics with rival counts of shards that must be logged again, each with the definition to log.
+///
+/// Release 0.3 moved a region's keys when its count was raised, and told no other region where they had been. Its replicas
+/// also dropped the count by which each region places keys.
+pub(crate) fn unlogged_counts(catalogue: &Catalogue) -> Vec<(TopicId, TopicDefinition)> {
+    let amended = |(id, topic): (&TopicId, &CatalogueEntry)| {
+        let definition = topic.definition.clone().with_keys_placed_by(topic.first_shards);
+        (definition.key_stride != 0 && !topic.has_logged_moduli).then_some((*id, definition))
+    };
+    catalogue.topics.iter().filter_map(amended).collect()
+}
