@@ -55,8 +55,8 @@ def test_a_replaced_member_commits_nothing(client, orders, shard):
 
 def test_mistakes_are_named(client, orders, shard):
     session = client.session()
-    with pytest.raises(ValueError, match="begins with a letter"):
-        session.join_group("7up", orders)
+    with pytest.raises(ValueError, match="does not begin with a dot"):
+        session.join_group(".7up", orders)
     with pytest.raises(sennit.GroupError, match="no group called"):
         client.describe_group("nobody")
     with session.join_group(f"billing-{shard}", orders) as member, pytest.raises(sennit.GroupError, match="needs an entry"):

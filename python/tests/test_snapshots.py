@@ -63,7 +63,7 @@ def test_a_snapshot_that_is_unfinished_overtaken_or_mistaken_is_never_found(sess
         slow.finish()
     with pytest.raises(sennit.SnapshotError, match="read on"):
         session.save_snapshot(name, early, "old")
-    for mistake in [("7up", early), (name, "b1.damaged")]:
+    for mistake in [(".7up", early), (name, "b1.damaged")]:
         with pytest.raises(ValueError):
             session.save_snapshot(*mistake, "")
     assert list(session.load_snapshot(name)) == [b"newest"]

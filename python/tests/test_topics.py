@@ -46,7 +46,7 @@ def test_mistakes_change_nothing(client, topic, shard):
         client.create_topic(topic.name, 5)
     assert not error.value.retryable
     for mistake in [
-        lambda: client.create_topic("7up", 1),
+        lambda: client.create_topic(".7up", 1),
         lambda: client.create_topic("empty", 0),
         lambda: session.append(shard, "x", key="meant as an idempotency key"),
         lambda: session.append(topic, "x", headers={str(number): "" for number in range(65)}),

@@ -81,6 +81,9 @@ impl Topic {
                     let mut described = json!(TopicJson::from(&topic));
                     (described["lanes"], described["key_shard"]) = (json!(lanes), json!(key_shard));
                     described["key_shards"] = json!(key_shards);
+                    described["key_hash"] = json!(topic.key_hash().to_string());
+                    described["strict_keys"] = json!(topic.has_strict_keys());
+                    described["configs"] = json!(topic.configs());
                     println!("{described}");
                     return Ok(());
                 }
@@ -98,6 +101,10 @@ impl Topic {
                     );
                     println!("another may put a key on any shard that is a multiple of {stride} away");
                 }
+                if !topic.has_strict_keys() {
+                    println!("it is lax: a key may be on any shard");
+                }
+                topic.configs().iter().for_each(|(name, value)| println!("config {name:?} is {value:?}"));
                 if !topic.is_settled() {
                     println!("some region has yet to hear of it, and could still create it with more");
                 }

@@ -143,6 +143,10 @@ pub enum Refused {
 /// [`Conditions`](crate::Conditions) that cannot mean what was intended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum BadConditions {
+    #[error(
+        "the topic is lax, so a key's entries may be on any shard; guard by key only on a topic with strict keys"
+    )]
+    LaxKeys,
     #[error("a tag cannot be empty")]
     EmptyTag,
     #[error("a guard needs a bookmark, to say since when its tag must be unchanged")]
@@ -340,6 +344,8 @@ pub enum ReadError {
     Uncounted(Shard),
     #[error("only a plain read can start at an offset; give the bookmark from `bookmark_at` instead")]
     MisplacedOffset,
+    #[error("the topic is lax, so a key's entries may be on any shard; read the whole topic")]
+    LaxKeys,
     #[error("the token does not grant reading these shards")]
     Forbidden,
     #[error("the nodes no longer accept the token; get a new one")]
@@ -509,7 +515,7 @@ pub enum GroupError {
     )]
     NothingToCommit,
     #[error(
-        "a group's name begins with a letter, and has up to 121 ASCII letters, digits, dots, dashes and underscores"
+        "a group's name has up to 242 ASCII letters, digits, dots, dashes and underscores, and does not begin with a dot or a dash"
     )]
     BadName,
     #[error("this region has no group called {0}")]
@@ -579,7 +585,7 @@ impl GroupError {
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum SnapshotError {
     #[error(
-        "a snapshot's name begins with a letter, and has up to 118 ASCII letters, digits, dots, dashes and underscores"
+        "a snapshot's name has up to 239 ASCII letters, digits, dots, dashes and underscores, and does not begin with a dot or a dash"
     )]
     BadName,
     #[error(

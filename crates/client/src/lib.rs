@@ -84,9 +84,10 @@ pub use reader::Reader;
 pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
 pub use sennit_wire::{
-    AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Damage, Epoch, EpochVector, Lane,
-    Malformed, NodeId, NodeInfo, Origin, Outage, ProducerId, RecordSequence, Refusal, RegionSettings,
-    Rejection, Report, Retain, SettingsRefusal, Shard, ShardSet, Stamp, TlsFault, TopicId,
+    AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Configs, Context, Damage, Epoch, EpochVector,
+    KeyHash, Lane, Malformed, NewTopic, NodeId, NodeInfo, Origin, Outage, ProducerId, RecordSequence,
+    Refusal, RegionSettings, Rejection, Report, Retain, SettingsRefusal, Shard, ShardSet, Stamp, TlsFault,
+    TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};

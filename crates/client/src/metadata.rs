@@ -189,7 +189,9 @@ pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry:
         match set.into() {
             ShardSet::One(shard) => shards.push(shard),
             ShardSet::Key(key) => of_keys.push(key.shard()),
-            ShardSet::Topic { id, key_modulus, .. } => shards.push(id.shard_for(key, key_modulus)),
+            ShardSet::Topic { id, key_hash, key_modulus, .. } => {
+                shards.push(id.shard_for(key, key_hash, key_modulus))
+            }
         }
     }
     // A shard that is named twice is a mistake, but the caller cannot know which keys share one.

@@ -1,10 +1,13 @@
 //! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use sennit_wire::{Malformed, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
+use sennit_wire::{
+    Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId, after_own_prefix,
+};
 
-use crate::machine::{AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
+use crate::machine::{AlterConfigs, AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
 use crate::{AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError};
 
 impl Client {
@@ -22,6 +25,22 @@ impl Client {
         retain: Retain,
     ) -> Result<Topic, TopicError> {
         self.shared().run(CreateTopic::new(name, shards).retaining(retain)).await
+    }
+
+    /// Like [`Self::create_topic_with`], with every choice. A topic that exists keeps its own configs and strictness. If
+    /// regions create one name in a split and any makes it lax, it is lax.
+    pub async fn create_topic_from(&self, topic: NewTopic) -> Result<Topic, TopicError> {
+        self.shared().run(CreateTopic::of(topic)).await
+    }
+
+    /// Sets the [configs](Topic::configs) that are given a value, and removes those that are given none. It needs the grant
+    /// to trim the topic. If regions change a topic's configs concurrently, all end up with one region's.
+    pub async fn alter_configs(
+        &self,
+        name: &str,
+        changes: BTreeMap<String, Option<String>>,
+    ) -> Result<Topic, TopicError> {
+        self.shared().run(AlterConfigs::new(name, changes)).await
     }
 
     /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it.
@@ -48,7 +67,7 @@ impl Client {
     /// [snapshots](Self::snapshots).
     pub async fn topics(&self) -> Result<Vec<Topic>, TopicError> {
         let mut topics = self.shared().run(FindTopics::all()).await?;
-        topics.retain(|topic| !topic.name().starts_with('_'));
+        topics.retain(|topic| after_own_prefix(topic.name()).is_none());
         topics.sort_by(|one, other| one.name().cmp(other.name()));
         Ok(topics)
     }
@@ -149,12 +168,12 @@ impl Client {
             if let ShardSet::Key(key) = set {
                 let machine = &self.shared().state.lock().machine;
                 let Some(known) = machine.known_topic(key.topic) else { return Some(key.topic) };
-                *key = known.place(key.checksum);
-            } else if let ShardSet::Topic { id, placed_in, first_shards, .. } = *set {
+                *key = known.place(key.hashes);
+            } else if let ShardSet::Topic { id, placed_in, first_shards, key_hash, .. } = *set {
                 let is_foreign = placed_in & 1 << self.origin().0 == 0;
                 let machine = &self.shared().state.lock().machine;
                 let Some(known) = machine.known_topic(id) else { return Some(id) };
-                if is_foreign || first_shards != known.first_shards() {
+                if is_foreign || first_shards != known.first_shards() || key_hash != known.key_hash() {
                     *set = known.into();
                 }
             }
@@ -174,7 +193,10 @@ impl Client {
         let Some(topic) = found.first() else {
             return Ok(vec![ShardSet::Key(PlacedKey { settled_among: 0, ..key })]);
         };
-        let key = topic.place(key.checksum);
+        if !topic.has_strict_keys() {
+            return Err(ReadError::LaxKeys);
+        }
+        let key = topic.place(key.hashes);
         let elsewhere = topic.key_class(key.shard()).filter(|shard| *shard != key.shard());
         Ok(elsewhere.map(ShardSet::One).chain([ShardSet::Key(key)]).collect())
     }

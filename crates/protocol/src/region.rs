@@ -11,7 +11,9 @@ use sennit_wire::{
 };
 
 use crate::context::NodeContext;
-use crate::epoch::{EpochAdvancer, OldLeases, create_topic, send_catalogued, send_retentions, set_retention};
+use crate::epoch::{
+    EpochAdvancer, OldLeases, create_topic, send_catalogued, send_retentions, set_configs, set_retention,
+};
 use crate::head::{Head, send_to_region};
 use crate::log::{Log, RegionAction, suspend_retention};
 use crate::messages::{ConnectionId, HeadMessage};
@@ -247,6 +249,9 @@ fn carry_out(
                 }
                 answer => respond(id, answer),
             }
+        }
+        Request::SetConfigs { id, topic, revision, configs } => {
+            respond(id, set_configs(ctx, builder, id, topic, revision, configs))
         }
         Request::SetSettings { id, settings, is_bucket_copied } => {
             // Revision 0 only asks what they are.

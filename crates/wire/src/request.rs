@@ -80,6 +80,13 @@ pub enum Request {
         revision: u64,
         retain: Retain,
     },
+    /// Like [`Self::SetRetention`], for all of a topic's configs.
+    SetConfigs {
+        id: u64,
+        topic: TopicId,
+        revision: u64,
+        configs: crate::Configs,
+    },
     /// To a lane's head: raises the cutoffs of some of its shards.
     Trim {
         id: u64,

@@ -1,5 +1,6 @@
-//! Topics: names for sets of shards. docs/TOPICS.md specifies both hashes, with these test vectors.
+//! Topics: names for sets of shards. docs/TOPICS.md specifies their ids, with these test vectors.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -7,8 +8,8 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId, Trailing,
-    Wire, checksum,
+    Decoder, Encoder, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId,
+    Trailing, Wire,
 };
 
 /// Once a region knows of this many topics, only administrators may create more, and only [`MAX_TOPICS_PER_TOKEN`].
@@ -17,7 +18,16 @@ pub const MAX_TOPICS: usize = 10_000;
 /// How many topics a token without `admin` may create in one region, so that it cannot take every name.
 pub const MAX_TOPICS_PER_TOKEN: u32 = 1000;
 
-pub const MAX_TOPIC_NAME_BYTES: usize = 128;
+pub const MAX_TOPIC_NAME_BYTES: usize = 249;
+
+/// For all of a topic's configs. Each counts as its name, its value and four bytes more.
+pub const MAX_CONFIGS_BYTES: usize = 2048;
+
+/// Names and values that are kept with a topic. The log gives them no meaning.
+pub type Configs = BTreeMap<String, String>;
+
+/// No topic's name begins with this. It is how Kafka's clients name several topics that are read as one.
+pub const MERGED_PREFIX: &str = "_merged.";
 
 /// A consumer group keeps its log in the topic of this prefix and its name.
 pub const GROUP_PREFIX: &str = "_group.";
@@ -25,7 +35,7 @@ pub const GROUP_PREFIX: &str = "_group.";
 /// The shortest retention of such a topic. So a group keeps its place through a pause of this long.
 pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
 
-/// Snapshots are kept in the topic of this prefix and their name. No other name begins with `_`.
+/// Snapshots are kept in the topic of this prefix and their name.
 pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
 
 /// Such a topic has a shard for its index, and one for each origin's chunks.
@@ -40,6 +50,10 @@ pub struct NewTopic {
     pub name: String,
     pub shards: u32,
     pub retain: Retain,
+    /// Whether every entry with a key is to be on that key's shard. Reads and guards by key need that. Without it, a
+    /// Kafka producer may place keys as it likes.
+    pub strict_keys: bool,
+    pub configs: Configs,
 }
 
 /// One record of the catalogue. It is encoded with its length, so a later version can add a topic's settings
@@ -53,6 +67,18 @@ pub struct TopicDefinition {
     /// Version 0.3 passes over it. Each region places keys by its own count, so a key's shards are a multiple of
     /// this apart.
     pub key_stride: u32,
+    pub options: TopicOptions,
+}
+
+/// The default is what a topic from before format 6 has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct TopicOptions {
+    pub key_hash: KeyHash,
+    /// The opposite of [`NewTopic::strict_keys`].
+    pub is_lax: bool,
+    /// How often the configs have been changed.
+    pub configs_revision: u64,
+    pub configs: Configs,
 }
 
 /// How long a topic keeps its entries.
@@ -100,8 +126,8 @@ pub struct TopicListing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTopic {
     #[error(
-        "a topic's name begins with a letter, has up to 128 ASCII letters, digits, dots, dashes and underscores, \
-         and is not `all` or `none`"
+        "a topic's name has up to 249 ASCII letters, digits, dots, dashes and underscores; it does not begin with a dot, \
+         a dash or `_merged.`, and is not `all`, `none`, or only digits and dashes"
     )]
     Name,
     #[error("a topic has 1 to {MAX_TOPIC_SHARDS} shards")]
@@ -118,6 +144,8 @@ pub enum BadTopic {
     GroupRetention,
     #[error("a topic of snapshots is kept for ever; saving a snapshot trims the older ones")]
     SnapshotRetention,
+    #[error("a topic's configs may take {MAX_CONFIGS_BYTES} bytes in all")]
+    ConfigsTooLarge,
 }
 
 impl TopicRetention {
@@ -260,15 +288,35 @@ impl fmt::Display for Retain {
     }
 }
 
+/// If the topic is a group's or holds snapshots, their name.
+pub fn after_own_prefix(topic: &str) -> Option<&str> {
+    topic.strip_prefix(GROUP_PREFIX).or(topic.strip_prefix(SNAPSHOT_PREFIX))
+}
+
+pub fn validate_configs(configs: &Configs) -> Result<(), BadTopic> {
+    let bytes: usize = configs.iter().map(|(name, value)| name.len() + value.len() + 4).sum();
+    if bytes <= MAX_CONFIGS_BYTES { Ok(()) } else { Err(BadTopic::ConfigsTooLarge) }
+}
+
+impl TopicOptions {
+    /// A region keeps the hash that it had first (K1). Hashes differ only if regions of two releases created one name.
+    /// Of concurrent changes to the configs, every region keeps the same one.
+    fn merged(&self, other: &Self) -> Self {
+        let (configs_revision, configs) =
+            (self.configs_revision, &self.configs).max((other.configs_revision, &other.configs));
+        let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
+        Self { key_hash: self.key_hash, is_lax, configs_revision, configs: configs.clone() }
+    }
+}
+
 impl TopicId {
     /// The first 52 bits of the name's SHA-256, except that the first says whether it is a topic of snapshots.
     pub fn of(name: &str) -> Result<Self, BadTopic> {
         let is_valid = name.len() <= MAX_TOPIC_NAME_BYTES
-            && name
-                .strip_prefix(GROUP_PREFIX)
-                .or(name.strip_prefix(SNAPSHOT_PREFIX))
-                .unwrap_or(name)
-                .starts_with(|first: char| first.is_ascii_alphabetic())
+            && after_own_prefix(name).unwrap_or(name).starts_with(|first| !matches!(first, '.' | '-'))
+            && !name.starts_with(MERGED_PREFIX)
+            // That would be a shard's number, or a range of those.
+            && !name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-')
             && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
             && !matches!(name, "all" | "none");
         let hash = digest(&SHA256, name.as_bytes());
@@ -283,10 +331,10 @@ impl TopicId {
         (self.shard(0), self.shard(MAX_TOPIC_SHARDS - 1))
     }
 
-    /// The shard for a key: its CRC-32C, modulo the count by which the region places the topic's keys.
+    /// The shard for a key: its hash, modulo the count by which the region places the topic's keys.
     #[inline]
-    pub fn shard_for(self, key: &[u8], modulus: u32) -> Shard {
-        self.shard(checksum(key) % modulus)
+    pub fn shard_for(self, key: &[u8], hash: KeyHash, modulus: u32) -> Shard {
+        self.shard(hash.of(key) % modulus)
     }
 }
 
@@ -294,7 +342,7 @@ impl TopicId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PlacedKey {
     pub topic: TopicId,
-    pub checksum: u32,
+    pub hashes: crate::KeyHashes,
     /// The number of the shard to which the lookup's region appends it.
     pub number: u32,
     /// That of the shard which it had there at first. They differ only if version 0.3 moved it.
@@ -328,6 +376,7 @@ pub enum ShardSet {
         settled_among: u8,
         first_shards: u32,
         key_modulus: u32,
+        key_hash: KeyHash,
         /// One bit for each origin that is known to place keys by `key_modulus`.
         placed_in: u16,
     },
@@ -387,7 +436,15 @@ impl TopicDefinition {
     /// As `origin` creates it.
     pub fn new(name: &str, shards: u32, origin: Origin, retain: Retain) -> Self {
         let retention = TopicRetention::default().changed(origin, retain);
-        Self { name: name.into(), shards, retention, key_stride: 0 }
+        // Sennit's own topics place no keys, and regions of two releases must agree on them.
+        let key_hash = if after_own_prefix(name).is_some() { KeyHash::Crc32c } else { KeyHash::Murmur2 };
+        Self {
+            name: name.into(),
+            shards,
+            retention,
+            key_stride: 0,
+            options: TopicOptions { key_hash, ..TopicOptions::default() },
+        }
     }
 
     /// How long the topic keeps its entries.
@@ -400,8 +457,16 @@ impl TopicDefinition {
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
     pub fn merged(&self, other: &Self) -> Self {
         let (shards, name) = (self.shards, &self.name).max((other.shards, &other.name));
-        let key_stride = gcd(self.key_stride, other.key_stride);
-        Self { name: name.clone(), shards, retention: self.retention.merged(&other.retention), key_stride }
+        let is_same_hash = self.options.key_hash == other.options.key_hash;
+        let key_stride = if is_same_hash { gcd(self.key_stride, other.key_stride) } else { 1 };
+        let options = self.options.merged(&other.options);
+        Self {
+            name: name.clone(),
+            shards,
+            retention: self.retention.merged(&other.retention),
+            key_stride,
+            options,
+        }
     }
 
     /// The same, once some region is known to have placed keys by this count.
@@ -413,6 +478,7 @@ impl TopicDefinition {
     /// Checks the name and the count of shards, and returns the topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
+        validate_configs(&self.options.configs)?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
             return Err(BadTopic::GroupShardCount);
         } else if self.name.starts_with(SNAPSHOT_PREFIX) && self.shards != SNAPSHOT_SHARDS {
@@ -428,48 +494,54 @@ pub fn gcd(one: u32, other: u32) -> u32 {
 }
 
 impl NewTopic {
+    /// It has the default retention, strict keys and no configs.
+    pub fn new(name: &str, shards: u32) -> Self {
+        Self {
+            name: name.into(),
+            shards,
+            retain: Retain::Default,
+            strict_keys: true,
+            configs: Configs::new(),
+        }
+    }
+
     /// The topic's id, and its definition as `origin` would create it.
     pub fn define(&self, origin: Origin) -> Result<(TopicId, TopicDefinition), BadTopic> {
         let retain = self.retain.validate_for(&self.name)?;
-        let definition = TopicDefinition::new(&self.name, self.shards, origin, retain);
+        let mut definition = TopicDefinition::new(&self.name, self.shards, origin, retain);
+        definition.options.is_lax = !self.strict_keys && after_own_prefix(&self.name).is_none();
+        definition.options.configs = self.configs.clone();
         Ok((definition.validate()?, definition))
     }
 }
 
 impl TopicDefinition {
-    /// Encodes it with one more field, which a reader of a plain definition passes over.
-    pub fn encode_with<T: Wire + Default + PartialEq>(&self, extra: T, out: &mut Encoder) {
-        let fields = ((self.name.clone(), self.shards), self.retention.clone());
-        if extra == T::default() {
-            (fields, Trailing(self.key_stride)).to_bytes().encode(out);
-        } else {
-            ((fields, self.key_stride), extra).to_bytes().encode(out);
-        }
+    /// The catalogue keeps each region's count inside the definition, where format 4 put it.
+    pub fn encode_with(&self, key_moduli: BTreeMap<Origin, u32>, out: &mut Encoder) {
+        let fields = (((self.name.clone(), self.shards), self.retention.clone()), self.key_stride);
+        ((fields, key_moduli), self.options.clone()).to_bytes().encode(out);
     }
 
-    pub fn decode_with<T: Wire + Default + PartialEq>(input: &mut Decoder) -> Result<(Self, T), Malformed> {
+    pub fn decode_with(input: &mut Decoder) -> Result<(Self, BTreeMap<Origin, u32>), Malformed> {
         let input = &mut Decoder::new(Wire::decode(input)?);
-        Ok((Self::decode_fields(input)?, Trailing::decode(input)?.0))
-    }
-
-    fn decode_fields(input: &mut Decoder) -> Result<Self, Malformed> {
         let (((name, shards), retention), Trailing(key_stride)) = Wire::decode(input)?;
-        Ok(Self { name, shards, retention, key_stride })
+        let (Trailing(key_moduli), Trailing(options)) = Wire::decode(input)?;
+        Ok((Self { name, shards, retention, key_stride, options }, key_moduli))
     }
 }
 
 impl Wire for TopicDefinition {
-    /// It leaves out the trailing field, which version 0.3 passes over.
+    /// It leaves out the trailing fields, which older formats lack.
     fn describe(schema: &mut Schema) {
         schema.group("sized", "TopicDefinition", <((String, u32), TopicRetention)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        self.encode_with(false, out);
+        self.encode_with(BTreeMap::new(), out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        Self::decode_fields(&mut Decoder::new(Wire::decode(input)?))
+        Ok(Self::decode_with(input)?.0)
     }
 }
 
@@ -484,9 +556,6 @@ mod tests {
         assert_eq!(orders, TopicId(0x1c168adb00d20));
         assert_eq!(TopicId::of("payments"), Ok(TopicId(0x5f384ae97c77a)));
         assert_eq!(TopicId::of("_snapshot.ledger"), Ok(TopicId(0x8949b785e346b)));
-        let keys = [&b""[..], b"alice", b"account-17", b"123456789"];
-        assert_eq!(keys.map(checksum), [0x00000000, 0xfb02028e, 0x25531d5f, 0xe3069283]);
-        assert_eq!(keys.map(|key| orders.shard_for(key, 12).number()), [0, 10, 7, 3]);
     }
 
     #[test]
@@ -506,8 +575,25 @@ mod tests {
 
     #[test]
     fn a_name_cannot_be_mistaken_for_anything_else_in_a_list_of_shards() {
-        for name in ["", "3", "3-7", "a,b", "a/1", "all", "none", "_own", "a b", "é", &"a".repeat(129)] {
+        for name in [
+            "",
+            "3",
+            "3-7",
+            "a,b",
+            "a/1",
+            "all",
+            "none",
+            "_group.",
+            "_merged.a",
+            "-a",
+            "a b",
+            "é",
+            &"a".repeat(250),
+        ] {
             assert_eq!(TopicId::of(name), Err(BadTopic::Name), "{name}");
+        }
+        for name in ["_schemas", "2027-orders", "1.0", "_group.7", &"a".repeat(249)] {
+            assert_eq!(name.parse(), Ok(crate::ShardRanges(vec![TopicId::of(name).unwrap().shard_range()])));
         }
     }
 
@@ -515,8 +601,21 @@ mod tests {
     fn fields_of_a_later_version_are_passed_over() {
         let definition = TopicDefinition::new("orders", 8, Origin(1), Retain::Forever);
         let known = (("orders".to_string(), 8u32), definition.retention.clone());
-        let later = ((known, definition.key_stride), "settings".to_string()).to_bytes().to_bytes();
+        let known =
+            (((known, definition.key_stride), BTreeMap::<Origin, u32>::new()), definition.options.clone());
+        let later = (known, "settings".to_string()).to_bytes().to_bytes();
         assert_eq!(TopicDefinition::from_bytes(later), Ok(definition));
+    }
+
+    #[test]
+    fn a_stored_topic_keeps_its_hash_and_a_rival_with_another_may_have_a_key_anywhere() {
+        let stored = (("orders".to_string(), 8u32), TopicRetention::default()).to_bytes().to_bytes();
+        let old = TopicDefinition::from_bytes(stored).unwrap();
+        let new = TopicDefinition::new("orders", 8, Origin(1), Retain::Default);
+        let keys = |it: &TopicDefinition| (it.options.key_hash, it.options.is_lax, it.key_stride);
+        assert_eq!([keys(&old), keys(&new)], [(KeyHash::Crc32c, false, 0), (KeyHash::Murmur2, false, 0)]);
+        assert_eq!(keys(&old.merged(&new)), (KeyHash::Crc32c, true, 1));
+        assert_eq!(keys(&new.merged(&old)), (KeyHash::Murmur2, true, 1));
     }
 
     /// Tries every sequence of six steps, in each of which one of three regions chooses an age or hears from another.

@@ -72,7 +72,7 @@ impl Samples {
         self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
         self.value("request", &Request::Admin { id: 1, command: AdminCommand::Drain(NodeId(1)) });
-        let topic = NewTopic { name: "orders".into(), shards: 8, retain: Retain::Default };
+        let topic = NewTopic::new("orders", 8);
         self.value("request", &Request::CreateTopic { id: 1, topic });
         self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
         let topic = TopicId::of("orders").unwrap();

@@ -121,7 +121,7 @@ async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
     assert!(run("status").await.succeeds().contains("late reads orders; in east its lag is 2 entries"));
 
     run("read --topic other --group billing").await.fails(1, "reads the topic orders");
-    run("read --topic orders --group 7up").await.fails(1, "begins with a letter");
+    run("read --topic orders --group .7up").await.fails(1, "does not begin with a dot");
     run("read --shard 3 --group billing").await.fails(2, "one whole topic");
     run("read --topic orders --group billing --bookmark file").await.fails(2, "cannot be used with");
     run("group describe nobody").await.fails(1, "no group called nobody");

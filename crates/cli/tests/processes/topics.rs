@@ -45,7 +45,7 @@ async fn a_topic_is_created_appended_to_by_key_and_read_apart_from_numbered_shar
     assert_eq!(data(&rig, "--topic orders,ledger --shard 3").await, "abc");
 
     run("topic create orders --shards 3").await.fails(1, "exists, with 12 shards");
-    run("topic create 7up --shards 3").await.fails(2, "begins with a letter");
+    run("topic create .7up --shards 3").await.fails(2, "does not begin with a dot");
     run("topic create empty --shards 0").await.fails(2, "1024");
     run("append --topic order x").await.fails(1, "no topic called order");
     run("read --shard orders/12").await.fails(1, "has 12 shards");

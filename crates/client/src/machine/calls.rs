@@ -270,7 +270,12 @@ impl Calls {
             }
             // So an entry comes after its topic's definition, in every region.
             (
-                Some(Request::Topics { .. } | Request::CreateTopic { .. } | Request::SetRetention { .. }),
+                Some(
+                    Request::Topics { .. }
+                    | Request::CreateTopic { .. }
+                    | Request::SetRetention { .. }
+                    | Request::SetConfigs { .. },
+                ),
                 Response::Topics { clock, .. },
             ) => view.see(*clock),
             (Some(Request::Report { .. }), Response::Report { .. })

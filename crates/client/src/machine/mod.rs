@@ -59,7 +59,7 @@ use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
 pub use self::topic_key::{KeyLocation, ShardOrKey, TopicKey};
-pub use self::topics::{AwaitTopic, CreateTopic, FindTopics, SetRetention, Topic};
+pub use self::topics::{AlterConfigs, AwaitTopic, CreateTopic, FindTopics, SetRetention, Topic};
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;

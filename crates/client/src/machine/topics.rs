@@ -1,10 +1,12 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, NewTopic, Origin, PlacedKey, Request, Response, Retain, Selection, Shard, ShardSet, Stamp,
-    TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing, gcd,
+    BadTopic, Configs, KeyHash, KeyHashes, NewTopic, Origin, PlacedKey, Request, Response, Retain, Selection,
+    Shard, ShardSet, Stamp, TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing, after_own_prefix,
+    gcd, validate_configs,
 };
 
 use super::calls::{CallId, Target};
@@ -41,6 +43,27 @@ impl Topic {
         self.listing.definition.retain()
     }
 
+    /// The hash by which the lookup's region places keys.
+    pub fn key_hash(&self) -> KeyHash {
+        self.listing.definition.options.key_hash
+    }
+
+    /// If not, it is *lax*: an entry may be on any shard whatever its key, so reads and guards by key are refused.
+    pub fn has_strict_keys(&self) -> bool {
+        !self.listing.definition.options.is_lax
+    }
+
+    /// Whether an entry with this key belongs on the shard with this number, in the lookup's region. A gateway must ask
+    /// this if its clients choose shards.
+    pub fn accepts_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
+        !self.has_strict_keys() || self.key_hash().of(key.as_ref()) % self.key_modulus() == number
+    }
+
+    /// As of when it was looked up.
+    pub fn configs(&self) -> &Configs {
+        &self.listing.definition.options.configs
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         ShardSet::from(self).known_shards()
     }
@@ -53,7 +76,7 @@ impl Topic {
     /// Stands for a key. An append goes to the key's shard in its own region, and a read takes every shard that can have
     /// the key in any region, with whatever other entries those have. It stays right through splits and restores.
     pub fn key(&self, key: impl AsRef<[u8]>) -> TopicKey {
-        TopicKey(self.place(sennit_wire::checksum(key.as_ref())))
+        TopicKey(self.place(KeyHashes::of(key.as_ref())))
     }
 
     /// The same as [`Self::key`].
@@ -69,13 +92,16 @@ impl Topic {
     /// The key's shards as of this lookup.
     pub fn locate(&self, key: impl AsRef<[u8]>) -> KeyLocation {
         let here = self.key(key).0.shard();
-        KeyLocation { here, anywhere: self.key_class(here).collect() }
+        let anywhere =
+            if self.has_strict_keys() { self.key_class(here).collect() } else { self.shards().collect() };
+        KeyLocation { here, anywhere }
     }
 
-    pub(crate) fn place(&self, checksum: u32) -> PlacedKey {
+    pub(crate) fn place(&self, hashes: KeyHashes) -> PlacedKey {
         let TopicListing { first_shards, settled_among, .. } = self.listing;
-        let (number, first_number) = (checksum % self.key_modulus(), checksum % first_shards);
-        PlacedKey { topic: self.id, checksum, number, first_number, settled_among }
+        let hash = hashes.by(self.key_hash());
+        let (number, first_number) = (hash % self.key_modulus(), hash % first_shards);
+        PlacedKey { topic: self.id, hashes, number, first_number, settled_among }
     }
 
     /// The shards that may have a key in common with this one, itself included.
@@ -97,7 +123,7 @@ impl Topic {
 
     /// Whether it is a group's or of snapshots, to which every region gives the same count.
     pub(crate) fn has_fixed_count(&self) -> bool {
-        self.name().starts_with('_')
+        after_own_prefix(self.name()).is_some()
     }
 
     /// Whether each of so many regions had logged it.
@@ -110,9 +136,9 @@ impl Topic {
         self.listing.first_shards
     }
 
-    /// The shard that the key with this checksum had when the region first heard of the topic.
-    pub(crate) fn first_shard_of(&self, checksum: u32) -> Shard {
-        self.place(checksum).as_at_first().shard()
+    /// The shard that the key with these hashes had when the region first heard of the topic.
+    pub(crate) fn first_shard_of(&self, hashes: KeyHashes) -> Shard {
+        self.place(hashes).as_at_first().shard()
     }
 
     /// Whether every region had heard of it when it was looked up. Until then another may create it with
@@ -136,7 +162,15 @@ impl From<&Topic> for ShardSet {
         let (id, shards, key_modulus) = (topic.id, topic.shard_count(), topic.key_modulus());
         let agreed = if topic.key_stride() == shards { (1u32 << settled_among.min(16)) - 1 } else { 0 };
         let placed_in = agreed as u16 | 1 << topic.origin.0;
-        Self::Topic { id, shards, settled_among, first_shards, key_modulus, placed_in }
+        Self::Topic {
+            id,
+            shards,
+            settled_among,
+            first_shards,
+            key_modulus,
+            key_hash: topic.key_hash(),
+            placed_in,
+        }
     }
 }
 
@@ -307,7 +341,13 @@ pub struct CreateTopic {
 
 impl CreateTopic {
     pub fn new(name: &str, shards: u32) -> Self {
-        Self { wanted: NewTopic { name: name.into(), shards, retain: Retain::Default }, call: None }
+        Self::of(NewTopic::new(name, shards))
+    }
+
+    /// A topic that exists keeps its own configs and strictness.
+    pub fn of(wanted: NewTopic) -> Self {
+        let retain = wanted.retain;
+        Self { wanted, call: None }.retaining(retain)
     }
 
     /// A topic that exists must then have this retention too, unless this is the default.
@@ -387,6 +427,54 @@ impl SetRetention {
 }
 
 impl Operation for SetRetention {
+    type Output = Result<Topic, TopicError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}
+
+/// Sets or removes some of a topic's configs, by compare-and-swap on their revision. Repeating it is safe.
+pub struct AlterConfigs {
+    name: String,
+    changes: BTreeMap<String, Option<String>>,
+    call: Option<CallId>,
+}
+
+impl AlterConfigs {
+    pub fn new(name: &str, changes: BTreeMap<String, Option<String>>) -> Self {
+        Self { name: name.into(), changes, call: None }
+    }
+
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
+        let (topic, head) = (TopicId::of(&self.name)?, Target::Head(ctx.view.layout.epoch_lane()));
+        if let Some(outage) = ctx.view.outage {
+            return Err(TopicError::Outage(outage));
+        }
+        // Revision 0 only asks what they are.
+        let question = |id| Request::SetConfigs { id, topic, revision: 0, configs: Configs::new() };
+        let call = *self.call.get_or_insert_with(|| ctx.ask(head, question));
+        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
+        let found = topics.pop().filter(|found| found.name() == self.name);
+        let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
+        let mut configs = found.configs().clone();
+        configs.retain(|name, _| !self.changes.contains_key(name));
+        configs.extend(self.changes.iter().filter_map(|(name, value)| Some((name.clone(), value.clone()?))));
+        if configs == *found.configs() {
+            return Ok(Some(found));
+        }
+        validate_configs(&configs)?;
+        let revision = found.listing.definition.options.configs_revision + 1;
+        self.call = Some(ctx.ask(head, |id| Request::SetConfigs { id, topic, revision, configs }));
+        Ok(None)
+    }
+}
+
+impl Operation for AlterConfigs {
     type Output = Result<Topic, TopicError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {

@@ -197,6 +197,7 @@ impl From<ReadError> for Problem {
             | ReadError::TooManyShards
             | ReadError::NoSuchOffset { .. }
             | ReadError::MisplacedOffset
+            | ReadError::LaxKeys
             | ReadError::Uncounted(_)
             | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),

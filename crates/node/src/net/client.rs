@@ -61,7 +61,7 @@ const REPORT_BYTES: usize = 64 << 10;
 const READ_BYTES: usize = 2 << 10;
 
 /// What each topic of a list takes in the answer, at most.
-const TOPIC_LISTING_BYTES: usize = 512;
+const TOPIC_LISTING_BYTES: usize = 640 + sennit_wire::MAX_CONFIGS_BYTES;
 
 /// The most that all clients together may have in large requests that have only partly arrived.
 pub const MAX_PARTIAL_REQUEST_BYTES: usize = 256 << 20;

@@ -731,7 +731,7 @@ async fn topics_are_created_listed_and_granted_by_name() {
     for (request, status, error) in [
         (create(&owner, "payroll?shards=4"), 403, "forbidden"),
         (create(&owner, "orders?shards=5"), 409, "topic_exists"),
-        (create(&admin, "7up?shards=1"), 400, "bad_request"),
+        (create(&admin, ".7up?shards=1"), 400, "bad_request"),
         (owner.append("topic=orders,ledger", "x"), 403, "forbidden"),
         (numbered.get("/v1/read?topic=orders"), 403, "forbidden"),
         (numbered.get("/v1/read?shards=orders/0"), 403, "forbidden"),

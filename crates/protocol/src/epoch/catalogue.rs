@@ -14,8 +14,9 @@
 //! as the region goes on placing keys as it began to.
 
 use sennit_wire::{
-    Cluster, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal, Response,
-    Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing, TopicRetention,
+    Cluster, Configs, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal,
+    Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing, TopicRetention,
+    validate_configs,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
@@ -78,6 +79,25 @@ pub(crate) fn set_retention(
         tracing::info!(name = known.name, %retain, "changing a topic's retention");
         let retention = known.retention.changed(ctx.origin, retain);
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });
+    }
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+}
+
+/// Replaces a topic's configs, if this is their next revision. The answer must wait for the draft's commit.
+pub(crate) fn set_configs(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    topic: TopicId,
+    revision: u64,
+    configs: Configs,
+) -> Result<Response, Refusal> {
+    validate_configs(&configs).map_err(|_| Refusal::Malformed)?;
+    let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    if let Some(mut definition) = known.filter(|it| it.options.configs_revision + 1 == revision).cloned() {
+        tracing::info!(name = definition.name, "changing a topic's configs");
+        (definition.options.configs_revision, definition.options.configs) = (revision, configs);
+        log(ctx, builder, definition);
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
 }

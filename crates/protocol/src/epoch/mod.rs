@@ -23,7 +23,7 @@ use std::cmp::Ordering;
 use sennit_wire::{EpochVector, Lane};
 
 pub(crate) use self::advancer::EpochAdvancer;
-pub(crate) use self::catalogue::{create_topic, set_retention};
+pub(crate) use self::catalogue::{create_topic, set_configs, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
 pub(crate) use self::old_leases::OldLeases;
 pub(crate) use self::remote_topics::{send_catalogued, send_retentions};

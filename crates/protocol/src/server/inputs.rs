@@ -239,7 +239,7 @@ impl Server {
             Request::Append(Append { lane, .. }) if RemoteRegions::is_home_closed(ctx) => {
                 ctx.respond(from, Response::Retry { lane })
             }
-            Request::CreateTopic { .. } | Request::SetRetention { .. }
+            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::SetConfigs { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() })
@@ -328,6 +328,7 @@ impl Server {
             }
             Request::CreateTopic { .. }
             | Request::SetRetention { .. }
+            | Request::SetConfigs { .. }
             | Request::SetSettings { .. }
             | Request::MarkBucket { .. } => {
                 self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Append, AppendId, Body, Epoch, Generation, Key, Lane, NewTopic, Origin, Position, ReadAnswer,
-    Receipt, Refusal, Request, Response, Retain, Selection, Sequence, Shard, SharedCutoff, Stamp, TopicId,
+    Receipt, Refusal, Request, Response, Selection, Sequence, Shard, SharedCutoff, Stamp, TopicId,
     WRITER_WINDOW, WriterId, put_batch_entry,
 };
 
@@ -186,7 +186,7 @@ fn assert_is_appended(region: &mut Region, shard: Shard) {
 fn create_orders(region: &mut Region) -> TopicId {
     region.place(1, &[2, 1]);
     region.run();
-    let topic = NewTopic { name: "orders".into(), shards: 1, retain: Retain::Default };
+    let topic = NewTopic::new("orders", 1);
     assert!(matches!(region.ask(1, Request::CreateTopic { id: 0, topic }), Some(Response::Topics { .. })));
     TopicId::of("orders").unwrap()
 }
@@ -223,7 +223,7 @@ fn an_append_that_was_refused_for_its_topic_stays_so_at_a_new_head_that_has_the_
         [batch_to(shard), spread(0, None), spread(1, Some(Key { hash: (1, 2), since: Stamp::ZERO }))];
     let refusal = Receipt::Refused(Refusal::UnknownShard(shard));
     appends.iter().for_each(|append| assert_eq!(region.append(append), refusal));
-    let topic = NewTopic { name: "late".into(), shards: 1, retain: Retain::Default };
+    let topic = NewTopic::new("late", 1);
     assert!(matches!(region.ask(1, Request::CreateTopic { id: 0, topic }), Some(Response::Topics { .. })));
     region.place(0, &[1, 0]);
     region.run();

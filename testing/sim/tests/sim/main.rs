@@ -56,6 +56,7 @@ mod status;
 mod surplus_copies;
 mod timeouts;
 mod topic_keys;
+mod topic_options;
 mod topics;
 mod torn_snapshots;
 mod trims;

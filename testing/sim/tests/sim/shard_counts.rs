@@ -52,8 +52,10 @@ pub fn describe(world: &mut World, process: &Process) -> Topic {
 /// Keys whose shards differ under these two counts.
 pub fn keys_apart(topic: &Topic, [one, other]: [u32; 2]) -> impl Iterator<Item = String> + use<> {
     let id = topic.id();
-    let is_apart =
-        move |key: &String| id.shard_for(key.as_bytes(), one) != id.shard_for(key.as_bytes(), other);
+    let is_apart = move |key: &String| {
+        id.shard_for(key.as_bytes(), sennit::KeyHash::Murmur2, one)
+            != id.shard_for(key.as_bytes(), sennit::KeyHash::Murmur2, other)
+    };
     (0..).map(|it: u32| it.to_string()).filter(is_apart)
 }
 

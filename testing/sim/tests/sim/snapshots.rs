@@ -143,7 +143,7 @@ fn a_snapshot_that_would_go_back_or_is_mistaken_changes_nothing() {
         let part = newest.bookmark.split(topic(&session).await.shard(0)).unwrap();
         assert_eq!(session.save_snapshot("count", &early, "").await, Err(SnapshotError::Behind));
         assert_eq!(session.save_snapshot("count", &part, "").await, Err(SnapshotError::OtherShards));
-        assert_eq!(session.save_snapshot("7up", &early, "").await, Err(SnapshotError::BadName));
+        assert_eq!(session.save_snapshot(".7up", &early, "").await, Err(SnapshotError::BadName));
         assert!(session.client().create_topic("_snapshot.other", 1).await.is_err(), "the name would be lost");
         assert_eq!(session.trim_behind_snapshot("other", [0]).await, Ok(None));
         assert_eq!(session.describe_snapshot("count").await, Ok(Some(newest)));
@@ -405,8 +405,10 @@ fn machines_that_were_opened_with_different_counts_of_shards_still_exclude_each_
     world.run_for(ms(3000));
     let newcomer = world.new_process(EAST);
     let (late, wide) = run(&mut world, &newcomer, open);
-    let is_apart =
-        |key: &String| narrow.locate(key).here != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+    let is_apart = |key: &String| {
+        narrow.locate(key).here
+            != wide.id().shard_for(key.as_bytes(), sennit::KeyHash::Murmur2, wide.shard_count())
+    };
     let key = (0..).map(|it: u32| it.to_string()).find(is_apart).unwrap();
 
     // Both decide on the full balance before either append arrives.

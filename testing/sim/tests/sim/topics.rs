@@ -228,8 +228,10 @@ fn guards_by_key_meet_though_their_writers_hold_different_counts_of_shards() {
     let session = processes[0].client().session();
     world.block_on(&processes[0], async move {
         let wide = session.client().describe_topic("bank").await.unwrap();
-        let is_apart =
-            |key: &String| narrow.locate(key).here != wide.id().shard_for(key.as_bytes(), wide.shard_count());
+        let is_apart = |key: &String| {
+            narrow.locate(key).here
+                != wide.id().shard_for(key.as_bytes(), sennit::KeyHash::Murmur2, wide.shard_count())
+        };
         let mut keys = (0..).map(|it: u32| it.to_string()).filter(is_apart);
         for [first, second] in [[&narrow, &wide], [&wide, &narrow]] {
             let (key, read) =

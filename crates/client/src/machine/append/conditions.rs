@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use sennit_wire::{
-    Anchor, Bookmark, ClusterId, Guard, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp, Tag,
-    Tagging, TopicId, checksum, has_shard,
+    Anchor, Bookmark, ClusterId, Guard, KeyHashes, Origin, PlacedKey, Shard, ShardSet, SignedCommit, Stamp,
+    Tag, Tagging, TopicId, has_shard,
 };
 
 use super::key;
@@ -68,12 +68,12 @@ struct NameHashes {
     /// What a lane compares.
     tag: u64,
     /// What chooses its shard of a topic, if the name is a key.
-    checksum: u32,
+    as_key: KeyHashes,
 }
 
 fn hash(name: impl AsRef<[u8]>) -> TagName {
     let name = Some(name.as_ref()).filter(|name| !name.is_empty())?;
-    Some(NameHashes { tag: key::hash(name).0, checksum: checksum(name) })
+    Some(NameHashes { tag: key::hash(name).0, as_key: KeyHashes::of(name) })
 }
 
 impl Conditions {
@@ -128,7 +128,7 @@ impl Conditions {
     pub(super) fn with_keys_placed(&self, view: &View) -> Cow<'_, Self> {
         let mut placed = Cow::Borrowed(self);
         for &(key, name) in &self.tags_by_key {
-            let key = view.topics.get(&key.topic).map_or(key, |topic| topic.place(key.checksum));
+            let key = view.topics.get(&key.topic).map_or(key, |topic| topic.place(key.hashes));
             placed.to_mut().tags.extend([key, key.as_at_first()].map(|key| (Some(key.shard()), name)));
         }
         placed
@@ -175,6 +175,7 @@ impl Conditions {
                 settled_among,
                 first_shards,
                 key_modulus,
+                key_hash,
                 placed_in,
             } = sets[index]
             else {
@@ -182,7 +183,7 @@ impl Conditions {
             };
             if is_conditional(set.range()) {
                 let key = key.ok_or(BadConditions::NoKey)?;
-                if id.shard_for(key, first_shards) != id.shard_for(key, key_modulus) {
+                if id.shard_for(key, key_hash, first_shards) != id.shard_for(key, key_hash, key_modulus) {
                     let key_modulus = first_shards;
                     sets.push(ShardSet::Topic {
                         id,
@@ -190,12 +191,22 @@ impl Conditions {
                         settled_among,
                         first_shards,
                         key_modulus,
+                        key_hash,
                         placed_in,
                     });
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether they guard a shard of the topic that a key has chosen.
+    fn guards_by_key(&self, topic: TopicId, chooser: Chooser) -> bool {
+        let (first, last) = topic.shard_range();
+        let is_read =
+            self.bookmark.iter().flat_map(|it| &it.shards).any(|read| read.0 <= last && first <= read.1);
+        is_read
+            && (matches!(chooser, Chooser::Key) || self.tags_by_key.iter().any(|(key, _)| key.topic == topic))
     }
 
     /// Whether the bookmark has some of the topic's shards, and not the whole topic.
@@ -213,6 +224,9 @@ impl Conditions {
         shards: &[Shard],
         chooser: Chooser,
     ) -> Result<(), BadConditions> {
+        if !topic.has_strict_keys() && self.guards_by_key(topic.id(), chooser) {
+            return Err(BadConditions::LaxKeys);
+        }
         if topic.key_stride() == topic.shard_count() {
             return Ok(());
         }
@@ -252,7 +266,7 @@ impl Conditions {
     ) -> Result<(), BadConditions> {
         let is_of_topic = |shard: &Shard| shard.topic() == Some(topic.id());
         for (_, name) in self.tags.iter().filter(|(shard, _)| shard.as_ref().is_some_and(is_of_topic)) {
-            let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.checksum);
+            let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.as_key);
             let is_everywhere = self.tags.contains(&(None, *name)) && shards.contains(&home);
             if !is_everywhere && !self.tags.contains(&(Some(home), *name)) {
                 return Err(BadConditions::TagElsewhere(home));
@@ -262,7 +276,7 @@ impl Conditions {
         let mut names = on_all_shards.chain(&self.guards).flatten().peekable();
         let (Chooser::Caller(key), Some(_)) = (chooser, names.peek()) else { return Ok(()) };
         let keys =
-            std::iter::once(checksum(key.ok_or(BadConditions::NoKey)?)).chain(names.map(|it| it.checksum));
+            std::iter::once(KeyHashes::of(key.ok_or(BadConditions::NoKey)?)).chain(names.map(|it| it.as_key));
         let is_bypassed = |home: &Shard| {
             let is_alike =
                 |shard: &Shard| is_of_topic(shard) && shard.number() % stride == home.number() % stride;
