@@ -219,12 +219,12 @@ pub enum Response {
         /// The last record that retention has dropped from the stream.
         last_dropped: Box<StreamState>,
     },
-    /// The offset of a run's first entry, which the others follow. It comes just before the run's receipt, if the head
-    /// could tell at once.
+    /// The offset of a run's first entry, which the others follow. It comes just before the run's receipt, if nothing
+    /// can still be stamped before the run or inside it.
     RunOffset {
         lane: Lane,
         id: AppendId,
-        offset: u64,
+        offset: Box<crate::RunOffset>,
     },
     /// The trim is committed.
     Trimmed {

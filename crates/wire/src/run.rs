@@ -3,7 +3,7 @@
 
 use std::time::SystemTime;
 
-use crate::{Shard, Wire};
+use crate::{EpochVector, Shard, Wire};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct RunHeader {
@@ -43,4 +43,12 @@ impl RecordSequence {
     pub fn after(self, entries: u32) -> Self {
         Self { first: self.first.wrapping_add(entries) % Self::MODULUS, ..self }
     }
+}
+
+/// The offset of a run's first entry, as far as its head has counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct RunOffset {
+    pub counted: u64,
+    /// These origins' entries on the shard come before the run too, through these epochs.
+    pub rest: EpochVector,
 }

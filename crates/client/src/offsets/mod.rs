@@ -5,8 +5,10 @@
 
 mod search;
 
+use futures::future::try_join_all;
 use sennit_wire::{
-    Bookmark, BookmarkPart, EpochVector, PerOrigin, Shard, ShardSet, Stamp, has_shard, shard_ranges,
+    Bookmark, BookmarkPart, Epoch, EpochVector, Origin, PerOrigin, RunOffset, Shard, ShardSet, Stamp,
+    has_shard, shard_ranges,
 };
 
 use self::search::{Goal, Search};
@@ -94,12 +96,15 @@ impl Session {
         .await
     }
 
-    /// The offset of a run's first entry, which the others follow. It waits for no other region, and usually asks no node.
+    /// The offset of a run's first entry, which the others follow. It waits for no other region, and usually takes one round trip or none.
     /// None if the receipt has no stamp, or in the rare case that an atomic entry was stamped inside the run.
     pub async fn offset_of_run(&self, receipt: &RunReceipt) -> Result<Option<u64>, ReadError> {
-        let (Some(first), None) = (receipt.first, receipt.known_offset) else {
-            return Ok(receipt.known_offset);
-        };
+        if let Some(RunOffset { counted, rest }) = receipt.offset {
+            let counts =
+                rest.iter().map(|(origin, epoch)| self.client().count_through(receipt.shard, origin, epoch));
+            return Ok(Some(counted + try_join_all(Vec::from_iter(counts)).await?.iter().sum::<u64>()));
+        }
+        let Some(first) = receipt.first else { return Ok(None) };
         let links = self.client().links(first).await?;
         self.client().offset_of_stretch(&[receipt.shard], &links, first, receipt.entries.into()).await
     }
@@ -223,6 +228,24 @@ impl Client {
         Ok(is_there.then(|| sum(before)))
     }
 
+    /// How many entries an origin has on the shard, through an epoch that is admitted. Runs that follow one another
+    /// mostly ask the same, so the last answer is kept.
+    async fn count_through(&self, shard: Shard, origin: Origin, epoch: Epoch) -> Result<u64, ReadError> {
+        let last_counts = &self.shared().last_counts;
+        if let Some(&(_, entries)) =
+            last_counts.lock().get(&(shard, origin)).filter(|(last, _)| *last == epoch)
+        {
+            return Ok(entries);
+        }
+        let at = Stamp::end_of(epoch);
+        let counted = self.shared().run(CountEntries::of_origin(shard, origin, at)).await?[0];
+        if at < counted.floor[origin] {
+            return Err(self.trimmed(origin));
+        }
+        last_counts.lock().insert((shard, origin), (epoch, counted.entries[origin]));
+        Ok(counted.entries[origin])
+    }
+
     /// Fails unless every count is known.
     async fn count(&self, wanted: Vec<(Shard, Place)>) -> Result<Vec<Counted>, ReadError> {
         let counted = self.shared().run(CountEntries::new(wanted.clone())).await?;
@@ -238,7 +261,7 @@ impl Client {
         self.count(shards.iter().map(|shard| (*shard, place)).collect()).await
     }
 
-    fn trimmed(&self, origin: sennit_wire::Origin) -> ReadError {
+    fn trimmed(&self, origin: Origin) -> ReadError {
         ReadError::Trimmed { region: self.region_name(origin) }
     }
 

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Answer, Found, Query, Ticket, Want};
 use sennit_wire::{
-    Counting, Lane, MAX_COUNTED_SHARDS, Refusal, Response, Seek, Selection, Shard, Stamp, Stream, watermark,
+    Counting, EpochVector, Lane, MAX_COUNTED_SHARDS, Refusal, Response, RunOffset, Seek, Selection, Shard,
+    Stamp, Stream, watermark,
 };
 
 use self::tallier::{MAX_ROWS, Tallier};
@@ -88,8 +89,8 @@ impl Counter {
         }
     }
 
-    /// Sends the receipts of the runs that the lane has just committed. Each follows its run's offset, if memory has all
-    /// that it takes to count the remote entries before it.
+    /// Sends the receipts of the runs that the lane has just committed. Each follows its run's offset, with as many
+    /// origins counted as this lane's memory allows.
     pub fn answer_runs(&mut self, ctx: &mut NodeContext, replica: &mut Replica) {
         let Some((head, _)) = replica.head() else { return };
         // A record may have many runs of one shard.
@@ -98,20 +99,42 @@ impl Counter {
             let Response::Receipt { lane, id, .. } = receipt else {
                 unreachable!("a run is answered by a receipt")
             };
-            let mut offset = Some(place.local_entries);
+            let mut offset =
+                Box::new(RunOffset { counted: place.local_entries, rest: EpochVector::default() });
             for (origin, epoch) in place.deps.iter() {
-                let entries = known.entry((place.shard, origin, epoch)).or_insert_with(|| {
-                    let (stream, at) = (Stream { lane, origin }, Stamp::end_of(epoch));
-                    let counting = self.begin_counts(ctx, replica, stream, &[place.shard], at)?.pop()?;
-                    (counting.next.is_none() && counting.floor <= at).then(|| counting.entries())
-                });
-                offset = offset.zip(*entries).map(|(offset, entries)| offset + entries);
+                let count = || {
+                    self.count_at_once(
+                        ctx,
+                        replica,
+                        Stream { lane, origin },
+                        place.shard,
+                        Stamp::end_of(epoch),
+                    )
+                };
+                match known.entry((place.shard, origin, epoch)).or_insert_with(count) {
+                    Some(entries) => offset.counted += *entries,
+                    None => offset.rest[origin] = epoch,
+                }
             }
-            if let Some(offset) = offset {
-                ctx.respond(to, Response::RunOffset { lane, id, offset });
-            }
+            ctx.respond(to, Response::RunOffset { lane, id, offset });
             ctx.respond(to, receipt);
         }
+    }
+
+    fn count_at_once(
+        &mut self,
+        ctx: &mut NodeContext,
+        replica: &mut Replica,
+        stream: Stream,
+        shard: Shard,
+        at: Stamp,
+    ) -> Option<u64> {
+        // With a stagger, another lane has this origin's entries of the shard.
+        if ctx.layout.of(stream.origin).lane_of(shard) != stream.lane {
+            return None;
+        }
+        let counting = self.begin_counts(ctx, replica, stream, &[shard], at)?.pop()?;
+        (counting.next.is_none() && counting.floor <= at).then(|| counting.entries())
     }
 
     /// Counts as far as memory allows. None if this node cannot count the stream now.

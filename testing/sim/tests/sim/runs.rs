@@ -31,10 +31,21 @@ fn replay(world: &mut World, region: Origin, shards: Vec<u32>) -> Vec<Entry> {
     })
 }
 
-/// Each window of five runs is given to two gateways that die or lose their head, and then to one that is waited for.
 #[test]
 fn a_producers_runs_are_appended_once_and_in_order_whichever_client_retries_them() {
-    let (mut world, mut offsets) = (World::healthy(Shape::of(&[4, 3, 3], 2, 2)), BTreeMap::new());
+    retry_runs(0);
+}
+
+#[test]
+fn a_runs_offset_includes_the_remote_entries_that_other_lanes_hold() {
+    retry_runs(1);
+}
+
+/// Each window of five runs is given to two gateways that die or lose their head, and then to one that is waited for.
+fn retry_runs(stagger: u16) {
+    let mut shape = Shape::of(&[4, 3, 3], 2, 2);
+    shape.cluster.stagger = stagger;
+    let (mut world, mut offsets) = (World::healthy(shape), BTreeMap::new());
     let (mut repeats, mut counted, mut known) = (0, 0, 0);
     for round in 0..16 {
         for region in world.regions() {
@@ -72,8 +83,8 @@ fn a_producers_runs_are_appended_once_and_in_order_whichever_client_retries_them
                 world.run_until("the runs", |_| answers.is_ready());
                 for (number, receipt, offset) in answers.take().unwrap() {
                     repeats += u32::from(receipt.is_repeat);
-                    known += u32::from(receipt.known_offset.is_some());
-                    counted += u32::from(receipt.known_offset.is_none() && offset.is_some());
+                    known += u32::from(receipt.offset.is_some());
+                    counted += u32::from(receipt.offset.is_none() && offset.is_some());
                     offsets.insert(number, (receipt.first.unwrap(), offset));
                 }
             }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Lane, NodeId, Request, Sequence, SignedCommit, Stamp, Time,
+    Anchor, Append, AppendId, Body, Lane, NodeId, Request, RunOffset, Sequence, SignedCommit, Stamp, Time,
     WRITER_WINDOW, WriterId,
 };
 
@@ -196,7 +196,7 @@ impl InFlight {
         self.sent.get(usize::try_from(serial.checked_sub(self.first)?).ok()?)?.as_ref()
     }
 
-    pub fn handle_run_offset(&self, serial: u64, offset: u64) {
+    pub fn handle_run_offset(&self, serial: u64, offset: Box<RunOffset>) {
         if let Some(sent) = self.unanswered(serial) {
             sent.batch.completion.run_offset.get_or_init(|| offset);
         }

@@ -21,7 +21,9 @@ mod submit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Anchor, AppendId, Grants, Lane, Receipt, Refusal, Sequence, Stamp, Time, WriterId};
+use sennit_wire::{
+    Anchor, AppendId, Grants, Lane, Receipt, Refusal, RunOffset, Sequence, Stamp, Time, WriterId,
+};
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
@@ -137,7 +139,7 @@ impl Appends {
         }
     }
 
-    pub fn handle_run_offset(&mut self, lane: Lane, id: AppendId, offset: u64) {
+    pub fn handle_run_offset(&mut self, lane: Lane, id: AppendId, offset: Box<RunOffset>) {
         if let Some(lane_writer) = self.lane_writer(id.writer, lane) {
             lane_writer.window(id.sequence).handle_run_offset(id.serial, offset);
         }

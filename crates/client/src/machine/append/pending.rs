@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
-use sennit_wire::{Anchor, Stamp};
+use sennit_wire::{Anchor, RunOffset, Stamp};
 
 use crate::{AppendError, KeyedError};
 
@@ -17,7 +17,7 @@ pub struct Completion {
     outcome: OnceLock<BatchOutcome>,
     waiting: Mutex<Vec<Waker>>,
     /// A run's, if it came before the outcome.
-    pub(super) run_offset: OnceLock<u64>,
+    pub(super) run_offset: OnceLock<Box<RunOffset>>,
 }
 
 impl Completion {
@@ -48,8 +48,8 @@ impl Pending {
         Self::new(&Arc::new(Completion { outcome: Err(error.into()).into(), ..Completion::default() }), 0)
     }
 
-    pub(super) fn run_offset(&self) -> Option<u64> {
-        self.completion.run_offset.get().copied()
+    pub(super) fn run_offset(&self) -> Option<RunOffset> {
+        self.completion.run_offset.get().map(|offset| **offset)
     }
 
     /// The outcome, if it is known.

@@ -6,8 +6,8 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, Sequence, Shard, Stamp,
-    Time, put_batch_entry,
+    Body, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence, Shard,
+    Stamp, Time, put_batch_entry,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
@@ -82,8 +82,9 @@ pub struct RunReceipt {
     pub first: Option<Stamp>,
     /// Its producer had appended it before.
     pub is_repeat: bool,
-    /// The first entry's offset, if that came with the receipt.
-    pub known_offset: Option<u64>,
+    /// What its head said of its offset.
+    #[doc(hidden)]
+    pub offset: Option<RunOffset>,
 }
 
 /// A run that has been submitted. It goes ahead whether or not this is awaited or kept.
@@ -114,7 +115,7 @@ impl PendingRun {
             entries,
             first,
             is_repeat: outcome.is_err(),
-            known_offset: self.pending.run_offset(),
+            offset: self.pending.run_offset(),
         })
     }
 }

@@ -36,6 +36,8 @@ pub struct Counted {
 /// Gives an answer for each shard and place, in order. The places must not be beyond the region's end.
 pub struct CountEntries {
     wanted: Vec<(Shard, PerOrigin<Stamp>)>,
+    /// If given, no other origin is counted.
+    only: Option<Origin>,
     counted: Vec<Counted>,
     /// None until the first poll.
     unsent: Option<VecDeque<Question>>,
@@ -62,14 +64,20 @@ impl CountEntries {
     pub fn new(wanted: Vec<(Shard, PerOrigin<Stamp>)>) -> Self {
         let (counted, (unsent, asked, unfinished, scans)) =
             (vec![Counted::default(); wanted.len()], Default::default());
-        Self { wanted, counted, unsent, asked, unfinished, scans, has_progressed: false }
+        Self { wanted, only: None, counted, unsent, asked, unfinished, scans, has_progressed: false }
+    }
+
+    pub(crate) fn of_origin(shard: Shard, origin: Origin, at: Stamp) -> Self {
+        let mut place = PerOrigin::default();
+        place[origin] = at;
+        Self { only: Some(origin), ..Self::new(vec![(shard, place)]) }
     }
 
     fn questions(&self, ctx: &OpContext) -> Result<VecDeque<Question>, ReadError> {
         let mut groups = BTreeMap::<(Stream, Stamp), Vec<usize>>::new();
         for (row, (shard, place)) in self.wanted.iter().enumerate() {
             ctx.view.layout.check_entry(*shard, &[])?;
-            for origin in (0..ctx.view.origins).map(Origin) {
+            for origin in self.only.map_or(0..ctx.view.origins, |only| only.0..only.0 + 1).map(Origin) {
                 let stream = Stream { lane: ctx.view.layout.of(origin).lane_of(*shard), origin };
                 groups.entry((stream, place[origin])).or_default().push(row);
             }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use sennit::{PendingRun, Run, RunReceipt};
-use sennit_wire::Origin;
+use sennit_wire::{Origin, RunOffset, Stamp};
 
 use super::SessionId;
 use crate::World;
@@ -51,8 +51,7 @@ impl World {
     /// It comes last, since an atomic entry can be committed long after a run that it is stamped before.
     pub(in crate::world) fn judge_runs(&self) {
         for run in self.operations.runs.iter().filter(|_| self.is_checked) {
-            let Some(RunReceipt { shard, entries, first: Some(first), known_offset, .. }) = run.receipt()
-            else {
+            let Some(RunReceipt { shard, entries, first: Some(first), offset, .. }) = run.receipt() else {
                 continue;
             };
             for repeat in run.repeats.iter().filter_map(PendingRun::try_result) {
@@ -62,7 +61,10 @@ impl World {
                 );
                 assert!(is_right, "D6: a run's repeat got another answer: {repeat:?} for {first}");
             }
-            let Some(offset) = known_offset else { continue };
+            let Some(RunOffset { counted, rest }) = offset else { continue };
+            let offset = rest.iter().fold(counted, |sum, (origin, epoch)| {
+                sum + self.true_count(shard, origin, Stamp::end_of(epoch))
+            });
             for skipped in [0, u64::from(entries) - 1] {
                 let place = self.place_before(first.plus(skipped));
                 let truth: u64 =
