@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Mutex;
 use std::thread;
 
-use crate::{Outcome, Recipe, Tally, run_seed};
+use crate::{Outcome, Recipe, Tally, Verdict, run_seed};
 
 /// A shorter campaign may miss a recipe by chance.
 const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 1000;
@@ -16,6 +16,8 @@ pub struct Campaign {
     pub seeds: u64,
     pub tally: Tally,
     pub failures: BTreeMap<u64, String>,
+    /// The seeds that met only the delays which `traced.txt` lists for them.
+    pub traced: BTreeMap<u64, String>,
 }
 
 impl Campaign {
@@ -43,7 +45,11 @@ pub fn run_seeds(
             let mut campaign = campaign.lock().expect("nothing panicked");
             campaign.seeds += 1;
             campaign.tally.add(&outcome.tally);
-            campaign.failures.extend(outcome.failure.clone().map(|failure| (seed, failure)));
+            match outcome.verdict.clone() {
+                Verdict::Passed => {}
+                Verdict::Traced(delays) => _ = campaign.traced.insert(seed, delays),
+                Verdict::Failed(failure) => _ = campaign.failures.insert(seed, failure),
+            }
             if !watch(&outcome, &campaign) {
                 *seeds.lock().expect("nothing panicked") = None;
             }
@@ -56,12 +62,19 @@ pub fn run_seeds(
 impl fmt::Display for Campaign {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.tally)?;
+        for (seed, delays) in &self.traced {
+            writeln!(f, "Seed {seed} met {delays}")?;
+        }
         for (seed, failure) in &self.failures {
             writeln!(f, "Seed {seed} failed: {}", failure.lines().take(2).collect::<Vec<_>>().join(" "))?;
         }
         for recipe in self.missing_recipes() {
             writeln!(f, "The campaign failed: the recipe {recipe:?} never ran to completion.")?;
         }
-        write!(f, "{} seeds, {} failed.", self.seeds, self.failures.len())
+        write!(f, "{} seeds, {} failed.", self.seeds, self.failures.len())?;
+        if !self.traced.is_empty() {
+            write!(f, " {} more met open bugs.", self.traced.len())?;
+        }
+        Ok(())
     }
 }

@@ -51,7 +51,7 @@ impl Heals {
     }
 
     /// Returns how many heals it timed.
-    pub fn run(seed: u64, choices: &mut String) -> u64 {
+    pub fn run(seed: u64, choices: &mut String, delays: &mut Vec<String>) -> u64 {
         let mut random = Rng::with_seed(seed.rotate_left(24));
         let sizes = Vec::from_iter((0..random.usize(2..=3)).map(|_| random.pick(&[3, 4, 4, 5])));
         let lanes = random.pick(&[1, 2, 4, 8]);
@@ -68,12 +68,15 @@ impl Heals {
             (region, writing, world.read(reading, &shards, Start::Oldest, Until::Forever))
         }));
         let mut this = Self { random, world, clients, appends: Vec::new(), fault: None, full_region: None };
-        (0..SPLITS).for_each(|_| this.split_and_heal());
-        this.world.finish();
+        for _ in 0..SPLITS {
+            delays.extend(this.split_and_heal());
+        }
+        this.world.finish_with_delays(delays);
         SPLITS as u64
     }
 
-    fn split_and_heal(&mut self) {
+    /// Returns its story if the first entries were late. A backlog that is late is no mere delay, and panics.
+    fn split_and_heal(&mut self) -> Option<String> {
         use Fault::*;
         let (random, world) = (&mut self.random, &self.world);
         let (region, node) = (random.pick(&world.regions()), random.pick(&Vec::from_iter(world.all_nodes())));
@@ -102,7 +105,7 @@ impl Heals {
             "region {region} healed at {heal_at:?} after {length:?}, and n{node} had {fault:?} at {fault_at:?}"
         );
         trace!("{story}");
-        let since = heal_at.max(fault_at);
+        let (since, mut delay) = (heal_at.max(fault_at), None);
         loop {
             self.load_until(self.world.now() + APPEND_EVERY);
             let waited = self.world.now() - since;
@@ -112,12 +115,14 @@ impl Heals {
                 }
                 continue;
             };
-            let bound = if lag.delivered == 0 { FLOW_WITHIN } else { ALL_WITHIN };
             let Lag { reader, origin, delivered } = lag;
-            assert!(
-                waited <= bound,
+            let late = format!(
                 "a heal was late: region {reader} has only {delivered} entries of {origin} after {waited:?}; {story}"
             );
+            assert!(waited <= ALL_WITHIN, "{late}");
+            if delivered == 0 && waited > FLOW_WITHIN {
+                delay = Some(late);
+            }
         }
         match fault {
             Kill(_) => self.world.start(node),
@@ -125,6 +130,7 @@ impl Heals {
             FullDisk => self.world.fill_disk(node, None),
         }
         self.world.await_health();
+        delay
     }
 
     fn load_until(&mut self, end: Time) {

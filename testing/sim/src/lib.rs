@@ -37,6 +37,7 @@
 //! | `refill` | A second world, whose buckets lose objects for good beside retention and trims |
 //! | `restores` | A second world, whose state machines and group go through restores |
 //! | `campaign` | Many seeds on many cores |
+//! | `traced` | The seeds that are known to be late, and why |
 
 #[macro_use]
 mod transcript;
@@ -55,6 +56,7 @@ mod rng;
 mod run;
 mod shape;
 mod topics;
+mod traced;
 mod trims;
 mod workload;
 mod world;
@@ -65,6 +67,7 @@ pub use limits::{CpuCost, Limits};
 pub use restores::Restores;
 pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
+pub use traced::Verdict;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
     AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice,

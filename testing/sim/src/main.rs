@@ -56,12 +56,12 @@ fn main() -> ExitCode {
         Transcript::limit_trace(Duration::from_secs_f64(since)..Duration::from_secs_f64(until));
         let outcome = run_seed(seed, trace);
         println!("{outcome}");
-        outcome.failure.is_none()
+        !outcome.verdict.is_failure()
     } else {
         let (began, jobs) = (Instant::now(), jobs.or(available_parallelism().ok()).map_or(1, NonZero::get));
         let seeds = (from..u64::MAX).step_by(step.get()).take(seeds.unwrap_or(0));
         let campaign = run_seeds(seeds, jobs, |outcome, campaign| {
-            if outcome.failure.is_some() {
+            if outcome.verdict.is_failure() {
                 eprintln!("seed {} failed", outcome.seed);
             }
             if campaign.seeds % PROGRESS_EVERY == 0 {

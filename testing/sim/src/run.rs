@@ -22,7 +22,7 @@ use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
-use crate::{Limits, MARKS, Shape, Transcript, World, liveness};
+use crate::{Limits, MARKS, Shape, Transcript, Verdict, World, liveness};
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
 const LOOK_EVERY: Duration = ms(20);
@@ -34,8 +34,7 @@ pub struct Outcome {
     pub seed: u64,
     /// What the seed chose, in words.
     pub choices: String,
-    /// The story of the first check that failed, or of a panic in the code under test.
-    pub failure: Option<String>,
+    pub verdict: Verdict,
     pub tally: Tally,
     /// Empty unless it was asked for.
     pub trace: String,
@@ -58,14 +57,15 @@ pub struct Tally {
 }
 
 pub fn run_seed(seed: u64, trace: bool) -> Outcome {
-    let (mut choices, mut tally) = (String::new(), Tally::default());
+    let (mut choices, mut tally, mut delays) = (String::new(), Tally::default(), Vec::new());
     Transcript::begin(trace);
-    let failure = catch(|| simulate(seed, &mut choices, &mut tally));
+    let panic = catch(|| simulate(seed, &mut choices, &mut tally, &mut delays));
+    let verdict = Verdict::of(seed, panic, &delays);
     let Transcript { marks, trace } = Transcript::take();
-    Outcome { seed, choices, failure, tally: Tally { marks, ..tally }, trace }
+    Outcome { seed, choices, verdict, tally: Tally { marks, ..tally }, trace }
 }
 
-fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
+fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec<String>) {
     let mut random = Rng::with_seed(seed);
     let mut shape = Shape::random(&mut random);
     let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
@@ -139,6 +139,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         flow.judge(&mut world);
         world.run_for(LOOK_EVERY);
     }
+    delays.append(&mut flow.delays);
     liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
     workload.topics.inspect(|topics| topics.conclude(&mut world));
     workload.trims.inspect(|trims| trims.conclude(&mut world));
@@ -151,7 +152,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let objects = world.checks.archives.objects_judged();
     let losses = bucket.as_mut().map(|bucket| bucket.lose_for_good(&mut world, &faults)).unwrap_or_default();
     let restored = bucket.map_or(0, |bucket| bucket.restore(&mut world));
-    tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
+    let report = world.finish_with_delays(delays);
+    tally.evidence = report.evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Durable, "copies released"), releases);
     tally.evidence.insert((Promise::Durable, "drains called complete"), status_check.drains_judged);
     tally.evidence.insert((Promise::Durable, "objects committed"), objects);
@@ -167,9 +169,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         tally.evidence.insert((Promise::Durable, "losses accepted"), accepted);
     }
     if Heals::is_in(seed) {
-        tally
-            .evidence
-            .insert((Promise::Splits, "heals timed after a node's fault"), Heals::run(seed, choices));
+        let timed = Heals::run(seed, choices, delays);
+        tally.evidence.insert((Promise::Splits, "heals timed after a node's fault"), timed);
     }
     if PolicyChanges::is_in(seed) {
         let kept = PolicyChanges::run(seed, choices);
@@ -305,9 +306,10 @@ impl fmt::Display for Tally {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}{}", self.trace, self.choices)?;
-        match &self.failure {
-            None => write!(f, "{}\nSeed {} passed.", self.tally, self.seed),
-            Some(failure) => write!(f, "Seed {} failed: {failure}", self.seed),
+        match &self.verdict {
+            Verdict::Passed => write!(f, "{}\nSeed {} passed.", self.tally, self.seed),
+            Verdict::Traced(delays) => write!(f, "{}\nSeed {} met {delays}", self.tally, self.seed),
+            Verdict::Failed(failure) => write!(f, "Seed {} failed: {failure}", self.seed),
         }
     }
 }

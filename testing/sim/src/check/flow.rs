@@ -16,6 +16,8 @@ use crate::{Party, World};
 const HEAL_WITHIN: Duration = ms(1000);
 /// The same, with some link cut. It counts from the last change to the links.
 const RELAY_WITHIN: Duration = ms(2000);
+/// A longer wait is no mere delay, and cannot be [excused](crate::traced).
+const STALLED_AFTER: Duration = ms(5000);
 
 #[derive(Default)]
 pub struct Flow {
@@ -26,6 +28,8 @@ pub struct Flow {
     /// For each region and origin, how many records its nodes had copied at the last look.
     copied: BTreeMap<(Origin, Origin), u64>,
     pub waits_judged: u64,
+    /// The story of each wait that was too long.
+    pub delays: Vec<String>,
 }
 
 impl Flow {
@@ -60,12 +64,19 @@ impl Flow {
                     self.waits.remove(&(region, origin));
                     continue;
                 }
-                assert!(
-                    world.now() - since <= bound,
+                let waited = world.now() - since;
+                if waited <= bound {
+                    continue;
+                }
+                let delay = format!(
                     "entries did not flow: \
                      region {region} has had epoch {admitted} of region {origin} since {since:?}, \
                      with these regions split: {cuts:?}, and these links cut: {links:?}"
                 );
+                assert!(waited <= STALLED_AFTER, "{delay}");
+                if !self.delays.contains(&delay) {
+                    self.delays.push(delay);
+                }
             }
         }
     }

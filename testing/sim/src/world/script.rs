@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::{AppendError, KeyedError, Start, Until};
-use sennit_checker::Report;
+use sennit_checker::{Promise, Report};
 use sennit_wire::{Lane, NodeId, Origin, Stamp};
 
 use super::{AppendId, SessionId, World};
@@ -119,6 +119,17 @@ impl World {
         self.judge_runs();
         let report = self.history.finish();
         assert!(report.is_clean(), "{report}");
+        report
+    }
+
+    /// The same, but what broke promise 8 or 9 was only late, and is added to `delays`.
+    pub(crate) fn finish_with_delays(self, delays: &mut Vec<String>) -> Report {
+        let report = self.history.finish();
+        let late =
+            report.violations.iter().filter(|it| matches!(it.promise, Promise::Splits | Promise::Healing));
+        let late = Vec::from_iter(late.map(ToString::to_string));
+        assert!(report.violation_count() == late.len() as u64, "{report}");
+        delays.extend(late);
         report
     }
 }

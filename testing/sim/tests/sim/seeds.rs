@@ -39,17 +39,3 @@ fn one_seed_gives_one_output() {
         assert_eq!(run_seed(seed, false).tally, here.tally, "tracing changed seed {seed}");
     }
 }
-
-/// Any change to the protocol may make this seed pass by luck. It should become a script first.
-#[test]
-#[ignore = "open bug: BUG-1595"]
-fn open_bug_a_region_goes_on_admitting_after_any_accepted_losses() {
-    assert_eq!(run_seed(75_007_291, false).failure, None);
-}
-
-/// A node loses power at the moment of a heal. As above, a change may make this seed pass by luck.
-#[test]
-#[ignore = "open bug: BUG-1502"]
-fn open_bug_a_heal_takes_under_a_second_whichever_node_fails_then() {
-    assert_eq!(run_seed(75_012_873, false).failure, None);
-}
