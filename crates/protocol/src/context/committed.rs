@@ -106,7 +106,9 @@ impl NodeContext {
 
     /// Looks on this node's disk, and then in the bucket if no other node has the records.
     pub fn find_with(&mut self, query: Query, find: fn(&mut Store, Query) -> Found) -> Found {
-        if !RangeMap::is_only_archived(self, query.stream, &query.seek) {
+        if !RangeMap::is_only_archived(self, query.stream, &query.seek)
+            && !self.store.may_run_into_loss(query.stream, &query.seek)
+        {
             return find(&mut self.store, query);
         }
         let found = find(&mut self.store, query.clone());

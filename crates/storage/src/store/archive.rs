@@ -210,6 +210,14 @@ impl Store {
         self.options.has_bucket && self.archives.running.len() < MAX_JOBS
     }
 
+    /// Whether this disk's records from the seek on end just before an accepted loss. A seek by clock can fall short of
+    /// them all, and only the bucket can then say that what it wants is lost.
+    pub fn may_run_into_loss(&self, stream: Stream, seek: &Seek) -> bool {
+        let from = seek.from.max(self.trim(stream).index() + 1);
+        let next_gap = || self.gaps(stream).find(|gap| *gap.end() >= from).filter(|gap| *gap.start() > from);
+        self.accepted_losses(stream).any(|loss| next_gap().is_some_and(|gap| loss.contains(gap.start())))
+    }
+
     /// Lets a query that was given to [`Self::find`] go on to the bucket, if its records prove not to be here.
     pub fn or_from_bucket(&mut self, found: Found, query: Query) -> Found {
         match found {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{GroupError, GroupOptions, ReadError, Retain, Start, StateError, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_protocol::restore::Backup;
-use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Party, Restores, Shape, World};
+use sennit_sim::{AppendId, BucketFault, Death, ObjectHarm, Party, Restores, Shape, Transcript, World};
 use sennit_storage::{ArchiveReader, upload};
 use sennit_wire::{AdminCommand, Damage, Lane, NodeId, Origin, Stamp, Stream};
 
@@ -1293,7 +1293,7 @@ fn lose_unshipped_records(sizes: &[u16], lanes: &[u16]) -> (World, Vec<AppendId>
         tips.push(Vec::from_iter(streams.iter().map(tip)));
     }
     for (place, stream) in streams.iter().enumerate() {
-        (tips[30][place]..=tips[50][place])
+        (tips[29][place] + 1..=tips[50][place])
             .for_each(|index| lose_record_of(&mut world, EAST, stream.lane, index));
     }
     // New heads list their objects, and so find every loss at once.
@@ -1785,6 +1785,53 @@ fn a_group_can_be_deleted_if_nothing_follows_its_lost_records() {
         session.join_group("billing", &orders, options).await?.next().await.transpose()
     });
     assert!(matches!(given, Ok(None)), "{given:?}");
+}
+
+/// BUG-1595. A new head of central's epoch lane reads east's admissions, from the last record that it has admitted.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_new_head_goes_on_admitting_after_a_loss_of_admissions_is_accepted() {
+    // The count decides whether central's disk still has some records before that one (BUG-1640).
+    (36..48).for_each(lose_the_last_admitted_record_after);
+}
+
+fn lose_the_last_admitted_record_after(entries: usize) {
+    Transcript::begin(false);
+    let mut shape = Shape { entry_bytes: 3000, ..Shape::of(&[1, 1], 1, 1) };
+    (shape.storage.segment_bytes, shape.storage.compact_after) = (16 << 10, None);
+    let mut world = world_with(shape, Some(0));
+    let [east, central] = [EAST, CENTRAL].map(|region| world.nodes_of(region)[0]);
+    let mut appends = append(&mut world, entries);
+    await_uploads(&mut world);
+    world.run_for(SECOND);
+    // Central goes on copying east's epoch lane, but can admit no more.
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream == STREAM));
+    appends.extend(append(&mut world, 200));
+
+    // Eviction spares that record, so the disks must damage it.
+    let (admissions, store) =
+        (Stream { lane: Lane(1), origin: EAST }, world.server(central).unwrap().store());
+    let admitted = store.archived(admissions);
+    let last_admitted = store.cached(admissions, admitted).unwrap().bytes().to_vec();
+    world.allow_losses();
+    for (region, node) in [(EAST, east), (CENTRAL, central)] {
+        world.spoil(node, &last_admitted);
+        (1..=admitted).for_each(|index| lose_record_of(&mut world, region, admissions.lane, index));
+        world.crash(node);
+        world.start(node);
+    }
+    for _ in 0..60 {
+        world.run_for(SECOND);
+        world.accept_losses(EAST);
+        world.accept_losses(CENTRAL);
+    }
+
+    world.crash(central);
+    world.start(central);
+    world.clear_filter();
+    world.run_for(10 * SECOND);
+    assert!(world.replay(CENTRAL, &[0]) == appends, "central admits nothing more\n{}", world.status());
+    assert!(Transcript::times_reached("admissions were read past an accepted loss") > 0);
 }
 
 /// The group's lost records are east's. It is deleted in this region, and must then be of use in both.
