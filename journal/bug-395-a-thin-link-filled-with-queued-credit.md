@@ -40,7 +40,7 @@ its own length. A lane that is taking local entries begins with an eighth of the
 
 At first the pause and the small credit also held for a feed whose lane had only moved, which delayed remote entries by 0.9 s under load (`moving_lanes_delays_remote_entries_by_one_round_trip`). That was in no release.
 
-**Test.** `a_catch_up_on_full_links_pauses_for_local_delivery` in `testing/sim/tests/sim/limits.rs`, and mutant 595. Of four seeds, one must take under 0.3 s, and all under 0.6 s.
+**Test.** `a_catch_up_on_full_links_pauses_for_local_delivery` in `testing/sim/tests/sim/limits.rs`, and mutant 595. Of eight seeds, two must take under 0.3 s, and all under 0.6 s.
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
@@ -56,7 +56,7 @@ Halving the first credit made it pass again, but only by changing the timing onc
 | **With them** | 10 | 0.45 s |
 | With them, and half the first credit | 13 | 0.46 s |
 
-The catch-up took about 3.1 s in all three. The fix of BUG-1501 then changed the timing again, and that seed takes 0.28 s. So `a_catch_up_on_full_links_does_not_stall_local_delivery` is still an ordinary test, as it was written,
-but its passing shows little. The test above is weaker, and guards only what was fixed.
+The catch-up took about 3.1 s in all three. The fix of BUG-1501 then changed the timing again, and that seed takes 0.28 s. That test was later deleted, since it was only the first seed
+of the open bug's. The test above is weaker, and guards only what was fixed.
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).

@@ -139,10 +139,12 @@ fn a_sudden_burst_on_one_shard_sets_no_node_aside() {
 /// BUG-611. It had no recent commits, so the few that one hiccup delayed were all that it was judged by.
 #[test]
 fn a_mended_node_is_not_set_aside_again_for_one_hiccup_as_it_gets_its_lanes_back() {
-    (1..=8).for_each(assert_a_mended_node_survives_a_hiccup);
+    let set_aside = (1..=12).filter(|seed| mend_a_node_and_give_it_a_hiccup(*seed)).count();
+    assert!(set_aside >= 8, "the node was first set aside in only {set_aside} seeds");
 }
 
-fn assert_a_mended_node_survives_a_hiccup(seed: u64) {
+/// Returns whether the node was set aside while it was slow. In a few seeds it loses its lanes without that.
+fn mend_a_node_and_give_it_a_hiccup(seed: u64) -> bool {
     Transcript::begin(false);
     let mut world = World::new(Shape::of(&[4], 8, 8), seed);
     world.await_health();
@@ -162,8 +164,14 @@ fn assert_a_mended_node_survives_a_hiccup(seed: u64) {
         append_for(&mut world, 0, 1);
         has_lanes(&world)
     }));
+    let was_set_aside = Transcript::times_reached("a slow node was set aside") > 0;
     append_for(&mut world, 33, 6);
     append_for(&mut world, 0, 50);
-    assert_eq!(Transcript::times_reached("a slow node was set aside"), 1, "seed {seed}");
+    assert_eq!(
+        Transcript::times_reached("a slow node was set aside"),
+        u64::from(was_set_aside),
+        "seed {seed}"
+    );
     world.finish();
+    was_set_aside
 }

@@ -11,6 +11,8 @@ use sennit::{Start, Until};
 use sennit_sim::{AppendId, CpuCost, Limits, ReaderId, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time};
 
+use crate::median::assert_median_below;
+
 const LANES: u32 = 16;
 const REGIONS: [Origin; 3] = [Origin(0), Origin(1), Origin(2)];
 const READERS: u32 = 4;
@@ -111,9 +113,15 @@ fn the_model_meets_its_latency_targets_with_no_failover() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn moving_lanes_delays_remote_entries_by_one_round_trip() {
+    // It takes 125 ms with no move, and a round trip is 150.
+    assert_median_below(Duration::from_millis(350), "the slowest entries", slowest_remote_entry_in_a_drain);
+}
+
+fn slowest_remote_entry_in_a_drain(seed: u64) -> Duration {
     let limits = Limits { node_bytes_per_s: Some(60_000_000), ..Limits::default() };
     let shape = Shape::of(&[8, 8], LANES as u16, LANES);
-    let mut world = World::healthy(Shape { limits, disk_job: Duration::from_micros(200), ..shape });
+    let mut world = World::new(Shape { limits, disk_job: Duration::from_micros(200), ..shape }, seed);
+    world.await_health();
     let (mut random, mut pick) = (Rng::with_seed(1), zipf_lanes());
     let (mut writers, mut tails) = (Vec::new(), Vec::new());
     for &region in &REGIONS[..2] {
@@ -141,6 +149,5 @@ fn moving_lanes_delays_remote_entries_by_one_round_trip() {
     }
     assert!(tails.iter().all(|tail| tail.seen > 7000), "it fell behind");
     assert!((0..LANES as u16).all(|lane| !world.replicas(REGIONS[0], Lane(lane)).contains(&NodeId(4))));
-    // It takes 125 ms with no move, and a round trip is 150.
-    assert!(slowest < Duration::from_millis(350), "{slowest:?}");
+    slowest
 }

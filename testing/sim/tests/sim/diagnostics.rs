@@ -41,7 +41,10 @@ fn a_move_is_logged_with_its_reason_and_each_new_role() {
     let head = world.replicas(EAST, Lane(0))[0];
     let log = log_of(&mut world, 3, |world| world.pause(head, Duration::from_secs(2)));
     assert_logged(&log, &["placing a lane", "lane=0", &format!("{} is silent", name_of(&world, head))]);
-    assert_logged(&log, &["changing role", "lane=0", r#"role="recovering" was="follower""#]);
+    // The new head is idle for a moment if it hears of the generation from a follower before it has the map.
+    let changes = |roles| count(&log, &["changing role", "lane=0", roles]) > 0;
+    let was_idle = changes(r#"role="idle" was="follower""#) && changes(r#"role="recovering" was="idle""#);
+    assert!(changes(r#"role="recovering" was="follower""#) || was_idle, "{log:#?}");
     assert_logged(&log, &["changing role", "lane=0", r#"role="idle" was="head""#]);
     assert_logged(&log, &["leading", "lane=0", "its log has every committed record"]);
 

@@ -115,7 +115,14 @@ fn a_drain_does_not_wait_for_a_merge() {
 /// H3. The node may join the lane again, and would then report its copy as whole.
 #[test]
 fn a_surplus_copy_is_kept_until_it_is_admitted() {
-    let mut world = World::healthy(Shape::of(&[3, 4], 1, 1));
+    let releases = (1..=8).filter(|seed| keep_a_surplus_copy(*seed)).count();
+    assert!(releases > 0, "the node joined the lane again in every seed");
+}
+
+/// Returns whether the copy was then released. It is not if the balancer brings the lane back first.
+fn keep_a_surplus_copy(seed: u64) -> bool {
+    let mut world = World::new(Shape::of(&[3, 4], 1, 1), seed);
+    world.await_health();
     let (session, leaver) = (world.new_session(EAST), world.replicas(CENTRAL, LANE)[2]);
     // Nothing is admitted while the epoch lane has no copy.
     world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != LANE));
@@ -132,9 +139,15 @@ fn a_surplus_copy_is_kept_until_it_is_admitted() {
 
     world.clear_filter();
     entries.extend(world.append_in_turn(session, 0, 3));
-    world.run_until("the release", |world| held(world).is_empty());
+    let has_rejoined = |world: &World| world.replicas(CENTRAL, LANE).contains(&leaver);
+    world.run_until("the release", |world| held(world).is_empty() || has_rejoined(world));
+    let has_released = held(&world).is_empty();
+    if !has_released {
+        world.await_health();
+    }
     assert_eq!(world.replay(CENTRAL, &[0]), entries);
     world.finish();
+    has_released
 }
 
 /// BUG-309. A former member releases a suspect end though it is not admitted, so its copy is no longer whole.

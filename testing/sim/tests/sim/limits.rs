@@ -105,8 +105,17 @@ fn a_shard_is_held_to_what_its_heads_cpu_can_send() {
 
 #[test]
 fn the_tails_of_a_hot_shard_spread_over_its_replicas() {
+    // Each tail draws its replica, so thirty of them are sometimes uneven.
+    let runs = Vec::from_iter((1..=4).map(bytes_sent_with_thirty_tails));
+    let sent = [0, 1, 2].map(|place| runs.iter().map(|run| run[place]).sum::<u64>());
+    assert!(sent.iter().all(|bytes| *bytes < sent.iter().sum::<u64>() / 2), "{runs:?}");
+}
+
+/// By each replica, the head first.
+fn bytes_sent_with_thirty_tails(seed: u64) -> Vec<u64> {
     let limits = Limits { node_bytes_per_s: Some(60 * MB), ..Limits::default() };
-    let mut world = world_with(&[3], 1, limits);
+    let mut world = World::new(Shape { limits, ..Shape::of(&[3], 1, 1) }, seed);
+    world.await_health();
     let (writer, sessions) = (world.new_session(EAST), [(); 30].map(|()| world.new_session(EAST)));
     let tails = sessions.map(|session| world.read(session, &[0], Start::Oldest, Until::Forever));
     let mut slowest = Duration::ZERO;
@@ -117,10 +126,10 @@ fn the_tails_of_a_hot_shard_spread_over_its_replicas() {
         slowest = slowest.max(world.now() - began);
         world.run_for(Duration::from_millis(23));
     }
-    let sent = Vec::from_iter(world.nodes_of(EAST).into_iter().map(|node| world.sent_bytes(node)));
-    assert!(sent.iter().all(|bytes| *bytes < sent.iter().sum::<u64>() / 2), "{sent:?}");
+    let sent = Vec::from_iter(world.replicas(EAST, Lane(0)).into_iter().map(|node| world.sent_bytes(node)));
     assert!(slowest < Duration::from_millis(10), "a follower's tail waited {slowest:?}");
     world.finish();
+    sent
 }
 
 #[test]
@@ -233,21 +242,13 @@ fn a_catch_up_delays_no_local_delivery_unless_the_links_are_full() {
 fn a_catch_up_on_full_links_pauses_for_local_delivery() {
     let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
     let shape = Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) };
-    let mut delays = [1, 2, 3, 4].map(|seed| {
+    let mut delays = [1, 2, 3, 4, 5, 6, 7, 8].map(|seed| {
         let mut world = World::new(shape.clone(), seed);
         world.await_health();
         local_delivery_around_a_split_in(world)[1]
     });
     delays.sort();
-    assert!(delays[0] < Duration::from_millis(300) && delays[3] < Duration::from_millis(600), "{delays:?}");
-}
-
-/// It passes by the luck of its seed, so any change of timing may fail it. The next test shows why.
-#[test]
-fn a_catch_up_on_full_links_does_not_stall_local_delivery() {
-    let [_, after] =
-        local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
-    assert!(after < Duration::from_millis(300), "{after:?}");
+    assert!(delays[1] < Duration::from_millis(300) && delays[7] < Duration::from_millis(600), "{delays:?}");
 }
 
 #[test]

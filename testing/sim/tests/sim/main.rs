@@ -28,6 +28,7 @@ mod large_entries;
 mod last_entries;
 mod limits;
 mod load;
+mod median;
 mod member_order;
 mod missing_nodes;
 mod offsets;

@@ -8,7 +8,9 @@ use std::time::Duration;
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_sim::{AppendId, Death, Fate, Limits, Message, Party, ReaderId, Shape, Shipment, World};
-use sennit_wire::{Lane, NodeId, Origin, Time, Wire};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time, Wire};
+
+use crate::median::assert_median_below;
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -332,33 +334,40 @@ fn entries_go_round_any_one_node_whose_links_carry_no_bulk() {
 #[test]
 fn a_busy_streams_entries_go_round_a_node_whose_links_carry_no_bulk() {
     for (sizes, is_split) in [(&[3, 3][..], false), (&[3, 3], true), (&[3, 3, 3], true)] {
-        let mut world = World::healthy(Shape::of(sizes, 1, 1));
-        let node = world.replicas(CENTRAL, Lane(0))[1];
-        let abroad = world.all_nodes().filter(|it| world.region_of(*it) != CENTRAL);
-        let (node, abroad) = (Party::Node(node), Vec::from_iter(abroad.map(Party::Node)));
-        let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
-        let mut longest = Duration::ZERO;
-        if is_split {
-            world.isolate(CENTRAL);
-        }
-        for turn in 0..3000 {
-            if turn == 100 {
-                world.mend_all();
-                let abroad = abroad.clone();
-                world.drop_messages(move |it| {
-                    matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk)
-                        && (it.from == node && abroad.contains(&it.to)
-                            || it.to == node && abroad.contains(&it.from))
-                });
-            }
-            tail.sent.insert(world.append(session, &[0]), world.now());
-            world.run_for(ms(15));
-            longest = longest.max(tail.lag(&world));
-        }
-        println!("{sizes:?}: {longest:?} behind");
         // The split itself lasts 1.5 s.
-        assert!(longest < ms(if is_split { 15_000 } else { 5000 }), "{sizes:?}: {longest:?} behind");
+        let limit = ms(if is_split { 15_000 } else { 5000 });
+        assert_median_below(limit, &format!("the lags of {sizes:?}"), |seed| {
+            lag_with_no_bulk(sizes, is_split, seed)
+        });
     }
+}
+
+fn lag_with_no_bulk(sizes: &[u16], is_split: bool, seed: u64) -> Duration {
+    let mut world = World::new(Shape::of(sizes, 1, 1), seed);
+    world.await_health();
+    let node = world.replicas(CENTRAL, Lane(0))[1];
+    let abroad = world.all_nodes().filter(|it| world.region_of(*it) != CENTRAL);
+    let (node, abroad) = (Party::Node(node), Vec::from_iter(abroad.map(Party::Node)));
+    let (session, mut tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+    let mut longest = Duration::ZERO;
+    if is_split {
+        world.isolate(CENTRAL);
+    }
+    for turn in 0..3000 {
+        if turn == 100 {
+            world.mend_all();
+            let abroad = abroad.clone();
+            world.drop_messages(move |it| {
+                matches!(&it.message, Message::Peer(it) if it.channel() == Channel::Bulk)
+                    && (it.from == node && abroad.contains(&it.to)
+                        || it.to == node && abroad.contains(&it.from))
+            });
+        }
+        tail.sent.insert(world.append(session, &[0]), world.now());
+        world.run_for(ms(15));
+        longest = longest.max(tail.lag(&world));
+    }
+    longest
 }
 
 /// One node's link carries 200 KB/s, and its peers' have no limit. Were it cut, they would take over.
@@ -747,4 +756,42 @@ fn large_entries_go_through_a_third_region_though_their_parts_still_arrive() {
 fn open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions() {
     let lags = [trickle, lose_pulls].map(|fault| lag_among_large_entries(&[3, 3], 2, fault));
     assert!(lags.iter().all(|lag| *lag < ms(5000)), "remote entries fell {lags:?} behind");
+}
+
+/// East's lane moves in a split, so that former members hold the backlog. One of east's nodes loses power so long after
+/// the heal. Returns how long after that central gets its first entry.
+fn heal_with_a_power_loss(seed: u64, place: usize, after: Duration) -> Duration {
+    let mut world = World::new(Shape::of(&[5, 3], 1, 1), seed);
+    world.await_health();
+    let (session, tail) = (world.new_session(EAST), Tail::new(&mut world, CENTRAL, &[0]));
+    world.isolate(CENTRAL);
+    world.append_in_turn(session, 0, 30);
+    for leaver in world.replicas(EAST, Lane(0)).split_off(1) {
+        world.order(EAST, AdminCommand::Drain(leaver));
+        world.run_until("a new member", |world| !world.replicas(EAST, Lane(0)).contains(&leaver));
+        world.order(EAST, AdminCommand::Enlist(leaver));
+        world.append_in_turn(session, 0, 10);
+    }
+    world.mend_all();
+    world.run_for(after);
+    world.kill(world.nodes_of(EAST)[place], Death::PowerLoss);
+    let failed_at = world.now();
+    world.run_until("an entry", |world| !world.reading(tail.reader).delivered.is_empty());
+    world.now() - failed_at
+}
+
+/// It is late if central is sent to the very holder that has failed.
+#[test]
+#[ignore = "open bug: BUG-1502"]
+#[should_panic(expected = "the heal took")]
+fn open_bug_a_heal_takes_under_a_second_whichever_node_fails_then() {
+    for (seed, place) in (1..=16).flat_map(|seed| (0..5).map(move |place| (seed, place))) {
+        for after in [0, 50, 100, 150, 200, 250].map(ms) {
+            let took = heal_with_a_power_loss(seed, place, after);
+            assert!(
+                took <= ms(1000),
+                "the heal took {took:?}, without node {place} after {after:?}, in seed {seed}"
+            );
+        }
+    }
 }
