@@ -1,6 +1,6 @@
 # BUG-1020: a wait for a full member could hold an atomic append for half a second
 
-2027-01-02. Severity: low. Status: **partly fixed**, for syncs of up to 20 ms.
+2027-01-02. Severity: low. Status: **partly fixed**, for syncs of up to 20 ms, and wherever the member can leave.
 
 **How it showed.** When BUG-350's fix changed the simulator's timing, `a_member_that_hovers_at_full_holds_no_append_for_half_a_second` measured 0.50 s with syncs of 20 ms. With syncs of 40 ms, 0.55 s was already on record.
 
@@ -11,4 +11,7 @@
 **Cost.** If the controller takes 150 to 200 ms to replace a full member, appends are now refused meanwhile.
 
 **Review.** An independent review ran that script with twelve seeds. With syncs of 20 ms, the longest wait fell from 0.51 s to between 0.46 and 0.48 s. So the gain is real, but the margin is small.
-With syncs of 40 ms it is still 0.55 s (`open_bug_a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
+With syncs of 40 ms it was still 0.55 s.
+
+**What is left.** [A full member now leaves](215-a-full-member-leaves.md) if `min_replicas` nodes have room, and syncs of up to 59 ms are then on time (`a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
+One that must stay still holds an append for too long (`open_bug_a_hovering_member_that_must_stay_holds_no_append_for_half_a_second`).

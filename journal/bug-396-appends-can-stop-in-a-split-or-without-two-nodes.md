@@ -24,7 +24,7 @@ and all of the backlogs fit at once. A design that freed space as it copied coul
 
 **What to do.** Size the disks for the longest split, or use a bucket, with which only what is not yet uploaded counts.
 
-**The tests.** `testing/open_bugs/bug_396.py` and `open_bug_appends_go_on_whichever_two_of_four_nodes_crash` still show both.
+**The tests.** `testing/open_bugs/bug_396.py` and `open_bug_appends_go_on_whichever_two_of_four_nodes_crash` still show both. That [a full member now leaves](215-a-full-member-leaves.md) changes neither.
 
 **Review.** An independent review found the proof for four nodes sound. In the simulator it crashed each pair of five nodes under load, at once and in turn, also in a region that had grown from four. Appends went on.
 That takes the defaults of three replicas and `min_replicas = 2`. It withdrew a claim that no design could give a region over 1/*n* of a disk, which assumed that nothing is freed during a heal.
