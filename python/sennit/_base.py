@@ -107,13 +107,17 @@ class Writer:
 
     @property
     def next_number(self) -> int:
-        """One more than the highest number committed before this opening. There may be holes below it."""
+        """One more than the highest number committed before this opening. There may be holes below it.
+
+        It counts only this token's appends in this region since any restore, and a takeover's.
+        """
         return self._native.next_number()
 
-    def was_committed(self, number: int, shards: Shards) -> bool | None:
-        """Whether the append with this number and these shards was committed before this opening.
+    def was_committed(self, number: int, shards: Shards) -> bool:
+        """Whether the append that was last given this number and these shards was committed before this opening.
 
-        None for an atomic append too old to be remembered. Ask about a hole before appending past it.
+        Raises WriterError if that cannot be known: another token or region owns the name, the cluster has been
+        restored, or the number is too old.
         """
         return self._native.was_committed(number, shards)
 

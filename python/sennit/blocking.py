@@ -76,7 +76,15 @@ class Client(_base.Client):
 
     def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
-        return Writer(self._native.writer(name).wait())
+        return Writer(self._native.writer(name, None).wait())
+
+    def take_over_writer(self, name: str, committed_through: int) -> Writer:
+        """Like `writer`, and makes this token in this region the name's owner for good.
+
+        Call it once, after a restore or to move a writer to another token or region. You vouch that the earlier owner
+        has stopped, and that it committed all numbers up to `committed_through` and no others. It is not fenced.
+        """
+        return Writer(self._native.writer(name, committed_through).wait())
 
 
 class Session(_base.Session):

@@ -120,13 +120,15 @@ impl Client {
         self.1.check().map(|()| self.0.shard_name(Shard(shard)))
     }
 
-    fn writer(&self, name: String) -> PyResult<Task> {
+    fn writer(&self, name: String, takeover: Option<Number>) -> PyResult<Task> {
         let (client, threads) = (self.0.clone(), self.1);
         threads.task(async move {
-            let writer = client
-                .writer(&name)
-                .await
-                .map_err(|error| WriterError::new_err((error.to_string(), error.is_retryable())))?;
+            let opened = match takeover {
+                Some(committed_through) => client.take_over_writer(&name, committed_through.0).await,
+                None => client.writer(&name).await,
+            };
+            let writer =
+                opened.map_err(|error| WriterError::new_err((error.to_string(), error.is_retryable())))?;
             Ok(Writer(Arc::new(writer), threads))
         })
     }
@@ -295,12 +297,14 @@ impl Writer {
         self.0.next_number()
     }
 
-    fn was_committed(&self, number: Number, shards: Shards) -> PyResult<Option<bool>> {
+    fn was_committed(&self, number: Number, shards: Shards) -> PyResult<bool> {
         let shards: Option<Vec<_>> = shards.0.into_iter().map(ShardOrKey::of).collect();
         let shards =
             shards.ok_or_else(|| PyValueError::new_err("give the topic's shard_for(key), not the topic"))?;
         self.1.check()?;
-        Ok(self.0.was_committed(number.0, shards))
+        self.0
+            .was_committed(number.0, shards)
+            .map_err(|error| WriterError::new_err((error.to_string(), error.is_retryable())))
     }
 
     fn session(&self) -> Session {

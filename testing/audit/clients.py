@@ -29,6 +29,15 @@ WRITER_WINDOW = 24
 FLOOD_BYTES = 100_000
 
 
+def ask_writer(writer, number, shards):
+    """None if the number is too old to be remembered."""
+    try:
+        return writer.was_committed(number, shards)
+    except sennit.WriterError as error:
+        if "too old" not in str(error):
+            raise
+
+
 class Role(Programs, Bookkeeping, Disputes):
     def __init__(self, folder, recorder, seed, name, region):
         self.folder, self.recorder, self.name, self.region = folder, recorder, name, region
@@ -246,10 +255,10 @@ class Role(Programs, Bookkeeping, Disputes):
         shards_of = lambda number: Random(number).sample(SHARDS, 1 + number % 3)
         try:
             writer = adapter.client.writer(ledger)
+            doubtful = range(max(1, writer.next_number - 4 * WRITER_WINDOW), writer.next_number + WRITER_WINDOW)
+            told = {number: ask_writer(writer, number, shards_of(number)) for number in doubtful}
         except sennit.WriterError:
             return
-        doubtful = range(max(1, writer.next_number - 4 * WRITER_WINDOW), writer.next_number + WRITER_WINDOW)
-        told = {number: writer.was_committed(number, shards_of(number)) for number in doubtful}
         self.recorder.note("writer", ledger=ledger, opening=opening, told=list(told.items()), next=writer.next_number)
         print("ready", flush=True)
         holes = [number for number, committed in told.items() if committed is False]

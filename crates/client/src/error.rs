@@ -467,6 +467,38 @@ impl WriterError {
     }
 }
 
+/// A named writer cannot tell whether an append was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum Undecided {
+    #[error(
+        "another token has used this writer's name, and may have appended the number; stop that writer, find how far it got, and call `take_over_writer`"
+    )]
+    OtherToken,
+    #[error(
+        "another region has used this writer's name, and may have appended the number; run it there, or stop it, find how far it got, and call `take_over_writer`"
+    )]
+    OtherRegion,
+    #[error(
+        "a restore has forgotten what was appended under this writer's name; find in the log how far it got, and call `take_over_writer`"
+    )]
+    Restored,
+    #[error(
+        "this writer's name is new here, and some other region has yet to say that it has not used it; open it again later, or call `take_over_writer` if you know"
+    )]
+    Unconfirmed,
+    #[error("number {0} is too old for its lane to remember; ask only about those since your own checkpoint")]
+    Forgotten(u64),
+    #[error("this client has not looked up the key's topic; do that first")]
+    NotLookedUp,
+}
+
+impl Undecided {
+    /// Whether a later opening may be able to tell.
+    pub fn is_retryable(&self) -> bool {
+        *self == Self::Unconfirmed
+    }
+}
+
 /// A topic could not be created or found, or a list of shards is mistaken.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum TopicError {

@@ -53,8 +53,10 @@ impl Script {
     }
 
     fn route(&mut self, version: u64, heads: [u16; 2]) {
-        let lanes =
-            heads.map(|head| Route { generation: Generation(version), replicas: vec![NodeId(head)] }).into();
+        let with_epoch_lane = [heads[0], heads[1], 0];
+        let lanes = with_epoch_lane
+            .map(|head| Route { generation: Generation(version), replicas: vec![NodeId(head)] })
+            .into();
         self.hear(Response::Routes(Box::new(Routes { version: (1, version), lanes, ..Routes::default() })));
     }
 
@@ -106,6 +108,10 @@ impl Script {
                 return outcome;
             }
             for request in self.requests(0) {
+                if let Request::ClaimName { id, .. } = request {
+                    let ownership = sennit_wire::Ownership::Own { committed_through: 0 };
+                    self.hear(Response::NameClaimed { id, clock: Stamp::ZERO, ownership });
+                }
                 let Request::Fence { id, lane, writer } = request else { continue };
                 self.hear(Response::Fenced {
                     id,
@@ -381,13 +387,14 @@ fn a_named_writer_learns_what_was_committed() {
         atomics: vec![3, 9],
         forgotten_through: 2,
         fence: stamp(50),
+        ..WriterState::default()
     };
     let writer = script.open(standing).unwrap();
     assert_eq!(writer.next_number(), 10);
-    assert_eq!([0, 1].map(|shard| writer.was_committed(6, &[Shard::from(shard)])), [Some(true), Some(false)]);
+    assert_eq!([0, 1].map(|shard| writer.was_committed(6, &[Shard::from(shard)])), [Ok(true), Ok(false)]);
     assert_eq!(
         [1, 3, 8].map(|number| writer.was_committed(number, &[Shard(1), Shard(0)])),
-        [None, Some(true), Some(false)]
+        [Err(sennit::Undecided::Forgotten(1)), Ok(true), Ok(false)]
     );
     assert_eq!(error(&script.numbered(&writer, 6, 0)), AppendError::Refused(Refused::StaleNumber(6)));
     script.numbered(&writer, 6, 1);

@@ -12,7 +12,8 @@ use sennit_wire::{
 
 use crate::context::NodeContext;
 use crate::epoch::{
-    EpochAdvancer, OldLeases, create_topic, send_catalogued, send_retentions, set_configs, set_retention,
+    EpochAdvancer, OldLeases, claim_name, create_topic, send_catalogued, send_retentions, set_configs,
+    set_retention,
 };
 use crate::head::{Head, send_to_region};
 use crate::log::{Log, RegionAction, suspend_retention};
@@ -51,7 +52,7 @@ impl Region {
         })
     }
 
-    /// A request that changes a topic or the settings.
+    /// A request that changes a topic, the settings or a name's owner.
     pub fn handle_request(
         &mut self,
         ctx: &mut NodeContext,
@@ -262,6 +263,9 @@ fn carry_out(
             } else {
                 RegionAction::Respond(from, answer)
             }
+        }
+        Request::ClaimName { id, name, reach, takeover } => {
+            respond(id, claim_name(ctx, builder, id, (principal, name), reach, takeover))
         }
         Request::MarkBucket { id } => RegionAction::Respond(from, mark_bucket(ctx, builder, id)),
         _ => return None,

@@ -3,8 +3,8 @@
 use bytes::{BufMut, Bytes};
 
 use crate::{
-    Lane, Malformed, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint, take_number,
-    take_slice,
+    Lane, Malformed, Numbering, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint,
+    take_number, take_slice,
 };
 
 /// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
@@ -58,6 +58,8 @@ pub struct Append {
     pub after: Stamp,
     /// For a named writer, the application's number for the last entry here. Otherwise zero.
     pub number: u64,
+    /// Only a named writer has any, and seldom.
+    pub numbering: Option<Box<Numbering>>,
     /// The [controller](crate::Routes::version) under which the client has checked all that it has seen, or zero. A head
     /// of any other says "retry", since its region may have been restored from a backup in between.
     pub controller_epoch: u64,
@@ -227,12 +229,20 @@ impl Refusal {
 pub struct WriterState {
     /// The newest incarnation. If it is above the one asked for, the opener has lost a race.
     pub incarnation: u64,
-    /// The number of the last batched entry here. All before it on this lane are committed too.
+    /// The highest number of a batched entry here. All before it on this lane are committed too, but for the gaps.
     pub batched_through: u64,
+    /// Ascending inclusive ranges of numbers that no batched entry here has.
+    pub gaps: Vec<(u64, u64)>,
+    /// A range that has all the gaps which are no longer listed.
+    pub forgotten_gaps: Option<(u64, u64)>,
     /// The numbers of the atomic appends that this lane decided, ascending.
     pub atomics: Vec<u64>,
     /// Atomic numbers at or below this are no longer listed.
     pub forgotten_through: u64,
+    /// As in [`Numbering`].
+    pub atomics_through: u64,
+    /// The name was in use here before version 0.5, when names had no [owners](crate::Ownership).
+    pub predates_owners: bool,
     /// A stamp above everything that earlier incarnations appended through this lane.
     pub fence: Stamp,
 }

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 
 use crate::{
-    Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Position, Read,
-    ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report, Retain, Selection,
-    SettingsRefusal, SharedCutoff, SignedCommit, Stamp, Stream, StreamState, TlsFault, TopicId, TopicListing,
-    Wire, WriterId, WriterState,
+    Anchor, Append, AppendId, Damage, Generation, Lane, NewTopic, NodeId, NodeInfo, Origin, Ownership,
+    Position, Read, ReadAnswer, ReadId, Receipt, Refusal, RegionSettings, RegionUuid, Rejection, Report,
+    Retain, Selection, SettingsRefusal, ShardRanges, SharedCutoff, SignedCommit, Stamp, Stream, StreamState,
+    TlsFault, TopicId, TopicListing, Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -125,6 +125,15 @@ pub enum Request {
     /// To the epoch lane's head: opens the next epoch, if this one is still the newest. No answer.
     OpenEpoch {
         after: crate::Epoch,
+    },
+    /// To the epoch lane's head: claims the name with this hash if it is free, and asks who owns it.
+    ClaimName {
+        id: u64,
+        name: u64,
+        /// The [outline](ShardRanges::outline) of what the token may append to.
+        reach: ShardRanges,
+        /// Claims it even if it is not free. Its earlier owners committed all numbers up to this one, and no others.
+        takeover: Option<u64>,
     },
 }
 
@@ -245,6 +254,12 @@ pub enum Response {
         cursor: u64,
         bytes: Bytes,
         is_last: bool,
+    },
+    NameClaimed {
+        id: u64,
+        /// No earlier than the claim, so that the writer's entries come after that in every region.
+        clock: Stamp,
+        ownership: Ownership,
     },
 }
 

@@ -38,6 +38,8 @@ pub struct ShardRanges(pub Vec<(Shard, Shard)>);
 /// No list of numbers can spell this, since those end at `u32::MAX`.
 const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u64::MAX));
 
+const OUTLINE_RANGES: usize = 16;
+
 impl Grants {
     pub fn everything() -> Self {
         Self {
@@ -77,6 +79,19 @@ impl ShardRanges {
         let mut ranges = self.0.clone();
         ranges.sort_unstable();
         ranges.windows(2).any(|pair| pair[0].1 >= pair[1].0)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().any(|one| other.0.iter().any(|other| one.0 <= other.1 && other.0 <= one.1))
+    }
+
+    /// A few ranges that have all of these shards, and others only if these are many ranges.
+    pub fn outline(&self) -> Self {
+        let mut ranges = self.0.clone();
+        ranges.sort_unstable();
+        let rest = ranges.split_off(ranges.len().min(OUTLINE_RANGES - 1));
+        ranges.extend(rest.into_iter().reduce(|all, next| (all.0, all.1.max(next.1))));
+        Self(ranges)
     }
 
     pub fn contains_topic(&self, topic: TopicId) -> bool {

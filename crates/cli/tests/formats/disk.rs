@@ -112,7 +112,7 @@ async fn read_back_and_write_to(folders: &Path) {
 
     assert_eq!(append_keyed(&east).await, Ok(told.keyed_stamp), "a key was forgotten");
     let writer = east.writer("billing").await.unwrap();
-    assert_eq!((writer.next_number(), writer.was_committed(2, [0, 1])), (3, Some(true)));
+    assert_eq!((writer.next_number(), writer.was_committed(2, [0, 1])), (3, Ok(true)));
     let stamp = writer.append(3, [2, 3], "new").await.unwrap();
     let mut expected = told.replays[0].clone();
     expected.push(format!("{stamp} [2, 3] new"));

@@ -268,6 +268,7 @@ impl Calls {
             (Some(Request::Fence { .. }), Response::Fenced { writer_state, .. }) => {
                 view.see(writer_state.fence)
             }
+            (Some(Request::ClaimName { .. }), Response::NameClaimed { clock, .. }) => view.see(*clock),
             // So an entry comes after its topic's definition, in every region.
             (
                 Some(

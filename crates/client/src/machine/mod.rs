@@ -198,6 +198,7 @@ impl ClientCore {
                 self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)
             }
             Response::Fenced { id, .. }
+            | Response::NameClaimed { id, .. }
             | Response::Report { id, .. }
             | Response::AdminAck { id }
             | Response::Topics { id, .. }

@@ -50,6 +50,9 @@ impl Wire for IndexRecord {
         self.as_of.encode(out);
         self.manifests.encode(out);
         self.floors.encode(out);
+        if self.manifests.iter().all(|it| it.bookmark.0.signed.is_empty()) {
+            return;
+        }
         for Manifest { bookmark: Framed(Bookmark { signed, .. }), .. } in &self.manifests {
             match signed.iter().count() {
                 ..=MAX_SIGNED_POSITIONS => signed.encode(out),
@@ -62,7 +65,7 @@ impl Wire for IndexRecord {
         let as_of = Framed::decode(input)?;
         let mut manifests: Vec<Manifest> = input.list_of_at_most(MAX_ORIGINS)?;
         let floors = input.list_of_at_most(MAX_ORIGINS)?;
-        // Records from before 0.5 end here.
+        // A record with no signed positions ends here, as all did before 0.5.
         if input.remaining() > 0 {
             for manifest in &mut manifests {
                 manifest.bookmark.0.signed = SignedPositions::decode(input)?;

@@ -362,7 +362,7 @@ fn charge(request: &Request, message_bytes: usize) -> usize {
             READ_BYTES
                 + shards.len().min(sennit_wire::MAX_COUNTED_SHARDS) * size_of::<sennit_wire::Counting>()
         }
-        Request::Fence { .. } => WRITER_WINDOW as usize * size_of::<u64>(),
+        Request::Fence { .. } => (WRITER_WINDOW as usize + 2 * sennit_wire::MAX_GAPS) * size_of::<u64>(),
         _ => 0,
     };
     message_bytes + REQUEST_BYTES + answer_bytes

@@ -54,6 +54,11 @@ impl Permissions<'_> {
             Request::Count { id, shards, .. } => {
                 (!shards.iter().all(|shard| self.0.grants.read.contains(*shard))).then(|| refused(id))
             }
+            // A wider reach would keep the name from tokens that share no shard with this one.
+            Request::ClaimName { id, reach, .. } => {
+                let granted = &self.0.grants.append;
+                (granted.is_empty() || !granted.is_all() && *reach != granted.outline()).then(|| refused(id))
+            }
             Request::Fence { id, .. } => self.0.grants.append.is_empty().then(|| refused(id)),
             Request::Admin { id, .. } | Request::SetSettings { id, .. } | Request::MarkBucket { id } => {
                 (!self.0.grants.admin).then(|| refused(id))

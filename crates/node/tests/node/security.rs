@@ -27,6 +27,7 @@ fn append(sequence: Sequence, body: Body) -> Request {
         confirmed: 0,
         after: Stamp::ZERO,
         number: 0,
+        numbering: None,
         controller_epoch: 0,
         seen: Vec::new(),
         body,
@@ -185,6 +186,30 @@ async fn one_token_cannot_fence_the_writer_of_another() {
     writer.append(first, [0], b"first").await.unwrap();
     assert_eq!(theirs.writer("billing").await.unwrap().next_number(), first);
     writer.append(first + 1, [0], b"second").await.unwrap();
+}
+
+/// BUG-1601.
+#[tokio::test]
+async fn a_writer_with_a_new_token_is_not_told_to_append_again() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let [old, new, tenant] =
+        [("old", "0-1"), ("new", "1-2"), ("tenant", "3")].map(|it| fixture.add_token(it.0, it.1, "none"));
+    let fixture = fixture.started();
+    let open = async |token| fixture.client("east", token).await.writer("billing").await.unwrap();
+    open(&old).await.append(1, [1], "invoice").await.unwrap();
+    assert_eq!(open(&new).await.was_committed(1, [1]), Err(sennit::Undecided::OtherToken));
+    assert_eq!(open(&old).await.was_committed(2, [1]), Ok(false));
+    assert_eq!(open(&tenant).await.was_committed(1, [3]), Ok(false));
+
+    fixture.client("east", &new).await.take_over_writer("billing", 1).await.unwrap();
+    let writer = open(&new).await;
+    assert_eq!([1, 2].map(|number| writer.was_committed(number, [1])), [Ok(true), Ok(false)]);
+    assert_eq!(open(&old).await.was_committed(2, [1]), Err(sennit::Undecided::OtherToken));
+    assert_eq!(open(&tenant).await.was_committed(1, [3]), Ok(false));
+
+    let too_wide =
+        Request::ClaimName { id: 1, name: 7, reach: sennit_wire::ShardRanges::all(), takeover: None };
+    assert!(is_forbidden(&mut Raw::client(&fixture, Some(&tenant)).await.unwrap(), &too_wide).await);
 }
 
 #[tokio::test]

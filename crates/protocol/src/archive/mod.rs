@@ -46,7 +46,8 @@ use crate::log::RecordBuilder;
 use crate::messages::{ArchiveMessage, BucketAccess, Message};
 use crate::replica::Replica;
 use crate::state::{
-    Archives, Catalogue, Change, LaneState, Placement, RegionUuids, RestorePoints, RetentionState, Totals,
+    Archives, Catalogue, Change, LaneState, NameOwners, Placement, RegionUuids, RestorePoints,
+    RetentionState, Totals,
 };
 use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
@@ -69,6 +70,9 @@ pub(crate) struct LaneManifest {
     restore_points: RestorePoints,
     #[wire(since = 6)]
     totals: Totals,
+    /// None in a manifest from before names had owners.
+    #[wire(since = 6)]
+    name_owners: Option<NameOwners>,
 }
 
 impl LaneManifest {
@@ -82,6 +86,7 @@ impl LaneManifest {
             archives: state.archives.clone(),
             retention: state.retention.for_manifest(),
             catalogue: state.catalogue.clone(),
+            name_owners: Some(state.name_owners.clone()),
             settings: state.settings.clone(),
             restore_points: state.restore_points.clone(),
             totals: state.totals.clone(),

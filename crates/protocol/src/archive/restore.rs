@@ -36,7 +36,7 @@ use super::restored_totals::RestoredTotals;
 use crate::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
-    RegionUuids, RestorePoint, Sources, TagLog, Tally,
+    NameOwners, RegionUuids, RestorePoint, Sources, TagLog, Tally,
 };
 
 /// What one region has uploaded.
@@ -547,7 +547,7 @@ impl Restore {
         Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
     }
 
-    /// Nothing is known of writers, keys or tags, so a key or a guard from before the restore is refused as too old.
+    /// Nothing is known of writers' numbers, keys or tags, so a key or a guard from before the restore is refused as too old.
     fn state(&self, local: Stream, streams: &BTreeMap<Stream, RestoredStream>) -> LaneState {
         let (manifest, restored) = (self.backup.manifest(local.lane), &streams[&local]);
         let in_lane =
@@ -572,6 +572,7 @@ impl Restore {
             keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
             retention,
             tags: TagLog::having_forgotten(newest),
+            name_owners: NameOwners::restored(manifest.name_owners.as_ref()),
             catalogue: manifest.catalogue.as_logged_by_all(local.origin, self.backup.regions().len() as u8),
             archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
             restore_points: (streams.iter().filter(|(stream, _)| stream.lane == local.lane))

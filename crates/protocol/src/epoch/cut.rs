@@ -9,8 +9,9 @@ use sennit_wire::{
     TopicDefinition, Trailing, Wire, chunks,
 };
 
+use super::names::claim_in;
 use crate::context::{NodeContext, RangeMap, ReadWaiter};
-use crate::state::{Admission, Sources};
+use crate::state::{Admission, NameClaim, Sources};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;
@@ -26,6 +27,8 @@ pub(crate) struct RemoteAdmissions {
     sources: VecDeque<(Epoch, Sources)>,
     /// The topics that it has logged, until the catalogue takes them.
     pub definitions: Vec<TopicDefinition>,
+    /// The same, for claims to writers' names.
+    pub claims: Vec<NameClaim>,
     /// What it had admitted by the last record that was read.
     pub read_deps: EpochVector,
     /// All of its admissions and topics up to this epoch have been read.
@@ -46,6 +49,7 @@ impl RemoteAdmissions {
             admissions,
             sources,
             definitions,
+            claims: Vec::new(),
             read_deps,
             known_through,
             passed,
@@ -96,6 +100,9 @@ impl RemoteAdmissions {
             ctx.ranges.request(ctx.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
         }
         self.take(answer);
+        if self.origin == ctx.origin {
+            self.claims.clear();
+        }
     }
 
     fn seek(&self) -> Seek {
@@ -122,9 +129,14 @@ impl RemoteAdmissions {
         let first_unknown = Epoch(self.known_through.0 + 1);
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
-        self.definitions.extend(entries_in(&page, Shard::CATALOGUE).map(|entry| {
-            Wire::from_bytes(entry.data.to_vec().into()).expect("the catalogue holds definitions")
-        }));
+        for entry in entries_in(&page, Shard::CATALOGUE) {
+            match claim_in(entry.data) {
+                Some(claim) => self.claims.push(claim),
+                None => self.definitions.push(
+                    Wire::from_bytes(entry.data.to_vec().into()).expect("the catalogue holds definitions"),
+                ),
+            }
+        }
         // The clock's own epoch may yet gain definitions.
         self.known_through = self.known_through.max(Epoch(page.through.clock.epoch().0.saturating_sub(1)));
         self.read_deps.merge(&page.through.deps);

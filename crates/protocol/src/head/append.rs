@@ -233,6 +233,9 @@ impl Head {
             }
         };
         require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
+        require(
+            append.numbering.as_ref().is_none_or(|it| it.is_sound() && append.id.writer.incarnation > 0),
+        )?;
         pending.check_rights(ctx, &self.builder)?;
         let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
             && bytes as u64 <= ctx.store.max_append_bytes();

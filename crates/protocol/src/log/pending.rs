@@ -31,7 +31,8 @@ impl PendingAppend {
             Body::Batch(batch) | Body::Run(_, batch) => batch.len(),
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
         };
-        body_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
+        let gap_bytes = self.append.numbering.as_ref().map_or(0, |it| it.gaps() * size_of::<(u64, u64)>());
+        body_bytes + gap_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
     }
 
     pub fn produced_run(&self) -> Option<ProducedRun> {
@@ -67,6 +68,12 @@ impl PendingAppend {
         let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
         let receipt = outcome.receipt();
         builder.change(ctx, Change::RecordOutcome(outcome));
+        if let (Some(numbering), None) = (&self.append.numbering, refusal) {
+            builder.change(
+                ctx,
+                Change::Numbering((self.principal, self.append.id.writer.key), numbering.clone()),
+            );
+        }
         if let (Some(claim), None) = (&self.claim, refusal) {
             builder.change(ctx, Change::RememberKey(**claim, stamp));
         }

@@ -72,7 +72,9 @@ impl OnCommit {
     pub fn weight(&self) -> usize {
         match self {
             Self::Respond(_, Response::Fenced { writer_state, .. }) => {
-                BOOKKEEPING_BYTES + size_of_val(&writer_state.atomics[..])
+                BOOKKEEPING_BYTES
+                    + size_of_val(&writer_state.atomics[..])
+                    + size_of_val(&writer_state.gaps[..])
             }
             Self::SendSteps(_, steps) => BOOKKEEPING_BYTES + steps.len(),
             _ => BOOKKEEPING_BYTES,
@@ -285,10 +287,14 @@ impl RecordBuilder {
     }
 
     /// Adds to the epoch lane's catalogue. It counts as no application's entry, but its epoch is closed and shipped.
-    pub fn write_definition(&mut self, now: Time, definition: &TopicDefinition) {
+    pub fn write_to_catalogue(&mut self, now: Time, entry: Bytes) {
         let stamp = self.stamp(now, Stamp::ZERO, 1);
-        self.chunks.add(Shard::CATALOGUE, stamp, None, definition.to_bytes());
+        self.chunks.add(Shard::CATALOGUE, stamp, None, entry);
         self.count_entries(stamp, 0);
+    }
+
+    pub fn write_definition(&mut self, now: Time, definition: &TopicDefinition) {
+        self.write_to_catalogue(now, definition.to_bytes());
     }
 
     /// The newest epoch with an entry, committed or not.

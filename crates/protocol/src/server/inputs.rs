@@ -327,6 +327,7 @@ impl Server {
                 ctx.respond(from, response);
             }
             Request::CreateTopic { .. }
+            | Request::ClaimName { .. }
             | Request::SetRetention { .. }
             | Request::SetConfigs { .. }
             | Request::SetSettings { .. }

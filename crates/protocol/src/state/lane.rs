@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{Archive, RangeSet, Upload};
 use sennit_wire::{
-    Anchor, Append, Decoder, Index, Lane, Malformed, Origin, Position, Principal, Receipt, Record,
+    Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, Receipt, Record,
     RegionSettings, RegionUuid, Stamp, TopicId, Wire,
 };
 
@@ -16,6 +16,8 @@ use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
 use super::hard_state::{SeenCommits, raise_commit};
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+use super::name_owners::{NameClaim, NameOwners};
+use super::numberings::Numberings;
 use super::producers::{ProducedRun, Producers};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
@@ -67,6 +69,11 @@ pub(crate) struct LaneState {
     /// The lane was overruled, and does not yet know through which stamp it may have lost keys (D5).
     #[wire(since = 6)]
     pub doubts_keys: bool,
+    #[wire(since = 6)]
+    pub numberings: Numberings,
+    /// Only the epoch lane's has any names.
+    #[wire(since = 6)]
+    pub name_owners: NameOwners,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -137,6 +144,14 @@ pub(crate) enum Change {
     Produced { run: ProducedRun, stamp: Stamp, now_ms: u64 },
     #[wire(tag = 42)]
     SweepProducers { now_ms: u64 },
+    /// A writer's name is opened for the first time.
+    #[wire(tag = 50)]
+    NewName(WriterName),
+    #[wire(tag = 51)]
+    Numbering(WriterName, Box<Numbering>),
+    /// This origin has logged the claim.
+    #[wire(tag = 52)]
+    NameClaim(Origin, Box<NameClaim>),
 }
 
 impl Change {
@@ -179,6 +194,9 @@ impl LaneState {
         match change {
             Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
             Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
+            Change::NewName(name) => self.numberings.add_name(name),
+            Change::Numbering(name, numbering) => self.numberings.record(name, &numbering),
+            Change::NameClaim(origin, claim) => self.name_owners.record(origin, *claim),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.generation_history.add_fork(first),

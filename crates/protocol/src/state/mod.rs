@@ -21,6 +21,8 @@ mod inventory;
 mod keys;
 mod lane;
 pub(crate) mod legacy;
+mod name_owners;
+mod numberings;
 mod paged_map;
 mod paged_queue;
 mod producers;
@@ -48,6 +50,7 @@ pub(crate) use self::hard_state::{
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
+pub(crate) use self::name_owners::{LoggedClaim, NameClaim, NameOwners};
 pub(crate) use self::producers::ProducedRun;
 pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{

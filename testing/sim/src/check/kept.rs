@@ -130,6 +130,8 @@ impl Kept {
             .filter(|run| run.shard == Shard::CATALOGUE)
             .flat_map(|run| run.entries())
             .flatten()
+            // The others are claims to writers' names.
+            .filter(|entry| entry.data[0] != 0)
         {
             let definition =
                 TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");

@@ -31,6 +31,7 @@ mod load;
 mod median;
 mod member_order;
 mod missing_nodes;
+mod named_writers;
 mod offsets;
 mod old_seeds;
 mod oldest;

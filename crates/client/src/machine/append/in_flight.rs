@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Lane, NodeId, Request, RunOffset, Sequence, SignedCommit, Stamp, Time,
-    WRITER_WINDOW, WriterId,
+    Anchor, Append, AppendId, Body, Lane, NodeId, Numbering, Request, RunOffset, Sequence, SignedCommit,
+    Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
 use super::congestion_window::CongestionWindow;
@@ -37,6 +37,7 @@ pub struct Batch {
     /// What its sessions had when they submitted their entries.
     pub hearsay: Vec<Hearsay>,
     pub number: u64,
+    pub numbering: Option<Box<Numbering>>,
     pub entries: u32,
     /// The room that it takes.
     pub bytes: usize,
@@ -186,6 +187,7 @@ impl InFlight {
             after: *after,
             number: batch.number,
             controller_epoch: view.routes.version.0,
+            numbering: batch.numbering.clone(),
             body: batch.body.clone(),
             seen,
         };

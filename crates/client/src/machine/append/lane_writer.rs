@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, NodeId, Sequence, Shard, Time, WriterId, put_batch_entry,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Sequence, Shard, Time,
+    WriterId, put_batch_entry,
 };
 
 use super::in_flight::{Batch, InFlight};
@@ -35,6 +36,7 @@ struct OpenBatch {
     entries: u32,
     room_bytes: usize,
     number: u64,
+    numbering: Option<Box<Numbering>>,
     opened: Time,
     sessions: Vec<(SessionState, u32)>,
     completion: Arc<Completion>,
@@ -114,6 +116,15 @@ impl LaneWriter {
         Some(Pending::new(&open.completion, place))
     }
 
+    /// Adds to the numbering of the batch that an entry has just joined. The batch is full if that is.
+    pub fn edit_numbering(&mut self, edit: impl FnOnce(&mut Option<Box<Numbering>>)) {
+        let open = self.open.as_mut().expect("an entry has just joined");
+        edit(&mut open.numbering);
+        if open.numbering.as_ref().is_some_and(|it| it.gaps() == MAX_GAPS) {
+            open.limit_bytes = 0;
+        }
+    }
+
     /// Closes the open batch and opens another, which takes a first entry of any size.
     pub fn begin_batch(&mut self, now: Time, first_bytes: usize, tuning: &Tuning) {
         self.close_batch(tuning);
@@ -126,6 +137,7 @@ impl LaneWriter {
             entries: 0,
             room_bytes: 0,
             number: 0,
+            numbering: None,
             opened: now,
             sessions: Vec::new(),
             completion: Arc::default(),
@@ -141,6 +153,7 @@ impl LaneWriter {
             guarded_commits: Vec::new(),
             hearsay: open.hearsay,
             number: open.number,
+            numbering: open.numbering,
             entries: open.entries,
             bytes: open.room_bytes,
             deadline: open.opened + tuning.timeout,

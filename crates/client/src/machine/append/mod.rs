@@ -14,6 +14,7 @@ mod in_flight;
 mod key;
 mod lane_writer;
 mod named;
+mod numberer;
 mod pending;
 mod run;
 mod submit;
@@ -34,6 +35,7 @@ use self::in_flight::Batch;
 pub use self::key::AppendKey;
 use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
+use self::numberer::Numberer;
 use self::pending::BatchOutcome;
 pub(super) use self::pending::Completion;
 pub use self::pending::{KeyedPending, Pending};
@@ -48,7 +50,7 @@ struct WriterCore {
     /// One for each lane.
     lane_writers: Vec<LaneWriter>,
     /// This and the later fields are used only by named writers.
-    last_number: u64,
+    numberer: Numberer,
     /// Why it takes no more appends.
     stopped: Option<Refusal>,
     is_closed: bool,
@@ -72,7 +74,7 @@ pub struct Appends {
 impl WriterCore {
     fn new(id: WriterId, lanes: u16) -> Self {
         let lane_writers = (0..lanes).map(|lane| LaneWriter::new(id, Lane(lane))).collect();
-        Self { lane_writers, last_number: 0, stopped: None, is_closed: false }
+        Self { lane_writers, numberer: Numberer::new(lanes), stopped: None, is_closed: false }
     }
 }
 

@@ -1,16 +1,28 @@
-//! Opening a named writer: fencing its earlier incarnations, and learning what they committed.
+//! Opening a named writer: fencing its earlier incarnations, learning what they committed, and claiming its name.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use sennit_wire::{Lane, Layout, Request, Response, Shard, Shards, WriterId, WriterState};
+use sennit_wire::{
+    Lane, Layout, OtherOwner, Ownership, Request, Response, Shard, ShardRanges, Shards, Time, WriterId,
+    WriterState,
+};
 
 use super::key;
-use crate::WriterError;
 use crate::machine::calls::{CallId, Target};
 use crate::machine::{OpContext, Operation, SessionState};
+use crate::{Undecided, WriterError};
 
 /// Rivals that each take the other for themselves would otherwise begin again for ever.
 const MAX_FRESH_STARTS: u32 = 2;
+
+/// How long the first opening of a name waits for the other regions to confirm that it is the first.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same if some region seems out of reach. One does for a moment after a start or a heal.
+const SPLIT_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A named writer that every lane has fenced in. See [`Writer`](crate::Writer).
 #[derive(Clone, Debug)]
@@ -20,6 +32,9 @@ pub struct NamedWriter {
     session: SessionState,
     /// One for each lane, as of the opening.
     writer_states: Vec<WriterState>,
+    ownership: Ownership,
+    /// The last number that was submitted, or the end of those straight after it that were found to be committed.
+    accounted_through: Arc<AtomicU64>,
 }
 
 impl NamedWriter {
@@ -38,28 +53,77 @@ impl NamedWriter {
             let atomic = writer_state.atomics.last().copied().unwrap_or_default();
             atomic.max(writer_state.forgotten_through).max(writer_state.batched_through)
         };
-        self.writer_states.iter().map(highest).max().unwrap_or_default().saturating_add(1)
+        self.writer_states.iter().map(highest).fold(taken_over_at(self.ownership), u64::max).saturating_add(1)
     }
 
-    /// Whether an earlier incarnation committed the append that it gave this number and these
-    /// shards. None for an atomic append so old that its lane no longer lists it.
-    pub fn was_committed(&self, number: u64, shards: &[Shard]) -> Option<bool> {
-        let writer_state = |lane: Lane| &self.writer_states[usize::from(lane.0)];
-        match shards {
-            [] => Some(false),
-            [shard] => Some(number <= writer_state(self.layout.lane_of(*shard)).batched_through),
-            _ => {
-                let mut shards = Shards::from_slice(shards);
-                shards.sort_unstable();
-                let writer_state = writer_state(self.layout.coordinator(self.id, None, None, &shards));
-                let listed = writer_state.atomics.binary_search(&number).is_ok();
-                (listed || number > writer_state.forgotten_through).then_some(listed)
-            }
+    /// See [`Writer::was_committed`](crate::Writer::was_committed).
+    pub fn was_committed(&self, number: u64, shards: &[Shard]) -> Result<bool, Undecided> {
+        let was_committed = self.was_committed_here(number, shards).ok_or(Undecided::Forgotten(number))?;
+        if was_committed {
+            // To pass over this number now leaves no gap.
+            _ = self.accounted_through.compare_exchange(
+                number - 1,
+                number,
+                Ordering::Relaxed,
+                Ordering::Relaxed,
+            );
+            return Ok(true);
         }
+        match self.ownership {
+            Ownership::Own { .. } => Ok(false),
+            Ownership::Unconfirmed { .. } => Err(Undecided::Unconfirmed),
+            Ownership::Foreign { owner: OtherOwner::Token, .. } => Err(Undecided::OtherToken),
+            Ownership::Foreign { owner: OtherOwner::Region, .. } => Err(Undecided::OtherRegion),
+            Ownership::Foreign { owner: OtherOwner::Restored, .. } => Err(Undecided::Restored),
+        }
+    }
+
+    /// The same for this token in this region, whoever else has used the name. None if its lane has forgotten.
+    pub fn was_committed_here(&self, number: u64, shards: &[Shard]) -> Option<bool> {
+        if number == 0 || shards.is_empty() {
+            return Some(false);
+        } else if number <= taken_over_at(self.ownership) {
+            return Some(true);
+        }
+        let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
+        if shards.len() > 1 {
+            return match state.atomics.binary_search(&number) {
+                Ok(_) => Some(true),
+                Err(_) if number > state.forgotten_through => Some(false),
+                Err(_) => self.writer_states.iter().any(|it| number <= it.atomics_through).then_some(true),
+            };
+        }
+        let has_number = |&(first, last): &(u64, u64)| (first..=last).contains(&number);
+        if state.forgotten_gaps.as_ref().is_some_and(has_number) {
+            return None;
+        }
+        let gap = state.gaps.get(state.gaps.partition_point(|(_, last)| *last < number));
+        Some(number <= state.batched_through && !gap.is_some_and(has_number))
+    }
+
+    /// The lane that decides an append to these shards, of which there is at least one.
+    pub(super) fn lane_for(&self, shards: &[Shard]) -> Lane {
+        let mut shards = Shards::from_slice(shards);
+        shards.sort_unstable();
+        self.layout.coordinator(self.id, None, None, &shards)
+    }
+
+    pub(super) fn batched_through(&self, lane: Lane) -> u64 {
+        self.writer_states[usize::from(lane.0)].batched_through
+    }
+
+    /// Notes a number that is submitted. Returns how far those before it were submitted or found to be committed.
+    pub(super) fn account_through(&self, number: u64) -> u64 {
+        self.accounted_through.swap(number, Ordering::Relaxed)
     }
 }
 
-/// Gets a new incarnation from the name's home lane, and then fences every lane with it.
+/// How far the name's earlier owners had got.
+fn taken_over_at(ownership: Ownership) -> u64 {
+    if let Ownership::Own { committed_through } = ownership { committed_through } else { 0 }
+}
+
+/// Gets a new incarnation from the name's home lane, fences every lane with it, and then claims the name.
 pub struct OpenWriter {
     /// The incarnation is zero until the home lane has answered.
     id: WriterId,
@@ -68,6 +132,16 @@ pub struct OpenWriter {
     /// A repeat of the first request can make a newer incarnation, so we may be our own rival.
     asked_twice: bool,
     fresh_starts: u32,
+    reach: ShardRanges,
+    takeover: Option<u64>,
+    claim: Claim,
+    /// When it first heard that the claim was committed.
+    claimed_at: Option<Time>,
+}
+
+enum Claim {
+    Due(Time),
+    Asked(CallId),
 }
 
 impl OpenWriter {
@@ -79,6 +153,67 @@ impl OpenWriter {
             writer_states: BTreeMap::new(),
             asked_twice: false,
             fresh_starts: 0,
+            reach: ShardRanges::all(),
+            takeover: None,
+            claim: Claim::Due(Time::default()),
+            claimed_at: None,
+        }
+    }
+
+    pub(super) fn claiming(self, reach: ShardRanges, takeover: Option<u64>) -> Self {
+        Self { reach, takeover, ..self }
+    }
+
+    fn poll_claim(&mut self, ctx: &mut OpContext) -> Option<Result<Ownership, WriterError>> {
+        loop {
+            match self.claim {
+                Claim::Due(at) if !ctx.has_come(at) => return None,
+                Claim::Due(_) => {
+                    let (name, reach, takeover) = (self.id.key, self.reach.clone(), self.takeover);
+                    let request = |id| Request::ClaimName { id, name, reach, takeover };
+                    self.claim = Claim::Asked(ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), request));
+                }
+                Claim::Asked(call) => {
+                    let ownership = match ctx.calls.take(call)? {
+                        Response::NameClaimed { ownership, .. } => self.allowing_for_its_age(ownership),
+                        Response::Refused { refusal, .. } => return Some(Err(WriterError::Refused(refusal))),
+                        _ => unreachable!("a call takes only answers that fit it"),
+                    };
+                    let timeout = match ownership {
+                        Ownership::Unconfirmed { is_split: true } => SPLIT_CONFIRMATION_TIMEOUT,
+                        Ownership::Unconfirmed { is_split: false } => CONFIRMATION_TIMEOUT,
+                        _ => Duration::ZERO,
+                    };
+                    let claimed_at = *self.claimed_at.get_or_insert(ctx.now);
+                    if ctx.now >= claimed_at + timeout {
+                        return Some(Ok(ownership));
+                    }
+                    self.claim = Claim::Due(ctx.now + CONFIRMATION_POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    /// Before version 0.5, each region and token could have a name for itself. Those keep theirs until it is taken over.
+    fn allowing_for_its_age(&self, ownership: Ownership) -> Ownership {
+        match ownership {
+            Ownership::Unconfirmed { .. } | Ownership::Foreign { has_taken_over: false, .. }
+                if self.writer_states.values().any(|it| it.predates_owners) =>
+            {
+                Ownership::Own { committed_through: 0 }
+            }
+            _ => ownership,
+        }
+    }
+
+    fn finish(&mut self, ctx: &OpContext, ownership: Ownership) -> NamedWriter {
+        NamedWriter {
+            id: self.id,
+            layout: ctx.view.layout,
+            session: SessionState::new(ctx.view.cluster.id),
+            writer_states: std::mem::take(&mut self.writer_states).into_values().collect(),
+            ownership,
+            accounted_through: Arc::new(taken_over_at(ownership).into()),
         }
     }
 
@@ -101,7 +236,7 @@ impl Operation for OpenWriter {
         if let Some(outage) = ctx.view.outage {
             return Some(Err(WriterError::Outage(outage)));
         }
-        if self.asked.is_empty() {
+        if self.asked.is_empty() && self.writer_states.is_empty() {
             self.fence(ctx, 0);
         }
         for (lane, call) in self.asked.clone() {
@@ -126,14 +261,18 @@ impl Operation for OpenWriter {
                 return Some(Err(WriterError::LostRace));
             }
         }
-        self.asked.is_empty().then(|| {
-            let writer_states = std::mem::take(&mut self.writer_states).into_values().collect();
-            let session = SessionState::new(ctx.view.cluster.id);
-            Ok(NamedWriter { id: self.id, layout: ctx.view.layout, session, writer_states })
-        })
+        if !self.asked.is_empty() {
+            return None;
+        }
+        Some(self.poll_claim(ctx)?.map(|ownership| self.finish(ctx, ownership)))
     }
 
-    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
-        Err(WriterError::Unavailable(self.asked.keys().next().copied().unwrap_or_default()))
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        if self.claimed_at.is_some() {
+            return Ok(self.finish(ctx, Ownership::Unconfirmed { is_split: false }));
+        }
+        Err(WriterError::Unavailable(
+            self.asked.keys().next().copied().unwrap_or(ctx.view.layout.epoch_lane()),
+        ))
     }
 }

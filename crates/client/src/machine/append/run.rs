@@ -150,6 +150,7 @@ impl ClientCore {
             guarded_commits: Vec::new(),
             hearsay: Vec::from_iter(session.hearsay()),
             number: 0,
+            numbering: None,
             entries: header.entries,
             bytes: encoded.len() + RUN_OVERHEAD_BYTES,
             deadline: now + self.view.tuning.timeout,

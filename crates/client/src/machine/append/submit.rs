@@ -7,7 +7,9 @@ use bytes::Bytes;
 use sennit_wire::{Body, Grants, Key, Lane, Refusal, Sequence, Shard, Shards, Tagging, Time, WriterId};
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
-use super::{AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, Pending, WriterCore, key};
+use super::{
+    AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, WriterCore, key,
+};
 use crate::machine::{ClientCore, SessionState};
 use crate::{AppendError, Refused};
 
@@ -122,7 +124,7 @@ impl ClientCore {
         if let Some(refusal) = writer.stopped {
             return Ok(Pending::failed(refusal));
         }
-        if number <= writer.last_number || named.was_committed(number, shards) != Some(false) {
+        if number <= writer.numberer.last || named.was_committed_here(number, shards) != Some(false) {
             return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
         }
         let sender = Sender { session, writer: id, number };
@@ -130,8 +132,29 @@ impl ClientCore {
             [shard] => self.queue_entry(now, sender, *shard, data),
             _ => self.queue_atomic(now, sender, shards, None, None, data),
         }?;
-        self.appends.writers.entry(id).and_modify(|writer| writer.last_number = number);
+        if pending.try_result().is_none() {
+            self.note_number(named, number, shards);
+        }
         Ok(pending)
+    }
+
+    /// Has the append that was just queued tell its lane about the numbers before it.
+    fn note_number(&mut self, named: &NamedWriter, number: u64, shards: &[Shard]) {
+        let (writer, lane) =
+            (self.appends.writers.get_mut(&named.id()).expect("it is open"), named.lane_for(shards));
+        let lane_writer = &mut writer.lane_writers[usize::from(lane.0)];
+        if shards.len() == 1 {
+            lane_writer.edit_numbering(|batch| writer.numberer.add_batched(named, number, lane, batch));
+        } else {
+            let batch = lane_writer.atomics.waiting.back_mut().expect("it was just queued");
+            batch.numbering =
+                writer.numberer.add_atomic(named, number, lane, Pending::new(&batch.completion, 0));
+        }
+    }
+
+    /// The operation that opens a named writer. See [`Request::ClaimName`](sennit_wire::Request::ClaimName) for `takeover`.
+    pub fn open_writer(&self, name: &str, takeover: Option<u64>) -> OpenWriter {
+        OpenWriter::new(name).claiming(self.appends.grants.append.outline(), takeover)
     }
 
     /// Fails an entry that could not be submitted. As after any failure, the writer takes no more.
@@ -239,6 +262,7 @@ impl ClientCore {
             guarded_commits: conditions.map_or_else(Vec::new, |it| it.unseen_commits(&self.view)),
             hearsay: Vec::from_iter(session.hearsay()),
             number,
+            numbering: None,
             entries: 1,
             bytes,
             deadline: now + self.view.tuning.timeout,

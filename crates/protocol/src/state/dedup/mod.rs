@@ -217,7 +217,14 @@ impl DedupTable {
         self.names.get(&name).map_or_else(WriterState::default, |named| {
             let NamedWriterState { incarnation, batched_through, .. } = *named;
             let (atomics, forgotten_through) = named.atomics.listed();
-            WriterState { incarnation, batched_through, atomics, forgotten_through, fence }
+            WriterState {
+                incarnation,
+                batched_through,
+                atomics,
+                forgotten_through,
+                fence,
+                ..WriterState::default()
+            }
         })
     }
 
@@ -352,7 +359,7 @@ impl Receipts {
 impl NamedWriterState {
     fn record(&mut self, outcome: &AppendOutcome) {
         match (outcome.id.sequence, outcome.refusal) {
-            (Sequence::Batches, None) => self.batched_through = outcome.number,
+            (Sequence::Batches, None) => self.batched_through = self.batched_through.max(outcome.number),
             (Sequence::Batches, Some(_)) => self.interrupted = true,
             (Sequence::Atomics, Some(_)) => {}
             (Sequence::Atomics, None) => self.atomics.insert(outcome.number),

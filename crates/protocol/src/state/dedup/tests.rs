@@ -28,6 +28,7 @@ fn batch(key: u64, serial: u64) -> Append {
         confirmed: 0,
         after: Stamp::ZERO,
         number: 0,
+        numbering: None,
         controller_epoch: 0,
         seen: Vec::new(),
         body: Body::Batch(Bytes::new()),

@@ -25,6 +25,7 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         confirmed: 0,
         after: Stamp::ZERO,
         number: 0,
+        numbering: None,
         controller_epoch: 0,
         seen: Vec::new(),
         body,

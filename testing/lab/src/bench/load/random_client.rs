@@ -131,7 +131,7 @@ impl<'run> RandomClient<'run> {
         }
         if let Some(new) = self.open_writer(1).await {
             for (number, draft, _) in &appends {
-                if let Some(committed) = new.writer.was_committed(*number, draft.shards.iter().copied()) {
+                if let Ok(committed) = new.writer.was_committed(*number, draft.shards.iter().copied()) {
                     self.run.record(|| Event::WriterTold { id: draft.id(), committed });
                 }
             }

@@ -402,8 +402,7 @@ impl World {
         }
     }
 
-    /// The writer asks what became of the last incarnation's appends. It cannot ask about older
-    /// ones, because a hole looks filled once another has appended past it.
+    /// The writer asks what became of the appends of all its earlier incarnations.
     pub(super) fn finish_opening(&mut self, id: WriterId, named: NamedWriter) {
         let (session, name, _) = self.operations.writers[id.0];
         let (region, writer) =
@@ -411,12 +410,11 @@ impl World {
         self.record(Mark::WriterOpened { region: region.0, writer });
 
         let life = |append: &Append| append.writer.filter(|it| it.name == name && append.region == region);
-        let last = self.operations.appends.iter().filter_map(life).max_by_key(|life| life.incarnation);
-        let asked = (0..).zip(&self.operations.appends).filter(|(_, append)| {
-            life(append).is_some_and(|life| Some(life) == last && life.incarnation < writer.incarnation)
-        });
+        let asked = (0..)
+            .zip(&self.operations.appends)
+            .filter(|(_, append)| life(append).is_some_and(|life| life.incarnation < writer.incarnation));
         let answers =
-            asked.filter_map(|(id, append)| Some((id, named.was_committed(id + 1, &append.shards)?)));
+            asked.filter_map(|(id, append)| Some((id, named.was_committed_here(id + 1, &append.shards)?)));
         for (id, committed) in answers.collect::<Vec<_>>() {
             self.record(Mark::WriterTold { id, committed });
         }

@@ -1,0 +1,85 @@
+//! Works out what a named writer's appends must tell their lanes about the numbers before them (D7).
+//!
+//! One opening's batches to a lane commit in order, and none after a failure. So a lane need only be told of numbers that
+//! the opening passed over, and a writer that counts up by one tells it nothing.
+
+use std::collections::VecDeque;
+
+use sennit_wire::{Lane, Numbering, WRITER_WINDOW};
+
+use super::{NamedWriter, Pending};
+
+/// A lane hears how far all atomic appends are committed this often, which is well before it forgets one.
+const ATOMICS_REPORT_INTERVAL: u64 = WRITER_WINDOW / 8;
+
+pub struct Numberer {
+    /// The last number that was submitted.
+    pub last: u64,
+    /// The first and last that were neither submitted nor known to be committed.
+    skipped: Option<(u64, u64)>,
+    /// From the oldest that is not known to be committed.
+    atomics: VecDeque<(u64, Pending)>,
+    lanes: Vec<Told>,
+}
+
+/// What this opening has told a lane.
+#[derive(Clone, Default)]
+struct Told {
+    batched_through: u64,
+    atomics_through: u64,
+}
+
+impl Numberer {
+    pub fn new(lanes: u16) -> Self {
+        Self { last: 0, skipped: None, atomics: VecDeque::new(), lanes: vec![Told::default(); lanes.into()] }
+    }
+
+    /// Notes an entry of a batch, and adds to that batch's numbering.
+    pub fn add_batched(
+        &mut self,
+        named: &NamedWriter,
+        number: u64,
+        lane: Lane,
+        batch: &mut Option<Box<Numbering>>,
+    ) {
+        self.add(named, number);
+        let told = &mut self.lanes[usize::from(lane.0)];
+        let previous = told.batched_through.max(named.batched_through(lane));
+        told.batched_through = number;
+        if number <= previous {
+            batch.get_or_insert_default().filled.push(number);
+        } else if self.skipped.is_some_and(|(_, last)| last > previous) {
+            batch.get_or_insert_default().skipped.push((previous + 1, number - 1));
+        }
+    }
+
+    /// Notes an atomic append, and returns its numbering.
+    pub fn add_atomic(
+        &mut self,
+        named: &NamedWriter,
+        number: u64,
+        lane: Lane,
+        pending: Pending,
+    ) -> Option<Box<Numbering>> {
+        self.add(named, number);
+        while self.atomics.front().is_some_and(|(_, it)| matches!(it.try_result(), Some(Ok(_)))) {
+            self.atomics.pop_front();
+        }
+        self.atomics.push_back((number, pending));
+        let first_in_doubt = self.skipped.map_or(u64::MAX, |(first, _)| first).min(self.atomics[0].0);
+        let (told, atomics_through) = (&mut self.lanes[usize::from(lane.0)], first_in_doubt - 1);
+        if atomics_through.saturating_sub(told.atomics_through) < ATOMICS_REPORT_INTERVAL {
+            return None;
+        }
+        told.atomics_through = atomics_through;
+        Some(Box::new(Numbering { atomics_through, ..Numbering::default() }))
+    }
+
+    fn add(&mut self, named: &NamedWriter, number: u64) {
+        let accounted = named.account_through(number);
+        if accounted < number - 1 {
+            self.skipped = Some((self.skipped.map_or(accounted + 1, |(first, _)| first), number - 1));
+        }
+        self.last = number;
+    }
+}

@@ -1,0 +1,69 @@
+//! The gaps in named writers' numbers (D7). The [deduplication table](super::dedup) has only how far each has got.
+
+use sennit_storage::RangeSet;
+use sennit_wire::{MAX_GAPS, Numbering, Wire, WriterState};
+
+use super::dedup::WriterName;
+use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row};
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Numberings(PagedMap<WriterName, Gaps>);
+
+#[derive(Clone, Debug, Default, Wire)]
+struct Gaps {
+    /// The name was first opened since names have had owners.
+    is_new: bool,
+    listed: RangeSet,
+    /// From the first to the last number of the gaps that are no longer listed.
+    forgotten: Option<(u64, u64)>,
+    atomics_through: u64,
+}
+
+impl Row for Gaps {
+    fn weight(&self) -> usize {
+        self.listed.iter().count()
+    }
+}
+
+impl Numberings {
+    pub fn add_name(&mut self, name: WriterName) {
+        self.update(name, |gaps| gaps.is_new = true);
+    }
+
+    pub fn record(&mut self, name: WriterName, numbering: &Numbering) {
+        self.update(name, |gaps| {
+            gaps.atomics_through = gaps.atomics_through.max(numbering.atomics_through);
+            numbering.skipped.iter().for_each(|&(first, last)| gaps.listed.insert(first..=last));
+            numbering.filled.iter().for_each(|&number| gaps.listed.remove(number..=number));
+            gaps.forget_oldest();
+        });
+    }
+
+    /// Adds what this table knows to what the deduplication table does.
+    pub fn complete(&self, name: WriterName, state: WriterState) -> WriterState {
+        let Some(gaps) = self.0.get(&name) else { return WriterState { predates_owners: true, ..state } };
+        WriterState {
+            predates_owners: !gaps.is_new,
+            gaps: gaps.listed.iter().map(|gap| gap.into_inner()).collect(),
+            forgotten_gaps: gaps.forgotten,
+            atomics_through: gaps.atomics_through,
+            ..state
+        }
+    }
+
+    fn update(&mut self, name: WriterName, change: impl FnOnce(&mut Gaps)) {
+        self.0.update(name, Some(Gaps::default()), change);
+        self.0.close_beyond(MAX_OPEN_WEIGHT);
+    }
+}
+
+impl Gaps {
+    fn forget_oldest(&mut self) {
+        let excess = self.listed.iter().take(self.weight().saturating_sub(MAX_GAPS));
+        let ranges = excess.map(|gap| gap.into_inner()).chain(self.forgotten);
+        self.forgotten = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+        if let Some((first, last)) = self.forgotten {
+            self.listed.remove(first..=last);
+        }
+    }
+}
