@@ -302,6 +302,10 @@ impl DamageDetector {
         let mut place = 0;
         while let Some(&(stream, (first, gap_last))) = gaps.get(place) {
             place += 1;
+            // A gap is listed twice if something waits for it, and it is short of a copy too.
+            if self.lacking.contains_key(&(stream, first)) {
+                continue;
+            }
             let lacking = earlier.remove(&(stream, first)).unwrap_or_default();
             let last =
                 sources.iter().try_fold(gap_last, |last, source| Some(last.min(*lacking.get(source)?)));

@@ -1900,10 +1900,16 @@ fn open_bug_a_damaged_group_can_be_deleted_in_any_region() {
 /// Every disk damages an entry while central is cut off and the bucket is down.
 #[test]
 fn shipping_goes_on_past_an_entry_that_every_disk_has_damaged() {
+    // BUG-1660 shows only if a sender happens to be waiting for the record.
+    (0..8).for_each(|it| assert_shipping_goes_on_past_damage_after(it * SECOND / 7));
+}
+
+fn assert_shipping_goes_on_past_damage_after(idle: Duration) {
     let mut shape = Shape::of(&[3, 3], 1, 2);
     (shape.storage.compact_after, shape.storage.cache_bytes) = (None, 0);
     let mut world = world_with(shape, None);
     await_uploads(&mut world);
+    world.run_for(idle);
     world.allow_losses();
     world.isolate(CENTRAL);
     world.set_bucket_fault(EAST, BucketFault::DOWN);
