@@ -138,6 +138,11 @@ impl PeerMessage {
         &self.message
     }
 
+    #[doc(hidden)]
+    pub fn body_mut(&mut self) -> &mut Message {
+        &mut self.message
+    }
+
     /// For a simulator's checks: the generation that a replica says this in.
     #[doc(hidden)]
     pub fn generation(&self) -> Option<(Lane, Generation)> {

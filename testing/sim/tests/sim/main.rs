@@ -26,6 +26,7 @@ mod kept;
 mod keys;
 mod large_entries;
 mod last_entries;
+mod late_bundles;
 mod limits;
 mod load;
 mod median;
