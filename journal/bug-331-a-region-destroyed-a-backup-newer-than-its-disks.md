@@ -1,10 +1,6 @@
 # A region destroyed a backup that was newer than its disks
 
-| | |
-|---|---|
-| Date | 2027-01-02 |
-| Severity | Critical: lost data |
-| Status | Fixed, but for what is left, below |
+2027-01-02. Severity: critical (lost data). Status: **fixed**.
 
 **How it showed.** After three of five disks died, `status` advised an overrule. Before it a restore gave every entry, and after it none of that lane's. A region that was started from disk snapshots
 did the same. So did a copy of an old data folder, which also deleted the live region's objects by its old retention.
@@ -39,7 +35,7 @@ makes its other checks of the new bucket.
 - Nobody knocked or answered if `upload_after` was under 8 s. Now every head does, so those regions too wait 8 s for their first upload after a power cut.
   The test is `a_fresh_copy_knocks_however_short_upload_after_is`, with mutant 1253. [BUG-1420](bug-1420-a-knock-was-answered-too-late.md) and [BUG-1421](bug-1421-a-refused-knock-counted.md) were two more ways past the knock.
 
-**What is left.**
+**What 0.4.0 left.**
 
 - A head that still runs 0.3.0 heeds none of this. It deletes its own lane's manifests and objects, and asks no other node first, so no newer code can stop it.
 - A copy takes the bucket if the bucket has nothing that its log lacks, and the region is stopped or cannot answer in 8 s. No fix exists for that. Take the region itself, had it lost power when the copy was made and
@@ -57,3 +53,10 @@ A second review ran the three reproductions again after the latest change, and t
 A third review saw mutant 1259 fail. Uploads began after a power cut though a node died, paused or was wiped a second after the region was healthy again.
 
 A fourth review saw mutant 1253 fail, and the three reproductions pass. In 24 worlds, six of them at version 4, knocks failed or were refused while nodes died. Uploads always began once the bucket worked (`uploads_begin_after_a_power_cut_however_its_knocks_fare`).
+
+## Closed in 0.5
+
+A copy is in other folders or at other addresses, and such a region now leaves its bucket alone until `mark-bucket` (O17). See [journal/221](221-a-copied-region-leaves-its-bucket-alone.md).
+A perfect clone is in [the promises' limits](../docs/PROMISES.md#object-storage). No head of 0.3.0 can be in a cluster any more.
+
+The tests are `a_copy_of_a_stopped_region_leaves_its_bucket_alone_whatever_its_retention` and the three after it, and on real folders `a_copy_of_the_data_folders_uses_the_bucket_only_on_an_operators_word`. Mutants 1665 and 1666.

@@ -1,10 +1,6 @@
 # The marker did not identify a bucket
 
-| | |
-|---|---|
-| Date | 2027-01-02 |
-| Severity | Critical: lost data |
-| Status | Fixed, but for a perfect copy that every node sees |
+2027-01-02. Severity: critical (lost data). Status: **fixed**.
 
 **How it showed.** Two restores to one prefix both succeeded, and the rehearsal's retention deleted the real history. Nodes that mounted an old copy of the bucket evicted to it, with `status` healthy.
 
@@ -29,7 +25,7 @@ A new object is in only one of the two. So before a head commits an object, it n
 The test is `nothing_is_evicted_to_an_exact_copy_of_the_bucket_while_some_node_sees_the_original`, with mutant 1258. It costs one small GET for each node and object, and two messages at version 5.
 Uploads stop while most nodes cannot reach the bucket, and one node whose bucket hangs delays each object by 2 s.
 
-**What is left.** The region uses such a copy if every node that answers sees it. No fix is possible while nodes evict: the nodes know a bucket only by its answers, and all of them get the answers that the original would give,
+**What 0.4.0 left.** The region uses such a copy if every node that answers sees it. No fix is possible while nodes evict: the nodes know a bucket only by its answers, and all of them get the answers that the original would give,
 to reads and to writes. Any node that sees the original afterwards says so. Until an upgrade is finalized the other nodes are not asked, since version 4 has no such message.
 A folder of 0.3.0 has no record of its inode until this version has written a manifest there.
 
@@ -41,3 +37,8 @@ before each eviction could tell them apart in time. That check is the later fix 
 
 A third review saw mutant 1258 fail. At both versions, uploads and eviction went on with a node dead, paused, slow, wiped or new, and with a follower that lacked the bucket. A head that lacks it uploads nothing, and `status` names it.
 The tests on S3, the runbook and the recipes under load all passed.
+
+## Closed in 0.5
+
+Storage that every node finds at the bucket's address, and that has everything, is the bucket. That is in [the promises' limits](../docs/PROMISES.md#object-storage). Entries go missing only if someone then puts an older one in its place,
+and that is refused: `what_was_evicted_to_a_copy_is_never_skipped_and_can_be_put_back` replaces the open test.

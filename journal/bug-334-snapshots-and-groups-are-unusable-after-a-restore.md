@@ -1,6 +1,6 @@
 # BUG-334: snapshots and groups were often unusable after a restore
 
-2027-01-02. Severity: critical. Status: fixed, but for two refusals.
+2027-01-02. Severity: critical. Status: **fixed**.
 
 **How it showed.** With default settings and a snapshot every second, state machines could not start after 10 of 28 restores, and groups after 9. If the log was trimmed behind the snapshot, that state was gone. In the audit's scenario `restores`, all five restores under load left snapshots unusable.
 
@@ -27,7 +27,7 @@ In the audit's `restores`, at a rate of 50 with a debug build, all six restores 
 **Cost.** Version 5 has new fields in a lane's state, a manifest, `Verify` and `Pull`, and two new messages. A lookup of a snapshot asks for cutoffs just after a split. A token that may not read the shards cannot trim at such a time.
 With a bucket that is down, a trim frees no disk. Retention still does. An operator must set the other regions' retention after a restore.
 
-**What is left.**
+**What 0.4.0 left.**
 
 Both are refusals, and lose nothing in the log.
 
@@ -41,3 +41,8 @@ Both are refusals, and lose nothing in the log.
 Sixty seeds of restores passed with state machines that save by themselves, and so finish each other's trims. A trim that waited for a bucket that was down freed the disks once it was back, after a restart too. Restores past an accepted loss were only read.
 
 A second review looked for needless refusals. It saw none in over 200 seeds with buckets, nor with a bucket that the real 0.3.0 had begun. The refusal's own test was only read, and is as strict as the open one that it replaced.
+
+## Closed in 0.5
+
+SDKs of 0.3 can no longer connect. The other two are right refusals, since no backup can tell such a place from another history's. They are in [the promises' limits](../docs/PROMISES.md#object-storage).
+`a_place_that_was_read_after_a_power_cut_which_the_backup_lacks_is_refused` expects the refusal. The error names no stamp to go on from, because another history can have issued the same stamps.

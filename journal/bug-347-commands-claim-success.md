@@ -1,6 +1,6 @@
 # BUG-347: Four `admin` commands claimed what they had not done
 
-Date: 2027-01-02. Severity: medium. Status: fixed, but for what is left, below.
+2027-01-02. Severity: medium. Status: **fixed**.
 
 **How it showed, and why.** Each exited with 0.
 
@@ -16,7 +16,7 @@ Date: 2027-01-02. Severity: medium. Status: fixed, but for what is left, below.
 
 **The cost.** Scripts may need `--region` or `--bucket none`. `retire` waits for its timeout before it refuses, since the survivors take a moment to miss a region that was just stopped.
 
-**What is left.** A region that is cut off from the operator and from every survivor cannot be told from a destroyed one.
+**What 0.4.0 left.** A region that is cut off from the operator and from every survivor cannot be told from a destroyed one.
 The check is the command's: the SDK's `order` does not make it.
 
 **Review.** An independent review reran the commands, which held. It then started a retired region again, which acknowledged appends. That is [BUG-470](bug-470-a-retired-region-acknowledged-appends.md), and is fixed.
@@ -35,3 +35,10 @@ And they cannot refuse `retire` for a silent region, since a destroyed one is as
 While nobody can reach the region, nobody outside it can know. Its own `status` then says that the other regions do not answer. [BUG-570](bug-570-a-retired-region-forgot-it-at-a-restart.md) was the part that could be fixed.
 
 **Review of the proof.** An independent review found it sound, and reran the four commands, which held.
+
+## Closed in 0.5
+
+The proof stands, but it was `retire` that lost the entries. It now stops the region's appends and drains it (C11), and a region that cannot be drained needs `--accept-loss`.
+That declares the region destroyed, which [is not promised](../docs/PROMISES.md#not-promised) to lose nothing. See [journal/220](220-a-region-is-drained-before-it-is-retired.md).
+
+The tests are `testing/sim/tests/sim/retirement.rs` and `a_running_region_is_drained_before_it_is_retired`, with mutants 547 and 1662 to 1664. The open test asked for the impossible, and is gone.

@@ -1,10 +1,6 @@
 # A restore mixed the lanes of two histories
 
-| | |
-|---|---|
-| Date | 2027-01-02 |
-| Severity | High: a wrong answer |
-| Status | Fixed, but for what is left, below |
+2027-01-02. Severity: high (a wrong answer). Status: **fixed**.
 
 **How it showed.** A copy of a region's disks was started beside the region, and was slow to write one lane's manifest. That lane stayed the region's, and the others became the copy's.
 A restore succeeded, and gave half of each atomic entry from either history.
@@ -18,7 +14,12 @@ Until it has claimed every lane, its manifests name only objects that both histo
 
 **The cost.** After a power cut, uploads wait for a new manifest from every lane. So one head that cannot write then holds up all lanes. Inventories have a new field at version 5.
 
-**What is left.** The rule does not apply until an upgrade is finalized, nor to two histories that both begin on a bucket without manifests. Applying it there kept a new region from uploading if one head lacked the bucket.
+**What 0.4.0 left.** The rule does not apply until an upgrade is finalized, nor to two histories that both begin on a bucket without manifests. Applying it there kept a new region from uploading if one head lacked the bucket.
 `open_bug_a_restore_mixes_no_histories_before_an_upgrade_is_finalized` shows the first.
 
 Once every head knocked (BUG-331), the test's copy wrote nothing in its 8 s, and mutant 693 survived. The test now also waits for longer.
+
+## Closed in 0.5
+
+Every lane needs a manifest of the present controller epoch before anything is uploaded, on a new bucket too. A head without the bucket no longer holds up the others for long, since it loses its lanes (BUG-681).
+The test is `a_restore_mixes_no_histories_that_began_on_a_bucket_without_manifests`, with mutant 1668. A bucket that was mixed before stays so.

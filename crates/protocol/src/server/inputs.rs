@@ -409,7 +409,7 @@ impl Server {
             Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),
             Some(ReadWaiter::Tallier(stream)) => self.counter.handle_answer(ctx, stream, ticket, answer),
             Some(ReadWaiter::AcceptedDamage(lane)) => {
-                self.accepted_damage.handle_answer(ctx, &self.replicas[usize::from(lane.0)], ticket, answer)
+                self.accepted_damage.handle_answer(ctx, &self.replicas[usize::from(lane.0)], answer)
             }
             Some(ReadWaiter::Uploader(stream)) => self.archiver.handle_records(ctx, stream, ticket, answer),
             Some(ReadWaiter::Verifier(verification)) => {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_storage::{Answer, Ticket};
+use sennit_storage::Answer;
 use sennit_wire::{Damage, Lane};
 
 use super::gap::GapFiller;
@@ -16,7 +16,7 @@ use crate::replica::Replica;
 #[derive(Default)]
 pub(crate) struct AcceptedDamage {
     /// For each lane, the filler that waits for a record next to its loss.
-    reading: BTreeMap<Lane, (GapFiller, Ticket)>,
+    reading: BTreeMap<Lane, GapFiller>,
     /// For each lane, the last order that was carried out.
     filled: BTreeMap<Lane, Damage>,
 }
@@ -38,15 +38,8 @@ impl AcceptedDamage {
         }
     }
 
-    pub fn handle_answer(
-        &mut self,
-        ctx: &mut NodeContext,
-        replica: &Replica,
-        ticket: Ticket,
-        answer: Answer,
-    ) {
-        let Some((mut filler, awaited)) = self.reading.remove(&replica.log().lane) else { return };
-        assert_eq!(ticket, awaited, "O16: a lane fills one gap at a time");
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, replica: &Replica, answer: Answer) {
+        let Some(mut filler) = self.reading.remove(&replica.log().lane) else { return };
         if filler.take(ctx, answer) {
             self.read_and_fill(ctx, replica, filler);
         }
@@ -61,8 +54,8 @@ impl AcceptedDamage {
         while let Some(query) = filler.query() {
             let answer = match ctx.find(query, ReadWaiter::AcceptedDamage(stream.lane)) {
                 Ok(answer) => answer,
-                Err(ticket) => {
-                    self.reading.insert(stream.lane, (filler, ticket));
+                Err(_) => {
+                    self.reading.insert(stream.lane, filler);
                     return;
                 }
             };
