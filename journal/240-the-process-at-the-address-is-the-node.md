@@ -29,7 +29,7 @@ that is a node which lost its power and came back elsewhere. The simulator has n
 ## Details that mattered
 
 - A dead process's calls can wait in a listen queue until its successor runs. So a twin is reported only once it is refused again, half a second later. It exits after 3 s, so that this has happened.
-- A process exits only in its first 20 s. One peer with a wrong address must not be able to stop a node that has long been serving.
+- A process exits only in its first 20 s, and only on the word of its own region. One peer with a wrong address must not be able to stop a node that has long been serving.
 - A node that has no link from the real process sees no rival, and accepts the twin until that exits.
 
 ## Churn

@@ -29,7 +29,8 @@ only where a certificate was good but for its name. That avoids a verifier of ou
 | Fail when all nodes reject | One dead machine keeps the client silent for ever. |
 | **All are lost, and half have rejected for 4 s** | It takes 4 s, which gives rediscovery two tries. |
 
-With fewer, a call gives the reason at its timeout, in place of "try again". A follower has no timeout, so it then waits, as it does for nodes that are down.
+With fewer, a call gives the reason at its timeout, in place of "try again". So does a follower, once one of its reads has had no other node to go to for that long.
+That also ends the silence of one whose token was revoked on all nodes but one. An append to a region that was founded anew was called retryable too, and no longer is.
 
 ## A wrong guess
 

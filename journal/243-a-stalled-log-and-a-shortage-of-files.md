@@ -30,3 +30,6 @@ That is three system calls for each new connection. A pool then counts as full, 
 
 The reserve cannot help when the whole system is short. Teaching each of the store's jobs to be postponed would have touched every one of them.
 `FileDisk` waits instead, after closing the 64 files that it keeps open for reads. To the rest of the node that is a slow disk, which it already survives.
+
+The reserve alone made the shortage last. With a limit of 256, the HTTP clients of 42 tokens took all the rest, and were never closed, so the node turned every newcomer away for good.
+While it is short, a gateway now closes the clients that nothing is using. One with an append under way stays, since a second client for its token could overtake it.

@@ -28,11 +28,7 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
-        let free = |address: String| {
-            let lease = UdpSocket::bind(&address).ok()?;
-            TcpListener::bind(&address).is_ok().then_some((address, lease))
-        };
-        let (address, lease) = eventually(|| free(format!("127.0.0.1:{}", fastrand::u16(10_000..32_000))));
+        let (address, lease) = lease_address();
         let folder = TempDir::new().unwrap();
         let mut site = Self { folder, address, admin: String::new(), node: None, _lease: lease };
         site.succeed("", &format!("init --dir . --shards 8 east={}", site.address));
@@ -99,6 +95,14 @@ impl Drop for Site {
             node.wait().ok();
         }
     }
+}
+
+fn lease_address() -> (String, UdpSocket) {
+    let free = |address: String| {
+        let lease = UdpSocket::bind(&address).ok()?;
+        TcpListener::bind(&address).is_ok().then_some((address, lease))
+    };
+    eventually(|| free(format!("127.0.0.1:{}", fastrand::u16(10_000..32_000))))
 }
 
 fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
@@ -257,6 +261,31 @@ async fn clients_that_outnumber_the_nodes_files_leave_some_for_its_disk() {
     fill_segments(&first).await;
     assert!(refusal.is_retryable() && refusal.to_string().contains("too many connections"), "{refusal}");
     assert!(site.read("log").contains("file descriptors"));
+}
+
+/// BUG-1616. The node keeps a client for each token that has called over HTTP.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn tokens_that_outnumber_the_nodes_files_are_all_served_in_turn() {
+    let (mut site, (http, _lease)) = (Site::new(), lease_address());
+    let without_tls = |name: &str| {
+        let mut file: toml::Table = site.read(name).parse().unwrap();
+        file.retain(|key, _| !["authority", "tls", "http_listen"].contains(&key));
+        fs::write(site.folder.path().join(name), file.to_string()).unwrap();
+    };
+    ["cluster.toml", "east-1/node.toml"].into_iter().for_each(without_tls);
+    site.configure(&format!("http_listen = '{http}'\nthreads = 1"));
+    let tokens =
+        Vec::from_iter((0..90).map(|it| site.succeed("", &format!("token add shop-{it} --append all"))));
+    site.start("ulimit -n 160");
+    for token in tokens {
+        eventually(|| {
+            let mut caller = TcpStream::connect(&http).unwrap();
+            let fields = format!("Host: {http}\r\nAuthorization: Bearer {token}\r\nContent-Length: 0");
+            write!(caller, "POST /v1/append?shards=0 HTTP/1.1\r\n{fields}\r\n\r\n").unwrap();
+            BufReader::new(caller).lines().next()?.ok().filter(|status| status.contains("200"))
+        });
+    }
 }
 
 /// BUG-1616.

@@ -51,11 +51,15 @@ impl Clients {
         self.clients.lock().remove(token);
     }
 
-    /// Closes the clients of tokens as they are revoked. It returns only if the node asks for no tokens.
+    /// Closes the clients of tokens as they are revoked, and those that are not in use while the node is short of file
+    /// descriptors. It returns only if the node asks for no tokens.
     pub async fn close_revoked(&self) {
         while self.host.requires_tokens() {
             sleep(REVOCATION_INTERVAL).await;
             self.clients.lock().retain(|token, _| self.host.is_valid(token));
+            if !has_files_to_spare() {
+                self.clients.lock().retain(|_, cell| !cell.get().is_some_and(Client::is_unused));
+            }
         }
     }
 }

@@ -169,9 +169,14 @@ impl View {
     pub fn bar(&self, lane: Lane) -> Option<Outage> {
         match self.replicas(lane).first().map(|head| self.reach(*head)) {
             Some(Reach::Barred) => Some(Outage::TokenUnknown),
+            _ if self.is_made_anew() => Some(Outage::RolledBack),
             Some(reach) => reach.rejection(),
             None => self.nodes.values().find_map(|(_, reach)| reach.rejection()),
         }
+    }
+
+    pub fn is_turned_away_somewhere(&self) -> bool {
+        self.nodes.values().any(|(_, reach)| matches!(reach, Reach::Barred | Reach::Rejected(_)))
     }
 
     /// Why the region turns the client away: no node accepts it, and at least half reject it. Fewer prove nothing,

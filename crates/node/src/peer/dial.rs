@@ -331,7 +331,8 @@ impl Dialler {
             ConnectionError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
             // TLS reports a certificate that either side will not accept as invalid data.
             ConnectionError::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
-            ConnectionError::Rejected(Rejection::Twin) => {
+            // Another region may have learned this node's address from the twin.
+            ConnectionError::Rejected(Rejection::Twin) if !self.is_remote.get() => {
                 self.rejected.set(true);
                 self.link.worker.shared.standing.record_refusal();
             }

@@ -77,3 +77,22 @@ async fn a_region_that_has_been_met_can_be_renamed_but_neither_removed_nor_moved
     let mut replay = east.read([0], Start::Beginning, Until::End).await.unwrap();
     assert_eq!(replay.next().await.unwrap().unwrap().data, "from far");
 }
+
+#[tokio::test]
+async fn a_node_that_alone_turns_tls_off_is_named_and_its_region_goes_on() {
+    let mut fixture = Fixture::secure(&[("east", 3)]).started();
+    let clients = [fixture.client("east", &fixture.admin).await];
+    clients[0].session().append(0, "before").await.unwrap();
+    fixture.edit_cluster(|cluster| cluster.authority = None);
+    fixture.names().iter().for_each(|name| fixture.configure(name, |config| config.tls = None));
+    fixture.take("east-1").serve_until(async {}).await.unwrap();
+    fixture.start("east-1");
+    let is_named =
+        |problem: &String| problem.starts_with("east-1 is running") && problem.contains("not speak TLS");
+    eventually(async || Status::gather(&clients).await.problems.iter().any(is_named)).await;
+    clients[0].session().append(0, "meanwhile").await.unwrap();
+
+    drop([fixture.take("east-2"), fixture.take("east-3")]);
+    ["east-2", "east-3"].into_iter().for_each(|name| fixture.start(name));
+    fixture.client("east", &fixture.admin).await.session().append(0, "after").await.unwrap();
+}

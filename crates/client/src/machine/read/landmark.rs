@@ -69,6 +69,9 @@ impl Operation for FindLandmark {
     type Output = Result<Landmark, ReadError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.lockout() {
+            return Some(Err(outage.into()));
+        }
         let Some(cursor) = self.cursor else {
             let cursor = *self.cursor.insert(ctx.add_cursor(self.lane));
             self.ask(ctx, cursor);

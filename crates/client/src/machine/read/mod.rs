@@ -86,6 +86,8 @@ pub struct ReaderCore {
     ending: Option<Result<(), ReadError>>,
     /// Since when it has been waiting with no progress.
     stalled_since: Option<Time>,
+    /// Since when one of its reads has had only nodes to go to that turn the client away.
+    barred_since: Option<Time>,
     reopening: Option<Reopening>,
     /// It has met lost records, and will fail once it can say where to go on.
     resume_search: Option<Box<ResumeSearch>>,
@@ -129,6 +131,7 @@ impl ReaderCore {
             stop: None,
             ending: None,
             stalled_since: None,
+            barred_since: None,
             reopening: None,
             resume_search: None,
         })
@@ -436,6 +439,7 @@ impl ReaderCore {
         self.merge.admissions.ask(ctx, newest);
         if !has_news {
             self.check_progress(ctx)?;
+            self.check_barred(ctx)?;
         }
         Ok(has_news)
     }
@@ -538,6 +542,17 @@ impl ReaderCore {
 
     fn has_end(&self) -> bool {
         self.merge.end.is_some() || self.end_search.is_some()
+    }
+
+    /// Even a reader that follows gives up on nodes that go on turning the client away.
+    fn check_barred(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
+        let bar = ctx.view.is_turned_away_somewhere().then(|| ctx.calls.bar(ctx.mailbox, ctx.view));
+        let Some(reason) = bar.flatten() else {
+            self.barred_since = None;
+            return Ok(());
+        };
+        let barred_since = *self.barred_since.get_or_insert(ctx.now);
+        if ctx.has_come(barred_since + ctx.view.tuning.timeout) { Err(reason.into()) } else { Ok(()) }
     }
 
     /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
