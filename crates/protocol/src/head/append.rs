@@ -187,7 +187,7 @@ impl Head {
     /// Checks that an idempotent producer's run is its next.
     fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
         let Some(run) = pending.produced_run() else { return Ok(()) };
-        let (capacity, now_ms) = (ctx.tuning.remembered as usize, self.builder.producer_time_ms(ctx.now));
+        let (capacity, now_ms) = (ctx.tuning.remembered as usize, self.builder.producer_time_ms());
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
@@ -251,10 +251,8 @@ impl Head {
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         if let Some(run) = pending.produced_run() {
-            self.builder.change(
-                ctx,
-                Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms(ctx.now) },
-            );
+            self.builder
+                .change(ctx, Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms() });
         }
         let answer = pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived));
         self.builder.on_commit(match (answer, place) {

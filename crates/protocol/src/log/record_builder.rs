@@ -20,7 +20,7 @@ use crate::state::{
     Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
     TagLocks, Tallied, Tally,
 };
-use crate::timeouts::MAX_CLOCK_SKEW;
+use crate::timeouts::{MAX_CLOCK_SKEW, MAX_KEY_CLOCK_STEP};
 
 /// A draft this large becomes a record at once.
 const FULL_DRAFT_BYTES: usize = 512 << 10;
@@ -91,8 +91,8 @@ pub(crate) struct RecordBuilder {
     pub agreements: AgreementWriter,
     tags: TagIndex,
     pub clock: Clock,
-    /// The producers' clock when this head began, and when that was.
-    producer_clock: (u64, Time),
+    /// The time by which idle producers are aged, and when it last ticked.
+    producer_clock: (Duration, Time),
     /// The last record's stream state, with the draft's entries and dependencies added.
     stream_state: StreamState,
     changes: Encoder,
@@ -126,7 +126,7 @@ impl RecordBuilder {
             generation,
             agreements: AgreementWriter::new(&inherited, stream_state.position.index + 1),
             tags: TagIndex::of(&state.tags),
-            producer_clock: (state.producers.clock_ms, ctx.now),
+            producer_clock: (Duration::from_millis(state.producers.clock_ms), ctx.now),
             state,
             clock,
             stream_state,
@@ -168,9 +168,14 @@ impl RecordBuilder {
         self.draft_bytes() + self.finished.iter().map(|(record, _)| record.bytes().len()).sum::<usize>()
     }
 
-    pub fn producer_time_ms(&self, now: Time) -> u64 {
-        let (began_ms, began) = self.producer_clock;
-        began_ms + (now - began).as_millis() as u64
+    /// As for keys, a pause or a leap of the machine's clock counts as one short step.
+    pub fn tick_producer_clock(&mut self, now: Time) {
+        let (time, ticked) = self.producer_clock;
+        self.producer_clock = (time + (now - ticked).min(MAX_KEY_CLOCK_STEP), now);
+    }
+
+    pub fn producer_time_ms(&self) -> u64 {
+        self.producer_clock.0.as_millis() as u64
     }
 
     pub fn deps(&self) -> &EpochVector {

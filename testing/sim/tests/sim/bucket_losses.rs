@@ -1709,6 +1709,8 @@ fn lose_a_groups_plan(keeps_commits: bool) -> (Restores, Vec<Stamp>) {
 /// The same, in every region's bucket.
 fn lose_a_groups_plan_in(sizes: &[u16], keeps_commits: bool) -> (Restores, Vec<Stamp>) {
     let mut shape = Shape::of(sizes, 1, 2);
+    // A bundle in the next object could hold all the lost records, which would then be repaired.
+    shape.storage.compact_after = None;
     (shape.storage.local_bytes, shape.storage.cache_bytes, shape.tuning.upload_after) =
         (Some(0), 0, SECOND / 10);
     let mut work = Restores::new(shape, sizes.len(), 0);

@@ -113,6 +113,28 @@ fn retry_runs(stagger: u16) {
 }
 
 #[test]
+fn a_full_table_forgets_a_producer_after_a_quarter_of_an_hour_and_not_when_a_clock_leaps() {
+    let mut shape = Shape::of(&[1], 1, 1);
+    shape.tuning.remembered = 1;
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    let offer = |world: &mut World, producer| {
+        let session = process.client().session();
+        let run =
+            numbered_run(0).sequenced(RecordSequence { producer: ProducerId(producer), epoch: 0, first: 0 });
+        let outcome = world.block_on(&process, async move { session.append_run(run).await });
+        outcome.map(|receipt| receipt.is_repeat).map_err(|error| error.refusal())
+    };
+    assert_eq!(offer(&mut world, 1), Ok(false));
+    world.leap_clock(world.nodes_of(EAST)[0], 3600 * SECOND);
+    world.run_for(880 * SECOND);
+    assert_eq!(offer(&mut world, 2), Err(Some(Refusal::TooManyProducers)));
+    assert_eq!(offer(&mut world, 1), Ok(true));
+    world.run_for(30 * SECOND);
+    assert_eq!(offer(&mut world, 2), Ok(false));
+}
+
+#[test]
 fn a_run_with_an_atomic_entry_inside_it_has_no_offset() {
     let mut world = World::healthy(Shape::of(&[3], 2, 2));
     let process = world.new_process(EAST);
