@@ -23,5 +23,7 @@ jobs:
       - uses: actions/checkout@v4
         with:
           persist-credentials: false
+          # The test of upgrades builds the last release.
+          fetch-depth: 0
       - run: .ci/prepare
       - run: .ci/run

@@ -146,9 +146,6 @@ class Role(Programs, Bookkeeping, Disputes):
         while self.running(0.03):
             (name, data), shards = self.entry(), self.shards(0.4)
             key = self.random.choice([f"undated:{name}", adapters[0].client.new_key()])
-            # Nodes of two releases agree only on the keys that they give out themselves.
-            if (self.folder / "upgrading").exists() and not (key := adapters[1].new_key()):
-                continue
             if self.random.random() < 0.3:
                 attempt(adapters[1], name, shards, key, data, hang_up=True)
             while self.running():

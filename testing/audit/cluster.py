@@ -25,7 +25,7 @@ class Cluster:
 
     excuses_slow_nodes = False
     # Whether the last release founds it, after which all of its nodes restart with this one.
-    is_unfinalized = False
+    is_upgraded = False
 
     def __init__(self, folder, *options):
         self.folder = Path(folder)
@@ -33,7 +33,7 @@ class Cluster:
         self.options = options
 
     def __enter__(self):
-        if self.is_unfinalized and not self.file.exists():
+        if self.is_upgraded and not self.file.exists():
             self.launch(OLD_BINARY).__exit__()
         return self.launch(BINARY)
 

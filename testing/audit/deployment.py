@@ -29,13 +29,12 @@ class Deployment(Cluster):
 
     hosts_taken = 0
 
-    def __init__(self, folder, sizes, *options, dials=None, restore=(), config="", binary=BINARY):
+    def __init__(self, folder, sizes, *options, dials=None, restore=(), config=""):
         super().__init__(folder, *options)
         self.hosts = {f"{region}-{number + 1}": self.new_host() for region, size in sizes.items() for number in range(size)}
         self.dials, self.restore, self.processes = dials, restore, {}
         self.proxies, self.cuts = {}, set()
-        self.config, self.founder, self.binaries = config, OLD_BINARY if self.is_unfinalized and not restore else binary, {}
-        self.binary = binary
+        self.config, self.founder = config, OLD_BINARY if self.is_upgraded and not restore else BINARY
 
     @classmethod
     def new_host(cls):
@@ -59,12 +58,13 @@ class Deployment(Cluster):
                 self.start(node, self.founder)
             if not self.restore:
                 self.found()
-            self.await_health()
-            if self.founder != self.binary:
+            if self.founder != BINARY:
+                subprocess.run([self.founder, *self.command("status", "--wait", "60")[1:]], capture_output=True, check=True)
                 for node in self.hosts:
                     self.fault("stop", node)
+                for node in self.hosts:
                     self.start(node)
-                self.await_health()
+            self.await_health()
         except BaseException:
             self.__exit__()
             raise
@@ -97,7 +97,7 @@ class Deployment(Cluster):
     def start(self, node, binary=None):
         names = {"LD_PRELOAD": str(self.folder / "resolver.so"), "AUDIT_NAMES": str(self.folder / node / "names")}
         with open(self.folder / f"{node}.log", "a") as log:
-            command = [binary or self.binaries.get(node, self.binary), "node", "--config", self.folder / node / "node.toml"]
+            command = [binary or BINARY, "node", "--config", self.folder / node / "node.toml"]
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | (names if self.dials == "names" else {}))
 
     def end(self, node, blow):

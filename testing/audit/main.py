@@ -19,7 +19,7 @@ import safety
 import security
 import timing
 import trespass
-from cluster import OLD_BINARY, Cluster, Stuck
+from cluster import Cluster, Stuck
 from drills import DRILLS, Drill
 from record import Record
 from trial import FAULTS, SCENARIOS, Trial
@@ -130,9 +130,9 @@ def main():
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
     parser.add_argument("--excuse-slow-nodes", action="store_true", help="on a busy machine, go on though a node is set aside")
-    parser.add_argument("--unfinalized", action="store_true", help="found each cluster with $SENNIT_OLD_BINARY, and upgrade it without finalizing")
+    parser.add_argument("--upgraded", action="store_true", help="found each cluster with $SENNIT_OLD_BINARY, and upgrade it by stop and start")
     options = parser.parse_args()
-    Cluster.is_unfinalized = options.unfinalized
+    Cluster.is_upgraded = options.upgraded
     Cluster.excuses_slow_nodes = options.excuse_slow_nodes
     self_tests.only_small_pages_are_timed_apart()
     self_tests.unknown_retries_fail()
@@ -146,9 +146,6 @@ def main():
             return report(folder, forge=seed == options.seeds[0] and options.faults == FAULTS)
         results.append(in_a_folder(f"Seed {seed}", trial))
     for name in options.scenarios:
-        if name == "upgrade" and not OLD_BINARY:
-            print("The scenario upgrade is left out, since SENNIT_OLD_BINARY names no program of the last release.")
-            continue
 
         def scenario(folder):
             if name in DRILLS:

@@ -18,7 +18,7 @@ from random import Random
 import backups
 from applications import KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
-from cluster import BINARY, OLD_BINARY, REGIONS, Cluster, Stuck, Unhealthy
+from cluster import REGIONS, Cluster, Stuck, Unhealthy
 from adapters import TIMEOUT_S, ClientState, Python
 from deployment import Deployment
 from record import Recorder
@@ -58,10 +58,6 @@ SCENARIOS = {
     "lost_route": (["--dial-addresses"], ["lose_a_route"] * 3 + ["kill_a_node"]),
     "slow_link": (["--direct", "--link=central,far,rtt=150ms,mbit=4"], ["heal_beside_a_slow_link", "kill_a_node"]),
     "hostile_tokens": (["--tls", "--direct"], ["exceed_grants", "revoke_at_once", "send_swollen_requests", "kill_the_leader"]),
-    # These come in this order.
-    "upgrade": (["--upgrade", "--bucket"], [
-        "upgrade_half", "kill_the_leader", "isolate_a_region", "roll_one_back", "upgrade_the_rest", "wipe_all_but_one", "fail_over_alone",
-        "kill_every_node", "kill_and_freeze_members", "fence_writers", "finalize", "roll_back_disks", "kill_every_node", "isolate_a_region"]),
 }
 # These are not options of `sennit dev`, but ask for a deployment.
 DIALS = {("--dial-names",): "names", ("--dial-addresses",): "addresses"}
@@ -78,9 +74,6 @@ class Trial(Trespasses):
         self.cluster = Cluster(folder / "cluster", *options)
         if dials := DIALS.get(tuple(options)):
             self.cluster = Deployment(folder / "cluster", dict.fromkeys(REGIONS, 4), dials=dials)
-        if "--upgrade" in options:
-            (folder / "upgrading").touch()
-            self.cluster = Deployment(folder / "cluster", dict.fromkeys(REGIONS, 4), *options[1:], dials="addresses", binary=OLD_BINARY)
         self.processes, self.writers, self.over = [], {}, threading.Event()
         self.witnesses, self.forgotten, self.consumers = [], set(), {}
         self.emptied, self.topics_made = None, -inf
@@ -95,7 +88,7 @@ class Trial(Trespasses):
                 for node in self.nodes():
                     self.copy_disk(node)
                 try:
-                    for fault in faults if "finalize" in faults else self.random.sample(faults, len(faults)):
+                    for fault in self.random.sample(faults, len(faults)):
                         self.suffer(fault)
                 except Unhealthy as unhealthy:
                     # The run has failed, and another fault might destroy a last copy. Its answers can still be judged.
@@ -412,28 +405,6 @@ class Trial(Trespasses):
             self.cluster.fault("restart", head)
             self.cluster.await_health()
             self.pause(10)
-
-    # An upgrade from the last release.
-
-    def put_on(self, nodes, binary):
-        for node in nodes:
-            self.cluster.binaries[node] = binary
-            self.cluster.fault("stop", node)
-            self.cluster.fault("restart", node)
-            self.cluster.await_health()
-
-    def upgrade_half(self):
-        self.put_on(self.nodes()[::2], BINARY)
-
-    def roll_one_back(self):
-        self.put_on(self.nodes(self.region)[:1], OLD_BINARY)
-
-    def upgrade_the_rest(self):
-        self.put_on([node for node in self.nodes() if self.cluster.binaries.get(node) != BINARY], BINARY)
-
-    def finalize(self):
-        self.admin("finalize", "--yes")
-        (self.folder / "upgrading").unlink()
 
     # The bucket.
 

@@ -145,7 +145,7 @@ impl RecordBuilder {
         (builder, inherited)
     }
 
-    /// All that the lane has written or admitted so far was stored before format 6, so none of it need be tallied.
+    /// All that the lane has written or admitted so far was stored before totals were kept, so none of it need be tallied.
     fn begin_totals(&mut self, ctx: &NodeContext) {
         let StreamState { clock, deps, .. } = self.stream_state;
         let admitted = deps.iter().map(|(origin, epoch)| (origin, Stamp::end_of(epoch)));

@@ -12,8 +12,11 @@ use sennit_wire::{Decoder, Encoder, Malformed, TopicDefinition, TopicId, Wire};
 
 use super::{Catalogue, CatalogueEntry};
 
-/// The format that first has pages. The rows in them are always of this format.
+/// The format that first has pages.
 pub(super) const PAGED_SINCE: u32 = 5;
+
+/// A page has no label, so its rows are always of this format.
+pub(super) const ROW_FORMAT: u32 = PAGED_SINCE;
 
 /// Format 4 records a suspension as samples under this key of [`super::RetentionState::topic_ages`]. No topic has that age.
 pub(crate) const SUSPENSION_AGE_MS: u64 = 0;

@@ -339,7 +339,7 @@ fn put_header(out: &mut Encoder, key: impl Wire, weight: usize, length: usize) {
 
 fn put_row(out: &mut Encoder, key: impl Wire, row: &impl Row) {
     let mut body = Encoder::default();
-    body.at_version(PAGED_SINCE, |body| row.encode(body));
+    body.at_version(legacy::ROW_FORMAT, |body| row.encode(body));
     put_header(out, key, row.weight(), body.len());
     body.drain().for_each(|chunk| out.raw(&chunk));
 }

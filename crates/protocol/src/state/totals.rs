@@ -43,7 +43,7 @@ pub(crate) struct Tallied {
     pub index: Index,
     /// They include every counted entry up to this stamp.
     pub watermark: Stamp,
-    /// Those records have no entry above this stamp that was stored before format 6, and so has no place in a total.
+    /// Those records have no entry above this stamp that was stored before totals were kept, and so has no place in a total.
     pub uncounted: Stamp,
 }
 
@@ -98,7 +98,7 @@ impl StreamTotals {
 }
 
 impl Totals {
-    /// Whether some head has counted the lane's entries. None did before format 6.
+    /// Whether some head has counted the lane's entries. Those of older releases did not.
     pub fn has_begun(&self) -> bool {
         !self.0.is_empty()
     }
