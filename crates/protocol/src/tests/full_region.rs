@@ -359,14 +359,17 @@ fn a_long_checkpoint_costs_no_node_its_lanes() {
     }
 }
 
+/// BUG-1620, if the node heads the lane.
 #[test]
 fn a_disk_that_hangs_in_a_long_checkpoint_still_loses_its_lanes() {
-    let mut region = FullRegion::new(3);
-    region.run_for(seconds(3));
-    region.nodes[2].disk_bytes_per_s = 1000;
-    region.begin_checkpoints();
-    region.run_for(Duration::from_millis(1500));
-    let before = region.receipts;
-    region.run_for(Duration::from_millis(500));
-    assert!(region.receipts > before && region.set_aside.contains(&NodeId(2)));
+    for node in 0..3 {
+        let mut region = FullRegion::new(3);
+        region.run_for(seconds(3));
+        region.nodes[usize::from(node)].disk_bytes_per_s = 1000;
+        region.begin_checkpoints();
+        region.run_for(Duration::from_millis(1500));
+        let before = region.receipts;
+        region.run_for(Duration::from_millis(500));
+        assert!(region.receipts > before && region.set_aside.contains(&NodeId(node)), "node {node}");
+    }
 }
