@@ -1,6 +1,6 @@
 # BUG-1541: before an upgrade was finalized, late horizons took entries that were to be kept
 
-2027-01-03. Severity: medium (lost data). Status: fixed, but for what is left, below. It was what [BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md) had left.
+2027-01-03. Severity: medium (lost data). Status: **fixed**. It was what [BUG-500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md) had left.
 
 **How it showed.** In a script at protocol version 4, a topic was made `forever`, and a read after the answer had all of its entries. Horizons from before the change then arrived, and its lane trimmed them.
 
@@ -20,3 +20,5 @@ By hand, two regions of real 0.3.0 nodes were rolled forward, back and forward a
 
 **Review.** An independent review rolled two real regions with `--retain-bytes` from 0.3.0 forward and back, a node at a time. No node panicked or logged an error, no stage kept less than the limit, and a `forever` topic lost nothing.
 The regions grew beyond the limit only while partly upgraded, and were back at it once the last node was upgraded. Mutant 1741 is caught.
+
+**Closed on 2027-01-08.** No program of 0.3 can take part in a cluster any more, and no node runs at version 4 ([journal 210](210-one-version-on-the-wire.md)). The fix for that version went with it. Its scripts run at the present one, without `before_an_upgrade_is_finalized_` in their names.

@@ -1,6 +1,6 @@
 # BUG-346: a read from a time skipped entries after a failover to a slower clock
 
-2027-01-02. Severity: medium (wrong answer). Status: fixed, but for what is left, below.
+2027-01-02. Severity: medium (wrong answer). Status: **fixed**.
 
 **How it showed.** In the simulator, a lane's head was replaced by one whose clock was two seconds slower. Reads from some times then lacked up to ten entries with that time or a later one,
 against promise 13. No clock had stepped.
@@ -32,3 +32,5 @@ A second review followed the peak through the code. It is split off as a header 
 On real processes, the command line of 0.3.0 appended, read, followed, read from a time and used a group, before and after an upgrade was finalized, and after the clocks had stepped back.
 
 A third review, by reading, found no fault in the replay of old records. It needs the bucket if they are evicted, so on an upgraded cluster even a read from a recent time then waits while the bucket is down.
+
+**Closed on 2027-01-08.** No program of 0.3 can take part in a cluster any more, and no node runs at version 4 ([journal 210](210-one-version-on-the-wire.md)). Records that 0.3 stored are still replayed, and not bisected.

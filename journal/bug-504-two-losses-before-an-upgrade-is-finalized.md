@@ -1,6 +1,6 @@
 # BUG-504: two changes of retention lost entries until an upgrade was finalized
 
-2027-01-02. Severity: medium (lost data). Status: fixed, but for what is left, below. Both were as in 0.3.0. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
+2027-01-02. Severity: medium (lost data). Status: **fixed**. Both were as in 0.3.0. The tests are in `testing/sim/tests/sim/retention_changes.rs`.
 
 **How it showed.** At protocol version 4, a topic was made `forever` on one side of a split, and the other side deleted its expired entries at the heal (BUG-312). Or a topic was given an age that another topic had,
 the epoch lane moved, and its older entries went at once (BUG-313).
@@ -25,3 +25,5 @@ Four more show that entries still expire, in idle regions and in busy ones, and 
 
 **Review.** An independent review rolled two regions of real 0.3.0 nodes forward, back and forward again, and then finalized. Entries expired on time at each stage, and a `forever` topic lost none.
 An upgraded region also kept the expired entries of a topic that a region of 0.3.0 had made `forever` while they were apart.
+
+**Closed on 2027-01-08.** No program of 0.3 can take part in a cluster any more, and no node runs at version 4 ([journal 210](210-one-version-on-the-wire.md)). The fix for that version went with it. Its scripts run at the present one, without `before_an_upgrade_is_finalized_` in their names.
