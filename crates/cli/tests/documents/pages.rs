@@ -104,7 +104,7 @@ fn the_snippets_on_topics_and_conditional_appends_do_what_they_say() {
     let terminal = Terminal::new();
     let _dev = start_small_dev(&terminal);
     let printed = terminal.run(&snippets::<2>("docs/TOPICS.md", "sh").concat());
-    assert!(printed.contains(r#""shards":["orders/7"]"#));
+    assert!(printed.contains(r#""shards":["orders/4"]"#));
 
     let [withdrawals] = snippets("docs/CONDITIONAL.md", "sh");
     let (first, second) = withdrawals.trim_end().rsplit_once('\n').unwrap();

@@ -47,6 +47,8 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
         (batch_of(&[(1, b"another lane's")]), Refusal::Malformed),
         (batch_of(&[]), Refusal::Malformed),
         (batch_of(&vec![(0, &[][..]); 65_537]), Refusal::Malformed),
+        (run_of_one_entry(Shard(0), 2), Refusal::Malformed),
+        (run_of_one_entry(Shard(1), 1), Refusal::Malformed),
         (Append { body: Body::Batch(vec![0, 9, 1].into()), ..batch(0, 0) }, Refusal::Malformed),
         (Append { confirmed: 1, ..batch(0, 0) }, Refusal::Malformed),
         (Append { id: named, ..batch(0, 0) }, Refusal::Malformed),
@@ -301,4 +303,10 @@ fn an_append_to_a_shard_that_no_topic_has_is_refused() {
     }
     let is_refusal = |it: &Response| matches!(it, Response::Receipt { receipt: Receipt::Refused(_), .. });
     assert!(answers.iter().any(is_refusal), "after 30 s it is still not told why: {:?}", answers.last());
+}
+
+/// Its entry is on shard 0, whatever its header says.
+fn run_of_one_entry(shard: Shard, entries: u32) -> Append {
+    let header = sennit_wire::RunHeader { shard, entries, sequence: None };
+    Append { body: Body::Run(header, vec![0, 0].into()), ..batch(0, 0) }
 }
