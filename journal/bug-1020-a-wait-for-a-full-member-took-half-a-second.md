@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: low. Status: **partly fixed**, for syncs of up to 20 ms, and wherever the member can leave.
 
+**Kind.** Outages and stalls.
+
+**What happens.** While a node's disk hovers at full, its lanes cannot do without it, and syncs take 40 ms or more, an atomic append can wait a little over half a second for its answer.
+
+**How to avoid it.** Leave room on the disks, and keep `min_replicas` below the number of nodes.
+
 **How it showed.** When BUG-350's fix changed the simulator's timing, `a_member_that_hovers_at_full_holds_no_append_for_half_a_second` measured 0.50 s with syncs of 20 ms. With syncs of 40 ms, 0.55 s was already on record.
 
 **Cause.** A head waited 200 ms for a full member to be replaced. With two rounds of refusals, and their syncs, that left nothing to spare.

@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: medium (disks fill). Status: fixed, but for what is left, below. It was never released.
 
+**Kind.** Outages and stalls.
+
+**What happens.** A group whose last commits were in an accepted loss must be deleted, and that works only in the region that wrote them. Elsewhere the deletion fails, and names that region.
+
+**How to avoid it.** Delete it there.
+
 **How it showed.** [BUG-1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) left such a group, and advised another name. But a trim behind a snapshot waits for every group that it cannot load, so none could be made again.
 
 **The cause.** A deletion went on at the first entry after the loss, and there was none.

@@ -1,6 +1,12 @@
 # BUG-1082: an append or a trim for a topic that does not exist was told to retry for ever
 
-2027-01-03. Severity: low. Status: fixed for appends, **open** for trims.
+2027-01-03. Severity: low. Status: **open** for trims, and fixed for appends.
+
+**Kind.** Hostile tokens.
+
+**What happens.** A trim that names a topic which does not exist ends as unavailable, and is not told why. Some of its other shards may be trimmed.
+
+**How to avoid it.** Name only topics that exist.
 
 **How it showed.** A program that speaks the protocol itself appended to a shard that no topic has, or trimmed a topic that does not exist. It was told to retry each time, and never why. Nothing was stored.
 The SDKs refuse such an append before it is sent.

@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: low. Status: **partly fixed**.
 
+**Kind.** Hostile tokens.
+
+**What happens.** A token that may save a snapshot can forge a record, after which nothing is trimmed behind that name. Some forgeries stop its saves or loads too.
+
+**How to avoid it.** Grant `_snapshot.NAME` only to its owner, or save under a new name.
+
 **How it showed.** A program appends a record of its own making to `_snapshot.NAME`, with a floor that no snapshot can cover. Later saves succeeded, but the name had no snapshot to load. Other names were unaffected.
 
 **Cause.** Floors only rise, and a snapshot that does not cover its region's floor was never loaded, since the entries after it may be trimmed. Nodes do not interpret these records. It takes a token that may

@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: medium. Status: **open**. No fix has been built.
 
+**Kind.** Hostile tokens.
+
+**What happens.** Any token's consumer group stops trims behind snapshots by tokens that may not read that group, even on other topics.
+
+**How to avoid it.** Trim with a token that may read every `_group.NAME`.
+
 **How it shows.** One team makes a group on its own topic. Another team's trim behind a snapshot then fails, and names `_group.NAME`, until its token may read that. Nothing is lost, but its topic grows.
 
 **Cause.** Only a group's log says which topic it reads, and in doubt a trim keeps ([BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md)).

@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: medium. Status: partly fixed.
 
+**Kind.** Outages and stalls.
+
+**What happens.** On links of 1 MB/s, two entries of 1 MB at once can still cost healthy nodes their lanes, and appends and reads then wait for up to 30 s. On faster links such entries still move a few lanes needlessly.
+
+**How to avoid it.** Use smaller entries, or links of 5 MB/s or more.
+
 **How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` on four real nodes of 1 MB/s, with four lanes, one reader and no fault. Of 20 appends a second, one in 150 had 1 MB.
 In 45 s lanes changed heads 23 times, one delivery waited 32 s, and three appends ended as unknown. No node sent over 0.27 MB/s on average. Nothing was lost.
 On a quiet machine, and the final code, it was 19 times and 19 s. In 25 s there were 12 such changes at 1 MB/s, three at 2 MB/s, and one at 5 MB/s.
@@ -34,7 +40,7 @@ But lanes still changed heads 8 to 17 times a run (10 to 15 before), mostly for 
 **What is left.** The rows above that are not zero (`open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`). We saw acks take over two timeouts, and complaints just after the balancer had moved lanes.
 The first row is not zero either, in longer runs. Its test, of eight seeds and four pairs, was made an ordinary one too early. The signed positions of [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md) changed the timing, and its seed 7 failed.
 They are not the cause: of 80 seeds, 17 failed without them and 15 with them. Seed 13 without them fails in the same turn, for the same node, after the balancer has moved lanes. None failed in the first pair.
-So that test is an open bug's again, as it was written (`open_bug_large_entries_in_two_lanes_at_once_cost_no_node_all_its_lanes`). The test of the first pair guards what was fixed: 30 of its 32 seeds fail with one timeout.
+So that test is an open bug's again, as it was written. It failed in only one seed of eight, and is now a case of `open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes`. The test of the first pair guards what was fixed: 30 of its 32 seeds fail with one timeout.
 Three timeouts mended most of the second and third rows, but a failed follower would then hold up its lane for over a second. More patience at the controller changed little.
 The balancer also still takes one large entry for an uneven load, and moves lanes. That has no test. Use links of 5 MB/s or more for entries of that size.
 

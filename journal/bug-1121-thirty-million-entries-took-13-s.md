@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: medium. Status: open.
 
+**Kind.** Slow heals.
+
+**What happens.** A backlog of 30 million entries was readable 13 to 14 s after a heal, not 5, with all twelve nodes on one machine of 32 cores. We do not know how much of that is the machine. In the simulator, 300 MB take 6.5 s if the network begins to jitter during the catch-up.
+
+**How to avoid it.** Allow for it. Local appends and reads go on meanwhile.
+
 **How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` once on `542890a`, with three regions of four real nodes on one quiet machine of 32 cores. Logs were in memory, and links had 150 ms round trips and no limit.
 Two regions wrote 600,000 entries a second of 200 bytes, on 400 shards picked by Zipf 0.99, while the third was cut off. That left it 30.1 million behind. The load fell to 31,000 a second just before the heal.
 

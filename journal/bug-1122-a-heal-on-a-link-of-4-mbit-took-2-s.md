@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: low. Status: open.
 
+**Kind.** Slow heals.
+
+**What happens.** On a link of 4 Mbit/s with a backlog of 10 MB, the first remote entry can come 2 s after a heal, not 1.
+
+**How to avoid it.** Use faster links.
+
 **How it showed.** In [an audit](../testing/audit/README.md#results) of `542890a` on a quiet machine, central was cut off while far wrote 10 MB. Their link had 4 Mbit/s, and the other two had no limit.
 A reader in central got its first entry from far 2.06 s after the heal, where 1 s is promised. It had them all within 3 s, and the other three directions were on time. Before the fix of BUG-461, two of the four were late.
 

@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: medium (outage). Status: open.
 
+**Kind.** Outages and stalls.
+
+**What happens.** If a bucket loses the only copy of some entries, and the other regions have trimmed one of their shards, the lane's other shards cannot be read there either, though those regions have them. `status` says so.
+
+**How to avoid it.** Put the objects back, or run `sennit admin accept-loss`, which repairs the other shards.
+
 **How it showed.** The case of [BUG-335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md) was run again on real processes. Far had trimmed shard 1, and east's bucket lost two objects with entries of shards 0 and 1.
 After 90 s east still gave none of shard 0's 100 entries, though far had them all. `status` named the records, and advised `sennit admin accept-loss`.
 

@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: medium (outage). Status: partly fixed. It was in no release.
 
+**Kind.** Outages and stalls.
+
+**What happens.** If one entry takes seconds to cross the link between two regions, and that link serves all connections from one queue, the entry can be sent several times. That holds up all that follows it: for 20 s in a simulated run, with 1 MB at 2 Mbit/s. On real links of that speed, 1 MB on three shards took 76 s, and left the other regions minutes behind.
+
+**How to avoid it.** Keep entries to what the slowest link carries in well under a second, as by lowering `max_entry_bytes`.
+
 **How it showed.** An audit gave three regions links of 2 Mbit/s and about 30 small appends a second. Nothing failed. One region then appended an entry of 1 MB, which needs 4 s.
 It reached another region after 40 to 50 s in three runs. In a fourth it had not after six minutes, and nor had any later entry of its region. That run added another such entry after 150 s.
 Version 0.3.0 took 9 and 11 s, so this is new. Nothing was lost, local appends and reads went on, and `status` showed the lag.

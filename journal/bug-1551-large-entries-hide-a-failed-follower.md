@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: medium (late). Status: **open**.
 
+**Kind.** Outages and stalls.
+
+**What happens.** While a lane takes one entry of 1 MiB after another, a follower whose disk hangs can hold it up for 1 to 2 s on links of 10 MB/s or less. One whose link turns very slow can for 10 s, or for 1.5 s at 50 MB/s.
+
+**How to avoid it.** Use smaller entries, or faster links.
+
 **How it shows.** In an independent review of [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)'s fix, in the simulator, one lane was sent one entry of 1 MiB after another, and a follower failed.
 The table has the longest time to replace it, in six seeds, before that fix and after. A slow node should lose its lanes within a second. Nothing was lost.
 

@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: low (late). Status: open.
 
+**Kind.** Outages and stalls.
+
+**What happens.** With two regions, an entry of 1 MB that has begun to cross one node's slow link stays on it, though other nodes' links are fast. All later entries of its region wait: 30 s at 33 KB/s, in a simulated run.
+
+**How to avoid it.** Mend that link, or stop that node.
+
 **How it showed.** A review of [BUG-1501](bug-1501-detours-resend-a-large-entry.md)'s fix slowed the link from one source to its gateway in the simulator, and left all others fast. The source's region appended four entries of 1 MB.
 This is how far the other region fell behind, with one lane. Nothing was lost.
 

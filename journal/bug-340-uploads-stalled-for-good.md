@@ -6,6 +6,12 @@
 | Severity | Medium: a stall |
 | Status | Fixed, but for what is left, below |
 
+**Kind.** Outages and stalls.
+
+**What happens.** Retention cannot free a bucket's folder that 0.3.0 filled, nor an S3 bucket that has reached a quota.
+
+**How to avoid it.** Give it a little more room.
+
 **How it showed.** If a new bucket was down for 10 s after `admin set --bucket`, uploads never began. And a shorter retention did not free a full folder.
 
 **The cause.** The order to mark the new bucket was in one node's memory, and expired. Objects are deleted only after a manifest has been written (O3), for which there was no room.

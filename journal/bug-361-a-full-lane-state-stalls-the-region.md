@@ -1,6 +1,12 @@
 # BUG-361: a region that had seen many writers failed over again and again
 
-2027-01-02. Severity: high (outage). Status: fixed for writers, receipts, names, their numbers, tags, shards and cutoffs. [Some costs](#what-is-left) still grow with the state.
+2027-01-02. Severity: high (outage). Status: **partly fixed**, for writers, receipts, names, their numbers, tags, shards and cutoffs. [Some costs](#what-is-left) still grow with the state.
+
+**Kind.** Outages and stalls.
+
+**What happens.** With tens of thousands of writers, or millions of shards, lanes' states have hundreds of MB. Appends wait while those are checkpointed, or sent to a node that joins.
+
+**How to avoid it.** Reuse writers' names, and use fast disks and links.
 
 ## How it showed
 

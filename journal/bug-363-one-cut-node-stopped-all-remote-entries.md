@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: high (outage). Status: fixed, but for what is left, below.
 
+**Kind.** Outages and stalls.
+
+**What happens.** If every link between one lane's replicas in two regions is cut, remote entries wait, though those nodes reach others there. With `replicas = 1` that takes one link.
+
+**How to avoid it.** Keep `replicas` above 1.
+
 **How it showed.** With one node's links to the other regions cut, as by a wrong firewall rule, its region got no remote entry for as long as the cut lasted. `status` did not name the node.
 Seeds had such cuts, but the simulator excused a pair of regions if any link between them was cut.
 

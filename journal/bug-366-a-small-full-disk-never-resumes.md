@@ -2,6 +2,12 @@
 
 Date: 2027-01-02. Severity: high. Status: fixed, but for what is left, below.
 
+**Kind.** Outages and stalls.
+
+**What happens.** A disk under about 5 GiB that 0.3.0 filled can stay full after a trim, if it has too little free to move one record, or if its filesystem cannot punch holes. Ext4, XFS and Btrfs can.
+
+**How to avoid it.** Add space once.
+
 **How it showed.** On a full disk of 1 GiB, trimming half of the data freed nothing. Two such regions that had filled in a split waited for each other, even once they had a retention.
 
 **The cause.** Segments were of 256 MiB whatever the disk's size. Compaction writes a pack before it deletes its source, and the reserve of a disk under about 5 GiB had no room for that.

@@ -1,6 +1,12 @@
 # BUG-369: many readers from bookmarks starved
 
-2027-01-02. Severity: high. Status: fixed, except on very slow disks.
+2027-01-02. Severity: high. Status: fixed, but not on very slow disks.
+
+**Kind.** Outages and stalls.
+
+**What happens.** Over a hundred reads with backlogs can time out if the disks give only 0.5 MB/s.
+
+**How to avoid it.** Retry them from their bookmarks, or start fewer at once.
 
 **How it showed.** Among thousands of readers on a busy machine, one read waited 89 s. In the simulator, 600 reads of 400 KB behind slow links were sent nine times over, and 39 had ended well after two minutes.
 

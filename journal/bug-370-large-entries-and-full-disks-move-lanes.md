@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: high. Status: partly fixed. See [what is left](#what-is-left), and [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
 
+**Kind.** Outages and stalls.
+
+**What happens.** Clients that keep a healthy node's link full of large entries can cost it its lanes. The busiest node keeps its lanes if its link was already late when its load came.
+
+**How to avoid it.** Leave room on the links. Drain a node whose link is late.
+
 These are three bugs, all seen in the simulator. [Entry 186](186-a-node-that-is-receiving-is-not-silent.md) has the background.
 
 ## A large entry cost a healthy head its lanes

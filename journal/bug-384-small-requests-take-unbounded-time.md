@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: high. Status: **partly fixed**.
 
+**Kind.** Hostile tokens.
+
+**What happens.** Where cores are short, any token's flood of small reads makes other tokens' appends take over 0.1 s, and can move lanes.
+
+**How to avoid it.** Revoke the token.
+
 **How it showed.** Reads of `ADMISSIONS`, which need no grant, cut another token's appends from 701 to 6 in 20 s, and changed replica sets 49 times. One HTTP request held the only HTTP thread for 2 s.
 
 **Causes.** A request was charged for its size, and a round ended by bytes. Each of those reads is 35 bytes long and looks through 512 records, and a round took thousands. The HTTP request had a bookmark of

@@ -1,6 +1,12 @@
 # BUG-386: one token's million shards halved everybody's retention
 
-2027-01-02. Severity: medium (early expiry). Status: the retention is fixed, and the disk writes in part.
+2027-01-02. Severity: medium (early expiry). Status: **partly fixed**: the retention is fixed, and the disk writes in part.
+
+**Kind.** Hostile tokens.
+
+**What happens.** One token's million shards double a node's disk writes.
+
+**How to avoid it.** Grant appends only on named topics.
 
 **How it showed.** One token appended a byte to each of a million shards. From then on the region kept half of its `retain_bytes`, and wrote nearly three times as much to disk.
 

@@ -2,6 +2,18 @@
 
 2027-01-02. Severity: medium (late). Status: fixed, but for what is left, below.
 
+**Kind.** Outages and stalls.
+
+**What happens.** If one node's link passes small messages and loses large ones, as with a wrong MTU, remote entries are up to about 4 s late, or 12 s if there is a backlog, as after a split. With two regions, they do not go round a link that is merely slow.
+
+**How to avoid it.** Mend that link.
+
+**Kind.** Slow heals.
+
+**What happens.** If a region's own link is the limit, trying other paths makes a catch-up a third longer.
+
+**How to avoid it.** No way is known.
+
 **How it showed.** In the simulator, east wrote four times what its link to far could carry, and central fell 2.1 s behind east on a link with no limit. With a link that carried small
 messages and no records, far got nothing for 30 s, though central had it all. A dead link did neither.
 

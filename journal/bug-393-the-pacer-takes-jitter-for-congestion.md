@@ -1,6 +1,6 @@
 # BUG-393: the pacer took jitter for congestion
 
-2027-01-02. Severity: medium (late). Status: fixed, but for what is left, below. Code: `scheduler/pacer.rs`.
+2027-01-02. Severity: medium (late). Status: fixed. What is left, below, is part of [BUG-1121](bug-1121-thirty-million-entries-took-13-s.md). Code: `scheduler/pacer.rs`.
 
 **How it showed.** In the simulator, 100 MB drained in 1.1 s with no jitter, 6.4 s with 2.5 ms, and 7.3 s with 5 ms.
 

@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: medium. Status: fixed, but for what is left, below. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
 
+**Kind.** Slow heals.
+
+**What happens.** A catch-up that fills a region's links can delay its own entries' delivery by half a second.
+
+**How to avoid it.** Leave room on the links.
+
 **How it showed.** With 16 s of entries to cross a link of 1 MB/s, and three restarts, the link was busy for over 24 s in about one seed of eight. `a_thin_link_is_not_filled_with_repeats` ran only a seed that passed, until other changes altered that seed.
 
 **Cause.** A feed's window was twice what it had taken in the last quarter of a second. Feeds that share a link each get their window in one burst, at the link's whole speed, so each took the whole link for its own.

@@ -2,6 +2,18 @@
 
 2027-01-02. Severity: high. Status: **open: no fix is possible** for either. The documents now recommend five nodes.
 
+**Kind.** Outages and stalls.
+
+**What happens.** If two of a region's four nodes crash at once, appends can stop until they return or are excluded. No fix is possible, since two nodes cannot tell that from a split.
+
+**How to avoid it.** Give each region five nodes, which survive any two failures with the default numbers of replicas.
+
+**Kind.** Outages and stalls.
+
+**What happens.** With retention, a region that is cut off refuses appends once its backlog takes a share of the disk: a quarter, with three regions. The rest is kept for the other regions' backlogs.
+
+**How to avoid it.** Size the disks for the longest split, or use a bucket.
+
 **How it showed.** With retention, a region that was cut off refused appends after 70 MB, on disks of 256 MiB. Two of four nodes that crashed at once stopped every lane.
 
 ## Two of four nodes

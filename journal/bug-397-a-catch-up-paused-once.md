@@ -2,6 +2,12 @@
 
 2027-01-02. Severity: medium. Status: **open**. It was looked for in the simulator, and not found.
 
+**Kind.** Slow heals.
+
+**What happens.** A catch-up once paused for 12 s. This has not been repeated, so it has no test.
+
+**How to avoid it.** No way is known.
+
 **How it showed.** On links of 100 Mbit/s with 400 MB to cross, a second, short cut came during the catch-up, and then a node froze for 10 s. It finished in the time that the links allowed.
 
 **The search.** In the simulator, 200 MB crossed one link of 100 Mbit/s, with two or three regions of four nodes, and 16 lanes. A cut of 0.2 to 2 s came at a random moment, and then a random node at either end froze for 10 s.

@@ -1,6 +1,12 @@
 # BUG-460: A trim behind a snapshot waited for a remote link
 
-Date: 2027-01-02. Severity: low (late). Status: the wait is fixed, and the trim still fails in a split. It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/sim/snapshots.rs`.
+Date: 2027-01-02. Severity: low (late). Status: **partly fixed**: the wait is fixed, and the trim still fails in a split. It came with the fix of [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md). The tests are in `testing/sim/tests/sim/snapshots.rs`.
+
+**Kind.** Outages and stalls.
+
+**What happens.** A trim behind a snapshot fails in a split, since another region may have a new group.
+
+**How to avoid it.** Check the groups' lag in every region, and make a plain trim.
 
 **How it showed.** In the audit, a trim behind a snapshot in a region that was cut off waited out its timeout of 10 s, and failed. No local wait should depend on a remote link. Nothing was lost.
 

@@ -2,6 +2,12 @@
 
 Date: 2027-01-02. Severity: medium. Status: open.
 
+**Kind.** Outages and stalls.
+
+**What happens.** A trim behind a snapshot fails on a full disk, if the cluster has other regions.
+
+**How to avoid it.** Check the groups' lag in every region, and make a plain trim.
+
 **How it shows.** A region's disks fill in a split, while another region writes more than they have room for. After the heal, a trim behind a snapshot still fails with `RegionUnheard`. Nothing is lost, but appends are refused until an operator acts. Since [BUG-530](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md), that goes for any full region that has a living neighbour, with or without a backlog.
 
 **The cause.** Since [BUG-315](bug-315-a-trim-behind-a-snapshot-passed-groups.md), a trim must know the other regions' groups. They are in the backlog, and the backlog needs the room that the trim would make. Nor can a full region append the record that asks for them.

@@ -2,6 +2,12 @@
 
 2027-01-03. Severity: medium (late). Status: partly fixed.
 
+**Kind.** Slow heals.
+
+**What happens.** If most of the links between two regions' nodes are cut while lanes move, and no third region can relay, remote entries can be over 2 s late.
+
+**How to avoid it.** Mend the links.
+
 **How it showed.** In seed 73000648 of `42e112ec`, east and far were both cut off from central, and only two links between their own nodes were whole both ways.
 Far's lanes had just moved. East admitted nothing of far's for over the 2 s that the simulator allows.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-What was wrong, how it was found, how it was fixed, and what tests it, in the order that they were written down. To add one, take the next number.
+What was wrong, how it was found, how it was fixed, and what tests it. To add one, [give it a file](../CONTRIBUTING.md#fixing-a-bug).
 
 | Severity | It could |
 |---|---|
@@ -13,6 +13,208 @@ What was wrong, how it was found, how it was fixed, and what tests it, in the or
 Some bugs had an earlier label, such as S12, which commit messages and [entry 101](101-fresh-seeds-for-0.3.md) use. Those are not the [invariants](../docs/PROTOCOL.md) with like numbers.
 A seed is a weak test, because [any change to the code changes what it does](24-what-the-simulator-may-break.md#what-did-not-work). "Planted 135" and "mutant 135" mean the patch in
 [testing/mutants/](../testing/mutants) that puts the bug back. The severities and tests of the first 79 were added later, from their descriptions.
+
+## Bugs with files of their own
+
+<!-- generated: index of bugs -->
+
+| Bug | Severity | Status | What was wrong |
+|---|---|---|---|
+| [303](bug-303-the-widening-tests-relay-stopped-with-its-thread.md) | test | **open** | The widening tests' relay stopped whenever the test's thread was busy |
+| [304](bug-304-a-starved-proxy-ran-out-of-files.md) | test | fixed | A starved proxy took on calls faster than it carried them, and ran out of files |
+| [305](bug-305-tests-shared-addresses-by-chance.md) | test | **open** | Tests shared addresses and ports by chance |
+| [306](bug-306-the-audit-timed-many-http-reads-as-one.md) | test | fixed | The audit timed many HTTP reads as one wait |
+| [307](bug-307-checks-were-loosened-after-failures.md) | test | **open** | Checks were loosened after they failed |
+| [308](bug-308-untrue-statements.md) | medium | fixed | The documents of 0.3.0 made untrue statements |
+| [309](bug-309-a-rejoining-node-reported-a-copy-that-it-had-released.md) | medium | fixed | A node that rejoined a lane reported a copy that it had released |
+| [311](bug-311-a-new-region-deleted-a-forever-topic.md) | high | fixed | A new region deleted a `forever` topic's old entries |
+| [312](bug-312-a-longer-retention-came-too-late.md) | high | fixed | A topic that was made `forever` in a split lost its entries at the heal |
+| [313](bug-313-a-new-age-deleted-at-once.md) | high | fixed | A topic's new age deleted at once if another topic had that age |
+| [314](bug-314-an-overrule-brought-back-an-old-retention.md) | high | fixed | Overruling the epoch lane brought back an old retention |
+| [315](bug-315-a-trim-behind-a-snapshot-passed-groups.md) | critical | fixed | A trim behind a snapshot deleted entries that a group had yet to process |
+| [316](bug-316-a-snapshot-could-not-be-decoded.md) | critical | fixed | A state machine trimmed behind a snapshot that it could not decode |
+| [317](bug-317-the-guides-counter-lost-orders.md) | critical | fixed | The guide's counter lost orders in a long outage |
+| [318](bug-318-a-member-did-not-go-back-after-its-own-errors.md) | critical | fixed | A member did not go back after some of its own errors |
+| [319](bug-319-ctrl-c-dropped-a-batch.md) | critical | fixed | Ctrl-C in a Python read dropped a whole batch |
+| [320](bug-320-a-node-destroys-its-own-good-copy.md) | high | fixed | A node destroyed its own good copy for a passing read error or a full disk |
+| [321](bug-321-holders-vouched-without-reading.md) | medium | fixed | The only intact copy was released for three damaged ones |
+| [331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md) | critical | fixed | A region destroyed a backup that was newer than its disks |
+| [332](bug-332-the-marker-did-not-identify-a-bucket.md) | critical | fixed | The marker did not identify a bucket |
+| [333](bug-333-a-change-of-bucket-was-believed.md) | critical | fixed | A change of bucket was believed |
+| [334](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md) | critical | fixed | Snapshots and groups were often unusable after a restore |
+| [335](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md) | critical | fixed | An emptied bucket was not refilled from a region that had trimmed anything |
+| [336](bug-336-one-lost-object-ends-all-backups.md) | critical | fixed | One object that nothing could repair ended all backups |
+| [337](bug-337-status-was-healthy-while-the-backup-was-broken.md) | high | fixed | `status` was healthy while the backup was broken |
+| [338](bug-338-a-repair-stopped-eviction-for-good.md) | high | fixed | A repair of the bucket stopped that stream's eviction for good |
+| [339](bug-339-a-restore-chose-the-empty-life.md) | high | fixed | A restore chose the new, empty life of a region |
+| [340](bug-340-uploads-stalled-for-good.md) | medium | **open** | Uploads stalled for good after a late new bucket, or a full one |
+| [341](bug-341-a-raised-count-of-shards-breaks-guards.md) | critical | fixed | A raised count of shards broke guards and a key's order |
+| [342](bug-342-a-context-file-lacks-what-was-seen.md) | high | fixed | A `--context` file lacked what its holder had seen |
+| [343](bug-343-append-says-not-appended-after-appending.md) | high | fixed | `sennit append` exited with "not appended" after appending |
+| [344](bug-344-an-update-swallowed-a-failure-of-apply.md) | high | fixed | `update` swallowed an exception from `apply` |
+| [345](bug-345-a-key-is-changed-and-oldest-is-not-resumed.md) | medium | fixed | HTTP changed a key in silence, and a read from `oldest` could not be resumed |
+| [346](bug-346-a-read-from-a-time-skipped-entries.md) | medium | fixed | A read from a time skipped entries after a failover to a slower clock |
+| [347](bug-347-commands-claim-success.md) | medium | fixed | Four `admin` commands claimed what they had not done |
+| [348](bug-348-a-retry-under-a-chosen-key-duplicates.md) | critical | fixed | A retry under a key of the caller's choosing duplicated |
+| [349](bug-349-a-member-gets-an-effect-before-its-cause.md) | critical | fixed | A group's member gets an effect before its cause |
+| [350](bug-350-torn-disk-snapshots-are-called-healthy.md) | critical | fixed | Disk snapshots of different moments give a torn region that calls itself healthy |
+| [351](bug-351-a-dead-clients-append-was-made-late.md) | high | fixed | A dead client's append was made 10 s after its death |
+| [361](bug-361-a-full-lane-state-stalls-the-region.md) | high | **open** | A region that had seen many writers failed over again and again |
+| [362](bug-362-slow-lookups-held-up-every-dial.md) | high | fixed | With host names in the cluster file, a split could take a region down, or never heal |
+| [363](bug-363-one-cut-node-stopped-all-remote-entries.md) | high | **open** | One node that could not reach the other regions stopped every remote entry into its own |
+| [364](bug-364-a-living-controller-was-discarded.md) | high | fixed | One small fault could leave a region without a controller |
+| [365](bug-365-timeouts-ignored-failure-timeout.md) | high | fixed | With a `failure_timeout` of 2 s or more, a member that could not join was never dropped |
+| [366](bug-366-a-small-full-disk-never-resumes.md) | high | **open** | A small disk that had filled never resumed after a trim |
+| [367](bug-367-a-forked-child-hung.md) | high | fixed | A forked Python child could hang for ever |
+| [368](bug-368-an-http-member-got-only-empty-batches.md) | high | fixed | An HTTP member that had gone back got only empty batches |
+| [369](bug-369-queued-readers-starve.md) | high | **open** | Many readers from bookmarks starved |
+| [370](bug-370-large-entries-and-full-disks-move-lanes.md) | high | **open** | Large entries and nearly full disks moved lanes needlessly |
+| [371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md) | medium | fixed | After a panic in one of a client's tasks, its calls waited out their timeouts |
+| [381](bug-381-a-revocation-is-lost.md) | high | fixed | `sennit token revoke` was undone by another command |
+| [382](bug-382-a-refused-request-takes-gigabytes.md) | high | fixed | A token with no grants took gigabytes with requests that were refused |
+| [383](bug-383-a-follower-holds-hundreds-of-megabytes.md) | high | fixed | An HTTP follower held 150 MB that no pool counted, and outlived its token |
+| [384](bug-384-small-requests-take-unbounded-time.md) | high | **open** | Small requests took unbounded time |
+| [385](bug-385-a-strangers-group-stopped-a-trim.md) | high | fixed | A stranger's group stopped an administrator's trim |
+| [386](bug-386-each-trim-logged-every-shard.md) | medium | **open** | One token's million shards halved everybody's retention |
+| [387](bug-387-ten-tokens-fill-the-catalogue.md) | high | fixed | Ten tokens filled the catalogue |
+| [388](bug-388-a-groups-log-could-be-given-an-age.md) | medium | fixed | A token without `--trim` could give a group's log an age |
+| [391](bug-391-a-slow-link-was-worse-than-a-dead-one.md) | medium | **open** | A slow link held up two regions whose own link was fast |
+| [392](bug-392-one-lane-catches-up-at-a-fixed-speed.md) | medium | fixed | One lane caught up at 215 MB/s, whatever the hardware |
+| [393](bug-393-the-pacer-takes-jitter-for-congestion.md) | medium | fixed | The pacer took jitter for congestion |
+| [394](bug-394-a-heal-is-late-if-a-node-goes-silent.md) | medium | fixed | A heal missed its second if a node went silent as the link returned |
+| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | **open** | A catch-up queued seconds of records on a thin link, and restarts wasted them |
+| [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | **open** | Appends can stop in a long split, or when two of four nodes crash |
+| [397](bug-397-a-catch-up-paused-once.md) | medium | **open** | A catch-up paused for 12 s, once |
+| [400](bug-400-a-new-variant-was-read-under-an-old-label.md) | low | fixed | A variant of version 5 was decoded in a message of version 4 |
+| [410](bug-410-a-member-ended-early.md) | high | fixed | A member with an end could stop before it, after a commit whose outcome was unknown |
+| [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | **open** | A trim behind a snapshot waited for a remote link |
+| [461](bug-461-heals-over-thin-links-are-late.md) | medium | fixed | Heals over thin links missed their second |
+| [470](bug-470-a-retired-region-acknowledged-appends.md) | high | fixed | A retired region acknowledged appends that no other region would get |
+| [471](bug-471-a-passing-read-error-stranded-a-node.md) | medium | fixed | A read error that passed could leave a node down for good |
+| [480](bug-480-a-trim-on-a-full-disk-passed-a-group.md) | high | fixed | A trim behind a snapshot on a full disk passed a group beyond a split |
+| [481](bug-481-a-trim-passed-an-expired-groups-last-plan.md) | medium | fixed | A trim behind a snapshot passed an expired group that could still go on |
+| [482](bug-482-python-hid-a-blocked-trim.md) | medium | fixed | A Python state machine stopped trimming in silence |
+| [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | **open** | A trim behind a snapshot cannot free a full disk if there is another region |
+| [484](bug-484-a-put-back-read-hid-a-timeout.md) | medium | fixed | A Python member's interrupted read hid a later timeout of its client |
+| [485](bug-485-an-interrupted-write-was-repeated.md) | medium | fixed | A Python snapshot could be finished after an interrupted write |
+| [490](bug-490-the-loss-of-the-newest-object-went-unnoticed.md) | high | fixed | The loss of the newest object went unnoticed |
+| [491](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md) | critical | fixed | A copy from before an upgrade was taken for the bucket |
+| [492](bug-492-a-good-verdict-outlived-an-overrule.md) | high | fixed | A good verdict on the bucket outlived an overrule |
+| [493](bug-493-a-restore-mixed-the-lanes-of-two-histories.md) | high | fixed | A restore mixed the lanes of two histories |
+| [500](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md) | medium | fixed | Entries still went after a longer retention was acknowledged |
+| [501](bug-501-a-new-region-outlived-those-that-knew-its-topics.md) | medium | fixed | A new region deleted a `forever` topic once the old regions were retired |
+| [502](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md) | medium | fixed | Retention could not free a full disk once another region had created or changed a topic |
+| [503](bug-503-a-test-of-retain-bytes-assumed-small-records.md) | low | fixed | A test of `retain_bytes` assumed records of 16 entries at most |
+| [504](bug-504-two-losses-before-an-upgrade-is-finalized.md) | medium | fixed | Two changes of retention lost entries until an upgrade was finalized |
+| [510](bug-510-detours-filled-a-thin-link-with-repeats.md) | medium | fixed | Detours filled a region's own thin link with repeats |
+| [511](bug-511-a-long-round-trip-was-taken-for-a-queue.md) | low | fixed | A long round trip was taken for a queue |
+| [512](bug-512-a-stopped-node-passed-for-a-hung-one.md) | low | fixed | `admin exclude` took a stopped node for one whose disk hangs |
+| [520](bug-520-repeated-parts-multiplied.md) | medium | fixed | Repeated parts of a catch-up multiplied |
+| [521](bug-521-each-append-decoded-thousands-of-receipts.md) | medium | fixed | Each append could decode and encode thousands of receipts |
+| [522](bug-522-a-long-catch-up-never-ends.md) | high | fixed | A catch-up that took over 8 s began again for ever |
+| [530](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md) | high | fixed | A trim on a full disk trusted a late offer, and passed a group |
+| [531](bug-531-a-corrected-retention-still-deleted-in-another-region.md) | high | fixed | A retention that had been corrected still deleted in another region |
+| [532](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md) | medium | fixed | A new region trusted one that still lacked the topics |
+| [550](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md) | high | fixed | A loss that was never shipped blocked shipping |
+| [570](bug-570-a-retired-region-forgot-it-at-a-restart.md) | medium | fixed | A retired region forgot it at a restart |
+| [580](bug-580-a-node-was-blamed-for-writing-states.md) | high | fixed | A node was blamed for the time that it took to write large states |
+| [590](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md) | medium | fixed | A region's first trim counted one that still lacked the topics |
+| [591](bug-591-slow-syncs-kept-surplus-copies.md) | low | fixed | Slow syncs kept surplus copies from being released |
+| [592](bug-592-a-delay-of-two-seconds-shrinks-the-window.md) | medium | fixed | A delay of two seconds shrank a catch-up's window |
+| [600](bug-600-brief-replicas-never-trimmed.md) | medium | fixed | State machines that lived briefly never trimmed |
+| [601](bug-601-a-queue-was-taken-for-a-blocked-link.md) | medium | fixed | A thin link's queue was taken for a blocked link |
+| [610](bug-610-a-damaged-read-named-no-stamp.md) | low | fixed | A reader of lost records was sometimes not told where to go on |
+| [611](bug-611-a-mended-node-is-set-aside-again.md) | low | fixed | A mended node was set aside again, and a slow one then kept its lanes |
+| [620](bug-620-a-guard-rested-on-part-of-a-keys-shards.md) | critical | fixed | A guard rested on part of a key's shards |
+| [621](bug-621-guards-on-a-chosen-shard-missed-each-other.md) | critical | fixed | Guards on a chosen shard missed each other |
+| [622](bug-622-a-restore-gave-tagged-entries-a-second-shard.md) | low | fixed | A restore gave tagged entries a second shard |
+| [623](bug-623-a-slow-clock-finished-an-old-trim.md) | medium | fixed | A replica with a slow clock finished an old trim |
+| [630](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md) | medium | fixed | A client of 0.3 took a record's peak for a time in the far future |
+| [631](bug-631-a-very-fast-clock-stops-reads-from-a-time.md) | medium | fixed | After a very fast clock, reads from a time fail until the true time has passed it |
+| [640](bug-640-a-trimmed-copy-hid-a-lost-object.md) | critical | fixed | A trimmed copy hid a lost object, on nobody's word |
+| [641](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md) | medium | fixed | A trimmed copy was taken whole or not at all |
+| [642](bug-642-a-restored-loss-seemed-to-end-late.md) | low | fixed | After a restore, an accepted loss seemed to end later than it did |
+| [650](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md) | critical | fixed | A lane whose nodes alone went back to old snapshots went on |
+| [651](bug-651-a-client-checked-one-lane-of-an-atomic-append.md) | high | fixed | A client checked only one lane of an atomic append |
+| [652](bug-652-a-waiting-lane-kept-its-region-from-stopping.md) | high | fixed | A torn lane that waited kept its region from stopping |
+| [660](bug-660-a-member-that-got-no-part-held-its-lanes.md) | high | fixed | A new member that never got a large state held its lanes for ever |
+| [670](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md) | high | fixed | An append that cannot wait trusted an old lookup |
+| [671](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md) | high | fixed | An automatic exclusion let a restored lane go on |
+| [680](bug-680-rival-changes-of-a-retention-undid-each-other.md) | medium | fixed | Rival changes of a retention undid each other until they timed out |
+| [681](bug-681-a-head-without-the-bucket-uploads-nothing.md) | medium | fixed | A head that cannot reach the bucket keeps its lane, and uploads nothing |
+| [682](bug-682-a-bundle-that-ended-too-late-was-never-copied.md) | medium | fixed | A range stayed short of a copy, since its bundle ended too late |
+| [683](bug-683-status-is-healthy-just-after-a-rollback.md) | low | fixed | `status` was healthy for a moment after the bucket was rolled back |
+| [684](bug-684-eviction-stopped-after-losses.md) | high | fixed | Eviction stopped after losses in the bucket |
+| [685](bug-685-entries-waited-in-a-partial-split.md) | medium | **open** | Remote entries waited in a partial split |
+| [686](bug-686-a-heal-was-late-as-a-disk-filled.md) | low | fixed | A region with no spare node gets no remote entries while one disk is full |
+| [1001](bug-1001-a-transfer-used-another-regions-shard.md) | high | fixed | A transfer used another region's shard for its second account |
+| [1002](bug-1002-a-guard-was-met-only-on-another-topic.md) | high | fixed | A transfer read another region's shard, and its guard was met only on another topic |
+| [1003](bug-1003-a-late-lookup-let-a-guard-through.md) | medium | fixed | A late answer to an old lookup let a guard through |
+| [1004](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md) | high | fixed | A `Topic` from before a restore placed keys wrongly |
+| [1005](bug-1005-the-credit-budget-was-miscounted.md) | low | fixed | A node's budget of credit went to feeds that could not use it, and missed what they held |
+| [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | **open** | A wait for a full member could hold an atomic append for half a second |
+| [1040](bug-1040-retention-outran-a-lapsing-verdict.md) | high | fixed | Retention could destroy a backup in the 5 s after an overrule |
+| [1042](bug-1042-a-repairable-loss-stayed-accepted.md) | medium | fixed | A loss that could be repaired stayed accepted for five minutes |
+| [1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) | high | fixed | An old accepted loss stopped groups and state machines for good |
+| [1044](bug-1044-eviction-stopped-before-an-accepted-loss.md) | high | fixed | Eviction stopped for good before an accepted loss |
+| [1045](bug-1045-an-uncommitted-replacement-ended-a-repair.md) | high | fixed | A replacement that was not yet committed ended a repair |
+| [1046](bug-1046-a-group-passed-over-its-lost-place.md) | high | fixed | A trim, and a member, passed over a group's lost place |
+| [1047](bug-1047-a-damaged-group-could-not-be-deleted.md) | medium | **open** | A group whose last records were lost could not be deleted |
+| [1048](bug-1048-lost-admissions-were-called-a-trim.md) | medium | fixed | After a restore, lost admissions were called a trim |
+| [1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) | low | **open** | An append or a trim for a topic that does not exist was told to retry for ever |
+| [1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md) | low | **open** | A forged record stopped its snapshot name for good |
+| [1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md) | medium | **open** | Any token's group stops trims behind snapshots by tokens that may not read it |
+| [1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md) | medium | **open** | Large entries in two lanes at once cost a healthy node its lanes |
+| [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | **open** | A backlog of 30 million took 13 s to read |
+| [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | **open** | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
+| [1140](bug-1140-inherited-entries-were-not-announced.md) | medium | fixed | A tear just after a failover was called healthy |
+| [1141](bug-1141-a-missing-member-excused-a-torn-lane.md) | high | fixed | A torn lane went on if the region started without one of its members |
+| [1160](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md) | low | fixed | A read from the oldest entries could fail as trimmed |
+| [1180](bug-1180-a-hole-took-the-place-of-a-good-copy.md) | high | fixed | A hole took the place of a good copy, which was then deleted |
+| [1181](bug-1181-a-release-dropped-records-that-had-failed-a-read.md) | high | fixed | A release dropped other records that had failed a read |
+| [1182](bug-1182-large-entries-excused-a-follower-for-ever.md) | high | fixed | Large entries on one lane let a cut link stall another |
+| [1183](bug-1183-a-hole-took-the-proof-of-a-commit.md) | medium | fixed | A hole took the proof that a record was committed |
+| [1184](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md) | low | fixed | A read took a new hole for a missing record |
+| [1400](bug-1400-a-read-that-was-turned-away-waited.md) | low | fixed | A read that a node had turned away waited for up to a second |
+| [1420](bug-1420-a-knock-was-answered-too-late.md) | high | fixed | A knock was answered too late if `upload_after` was long |
+| [1421](bug-1421-a-refused-knock-counted.md) | high | fixed | A knock that the bucket had refused counted as one |
+| [1422](bug-1422-a-repair-from-trimmed-copies-was-slow.md) | low | fixed | A repair from two trimmed copies took 3 s for each bundle |
+| [1440](bug-1440-a-backlog-waited-on-holders-out-of-reach.md) | medium | fixed | A backlog waited on holders that the other region could not reach |
+| [1460](bug-1460-a-new-member-skipped-the-end-of-its-load.md) | high | fixed | A new member sometimes skipped the end of loading its group |
+| [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | **open** | A repair waits for an operator if the other regions have trimmed a shard |
+| [1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md) | low | fixed | Recent damage on every replica stops a lane, though intact copies exist |
+| [1501](bug-1501-detours-resend-a-large-entry.md) | medium | **open** | On a thin link, detours send one large entry again and again |
+| [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | **open** | Two heals took just over a second |
+| [1540](bug-1540-topics-ages-went-on-after-an-overrule.md) | medium | fixed | Before an upgrade was finalized, retention went on after an overrule |
+| [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md) | medium | fixed | Before an upgrade was finalized, late horizons took entries that were to be kept |
+| [1550](bug-1550-a-refused-trim-had-trimmed-other-lanes.md) | high | fixed | A refused trim had trimmed its other lanes |
+| [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | **open** | A stream of large entries hides a failed follower for over a second |
+| [1552](bug-1552-a-backlog-waited-on-a-frozen-holder.md) | low | fixed | A backlog waited for a member that was fetching it from a frozen node |
+| [1570](bug-1570-a-slow-bucket-was-never-verified.md) | low | fixed | `status` never said that a slow bucket had everything |
+| [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | **open** | With two regions, parts of a large record keep a gateway on a bad link |
+| [1595](bug-1595-an-accepted-loss-stopped-admission.md) | medium | fixed | A region admitted nothing more after losses were accepted |
+| [1601](bug-1601-a-named-writer-appended-everything-again.md) | critical | fixed | A named writer appended everything again |
+| [1602](bug-1602-a-lost-append-was-called-committed.md) | critical | fixed | A lost append was called committed |
+| [1603](bug-1603-a-retry-duplicated-after-an-overrule.md) | high | fixed | A retry under a dated key was appended again after an overrule |
+| [1605](bug-1605-joined-http-fields-changed-their-meaning.md) | high | fixed | Two `Sennit-Header` lines that a client had joined were stored as one header |
+| [1607](bug-1607-the-environment-overrode-a-buckets-url.md) | high | fixed | `AWS_ENDPOINT_URL_S3` sent the backup to another server than the bucket's URL named |
+| [1610](bug-1610-a-windows-file-gave-other-entries.md) | medium | fixed | `append` kept a Windows file's byte order mark, carriage returns and blank lines |
+| [1611](bug-1611-a-second-process-with-a-nodes-name.md) | high | fixed | A second process with a node's name kept every lane moving, while `status` was healthy |
+| [1612](bug-1612-changing-the-entry-limit-stopped-appends.md) | high | fixed | Changing `max_entry_bytes` stopped appends, and running clients for good |
+| [1613](bug-1613-a-stalled-log-collector-hung-the-nodes.md) | high | fixed | A node hung if nothing read its stderr |
+| [1614](bug-1614-clients-never-learned-a-new-address.md) | high | fixed | A running client never learned a node's new address |
+| [1615](bug-1615-a-lasting-rejection-passed-for-an-outage.md) | medium | fixed | A client that the cluster would never accept waited in silence, or was told to retry |
+| [1616](bug-1616-too-few-descriptors-passed-for-a-failed-disk.md) | high | fixed | A node that ran out of file descriptors exited, and blamed its disk |
+| [1640](bug-1640-a-seek-ran-from-the-disk-into-a-loss.md) | medium | fixed | A seek that ran from the disk into an accepted loss was repeated for ever |
+| [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
+| [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
+| [1741](bug-1741-a-change-of-replicas-could-not-roll.md) | medium | fixed | A rolling change of `replicas` never became healthy between two restarts |
+
+<!-- end -->
+
+## Earlier bugs
+
+These are in the order that they were written down.
 
 - **BUG-1, low**. **A waiting lane did not say for whom.** With every member dead and one restarted, `status` said only that the lane
   needed "every member". Found by the process test of `admin overrule`. It now names the other members.
@@ -725,176 +927,3 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   `a_holder_that_was_forwarded_a_pull_sends_the_backlog_once`, and mutants 393 and 394.
 - **BUG-282, high** (memory). **A head acknowledged appends to shards that no topic has,** from a program that spoke the protocol itself, and kept cutoffs for them. Each cost memory, without bound
   ([192](192-lanes-know-which-topics-exist.md)). Tests: `nothing_is_appended_to_a_shard_that_no_topic_has`, `no_cutoff_is_kept_for_a_topic_that_does_not_exist`, and mutants 412 and 413.
-- **BUG-361, high** (outage, partly fixed). [A region that had seen many writers failed over again and again](bug-361-a-full-lane-state-stalls-the-region.md).
-- **BUG-311, high** (lost data). [A new region deleted a `forever` topic's old entries](bug-311-a-new-region-deleted-a-forever-topic.md).
-- **BUG-312, high** (lost data). [A topic that was made `forever` in a split lost its entries at the heal](bug-312-a-longer-retention-came-too-late.md).
-- **BUG-313, high** (lost data). [A topic's new age deleted at once if another topic had that age](bug-313-a-new-age-deleted-at-once.md).
-- **BUG-314, high** (lost data). [Overruling the epoch lane brought back an old retention](bug-314-an-overrule-brought-back-an-old-retention.md).
-- **BUG-303, test**. [The widening tests' relay stopped whenever the test's thread was busy](bug-303-the-widening-tests-relay-stopped-with-its-thread.md).
-- **BUG-304, test**. [A starved proxy ran out of files](bug-304-a-starved-proxy-ran-out-of-files.md).
-- **BUG-305, test**. [Tests shared addresses and ports by chance](bug-305-tests-shared-addresses-by-chance.md).
-- **BUG-320, high** (loss). [A node destroyed its own good copy for a passing read error or a full disk](bug-320-a-node-destroys-its-own-good-copy.md).
-- **BUG-342, high** (wrong answer). [A `--context` file lacked what its holder had seen](bug-342-a-context-file-lacks-what-was-seen.md).
-- **BUG-343, high** (wrong answer). [`sennit append` exited with "not appended" after appending](bug-343-append-says-not-appended-after-appending.md).
-- **BUG-345, medium** (wrong answer). [HTTP changed a key in silence, and a read from `oldest` could not be resumed](bug-345-a-key-is-changed-and-oldest-is-not-resumed.md).
-- **BUG-347, medium** (wrong answer, partly fixed). [Four `admin` commands claimed what they had not done](bug-347-commands-claim-success.md).
-- **BUG-366, high** (partly fixed). [A small disk that had filled never resumed after a trim](bug-366-a-small-full-disk-never-resumes.md).
-- **BUG-381, high** (security). [`sennit token revoke` was undone by another command](bug-381-a-revocation-is-lost.md).
-- **BUG-382, high** (memory). [A token with no grants took gigabytes with requests that were refused](bug-382-a-refused-request-takes-gigabytes.md).
-- **BUG-338, high.** [A repair of the bucket stopped that stream's eviction for good](bug-338-a-repair-stopped-eviction-for-good.md).
-- **BUG-331, critical** (partly fixed). [A region destroyed a backup that was newer than its disks](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
-- **BUG-332, critical** (partly fixed). [The marker did not identify a bucket](bug-332-the-marker-did-not-identify-a-bucket.md).
-- **BUG-383, high** (memory). [An HTTP follower held 150 MB that no pool counted, and outlived its token](bug-383-a-follower-holds-hundreds-of-megabytes.md).
-- **BUG-315, critical** (loss). [A trim behind a snapshot deleted entries that a group had yet to process](bug-315-a-trim-behind-a-snapshot-passed-groups.md).
-- **BUG-316, critical** (loss). [A state machine trimmed behind a snapshot that it could not decode](bug-316-a-snapshot-could-not-be-decoded.md).
-- **BUG-317, critical** (loss). [The guide's counter lost orders in a long outage](bug-317-the-guides-counter-lost-orders.md).
-- **BUG-318, critical** (loss). [A member did not go back after some of its own errors](bug-318-a-member-did-not-go-back-after-its-own-errors.md).
-- **BUG-319, critical** (loss). [Ctrl-C in a Python read dropped a whole batch](bug-319-ctrl-c-dropped-a-batch.md).
-- **BUG-344, high** (wrong answer). [`update` swallowed an exception from `apply`](bug-344-an-update-swallowed-a-failure-of-apply.md).
-- **BUG-367, high** (stall). [A forked Python child could hang for ever](bug-367-a-forked-child-hung.md).
-- **BUG-368, high** (stall). [An HTTP member that had gone back got only empty batches](bug-368-an-http-member-got-only-empty-batches.md).
-- **BUG-385, high** (security). [A stranger's group stopped an administrator's trim](bug-385-a-strangers-group-stopped-a-trim.md).
-- **BUG-410, high** (wrong answer). [A member with an end could stop before it, after a commit whose outcome was unknown](bug-410-a-member-ended-early.md).
-- **BUG-309, medium**. [A node that rejoined a lane reported a copy that it had released](bug-309-a-rejoining-node-reported-a-copy-that-it-had-released.md).
-- **BUG-333, critical.** [A change of bucket was believed](bug-333-a-change-of-bucket-was-believed.md).
-- **BUG-337, high.** [`status` was healthy while the backup was broken](bug-337-status-was-healthy-while-the-backup-was-broken.md).
-- **BUG-339, high.** [A restore chose the new, empty life of a region](bug-339-a-restore-chose-the-empty-life.md).
-- **BUG-340, medium** (partly fixed). [Uploads stalled for good after a late new bucket, or a full one](bug-340-uploads-stalled-for-good.md).
-- **BUG-351, high** (wrong answer). [A dead client's append was made 10 s after its death](bug-351-a-dead-clients-append-was-made-late.md).
-- **BUG-365, high** (outage). [With a `failure_timeout` of 2 s or more, a member that could not join was never dropped](bug-365-timeouts-ignored-failure-timeout.md).
-- **BUG-364, high** (outage). [One small fault could leave a region without a controller](bug-364-a-living-controller-was-discarded.md).
-- **BUG-363, high** (outage, partly fixed). [One node that could not reach the other regions stopped every remote entry into its own](bug-363-one-cut-node-stopped-all-remote-entries.md).
-- **BUG-362, high** (outage). [With host names in the cluster file, a split could take a region down, or never heal](bug-362-slow-lookups-held-up-every-dial.md).
-- **BUG-346, medium** (wrong answer, partly fixed). [A read from a time skipped entries after a failover to a slower clock](bug-346-a-read-from-a-time-skipped-entries.md).
-- **BUG-391, medium** (late, partly fixed). [A slow link held up two regions whose own link was fast](bug-391-a-slow-link-was-worse-than-a-dead-one.md).
-- **BUG-321, medium** (lost data). [The only intact copy was released for three damaged ones](bug-321-holders-vouched-without-reading.md).
-- **BUG-386, medium** (early expiry, partly fixed). [One token's million shards halved everybody's retention](bug-386-each-trim-logged-every-shard.md).
-- **BUG-388, medium** (lost data). [A token without `--trim` could give a group's log an age](bug-388-a-groups-log-could-be-given-an-age.md).
-- **BUG-400, low** (crash). [A variant of version 5 was decoded in a message of version 4](bug-400-a-new-variant-was-read-under-an-old-label.md).
-- **BUG-470, high** (loss, partly fixed). [A retired region acknowledged appends that no other region would get](bug-470-a-retired-region-acknowledged-appends.md).
-- **BUG-471, medium** (outage). [A read error that passed could leave a node down for good](bug-471-a-passing-read-error-stranded-a-node.md).
-- **BUG-480, high.** [A trim behind a snapshot on a full disk passed a group beyond a split](bug-480-a-trim-on-a-full-disk-passed-a-group.md).
-- **BUG-481, medium.** [A trim behind a snapshot passed an expired group that could still go on](bug-481-a-trim-passed-an-expired-groups-last-plan.md).
-- **BUG-482, medium.** [A Python state machine stopped trimming in silence](bug-482-python-hid-a-blocked-trim.md).
-- **BUG-483, medium, open.** [A trim behind a snapshot cannot free a full disk if there is another region](bug-483-a-full-disk-cannot-hear-from-a-region.md).
-- **BUG-484, medium.** [A Python member's interrupted read hid a later timeout of its client](bug-484-a-put-back-read-hid-a-timeout.md).
-- **BUG-485, medium.** [A Python snapshot could be finished after an interrupted write](bug-485-an-interrupted-write-was-repeated.md).
-- **BUG-334, critical** (partly fixed). [Snapshots and groups were often unusable after a restore](bug-334-snapshots-and-groups-are-unusable-after-a-restore.md).
-- **BUG-335, critical.** [An emptied bucket is not refilled from a region that has trimmed anything](bug-335-an-emptied-bucket-is-not-refilled-past-a-trim.md).
-- **BUG-336, critical.** [One object that nothing can repair ends all backups](bug-336-one-lost-object-ends-all-backups.md).
-- **BUG-341, critical** (partly fixed). [A raised count of shards breaks guards and a key's order](bug-341-a-raised-count-of-shards-breaks-guards.md).
-- **BUG-348, critical** (partly fixed). [A retry under a key of the caller's choosing duplicated](bug-348-a-retry-under-a-chosen-key-duplicates.md).
-- **BUG-349, critical** (open, and now visible). [A group's member gets an effect before its cause](bug-349-a-member-gets-an-effect-before-its-cause.md).
-- **BUG-350, critical** (partly fixed). [Disk snapshots of different moments give a torn region that calls itself healthy](bug-350-torn-disk-snapshots-are-called-healthy.md).
-- **BUG-369, high** (partly fixed). [Many readers from bookmarks starved](bug-369-queued-readers-starve.md).
-- **BUG-370, high** (partly fixed). [Large entries and nearly full disks moved lanes needlessly](bug-370-large-entries-and-full-disks-move-lanes.md).
-- **BUG-371, medium**. [After a panic in one of a client's tasks, its calls waited out their timeouts](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md).
-- **BUG-384, high** (partly fixed). [Small requests took unbounded time](bug-384-small-requests-take-unbounded-time.md).
-- **BUG-387, high**. [Ten tokens fill the catalogue](bug-387-ten-tokens-fill-the-catalogue.md).
-- **BUG-396, high** (open, with no fix). [Appends can stop in a long split, or when two of four nodes crash](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md).
-- **BUG-397, medium** (open). [A catch-up paused for 12 s, once](bug-397-a-catch-up-paused-once.md).
-- **BUG-490, high.** [The loss of the newest object went unnoticed](bug-490-the-loss-of-the-newest-object-went-unnoticed.md).
-- **BUG-491, critical.** [A copy from before an upgrade was taken for the bucket](bug-491-a-copy-from-before-an-upgrade-was-taken-for-the-bucket.md).
-- **BUG-492, high.** [A good verdict on the bucket outlived an overrule](bug-492-a-good-verdict-outlived-an-overrule.md).
-- **BUG-493, high** (partly fixed). [A restore mixed the lanes of two histories](bug-493-a-restore-mixed-the-lanes-of-two-histories.md).
-- **BUG-530, high.** [A trim on a full disk trusted a late offer, and passed a group](bug-530-a-trim-on-a-full-disk-trusted-a-late-offer.md).
-- **BUG-500, medium.** [Entries still went after a longer retention was acknowledged](bug-500-entries-went-after-a-longer-retention-was-acknowledged.md).
-- **BUG-501, medium.** [A new region deleted a `forever` topic once the old regions were retired](bug-501-a-new-region-outlived-those-that-knew-its-topics.md).
-- **BUG-502, medium.** [Retention could not free a full disk once another region had created a topic](bug-502-a-full-disk-waited-for-a-topic-that-it-could-not-copy.md).
-- **BUG-503, low.** [A test of `retain_bytes` assumed records of 16 entries at most](bug-503-a-test-of-retain-bytes-assumed-small-records.md).
-- **BUG-504, medium** (partly fixed). [Two changes of retention lost entries until an upgrade was finalized](bug-504-two-losses-before-an-upgrade-is-finalized.md).
-- **BUG-510, medium.** [Detours filled a region's own thin link with repeats](bug-510-detours-filled-a-thin-link-with-repeats.md).
-- **BUG-511, low**. [A long round trip was taken for a queue](bug-511-a-long-round-trip-was-taken-for-a-queue.md).
-- **BUG-512, low.** [`admin exclude` took a stopped node for one whose disk hangs](bug-512-a-stopped-node-passed-for-a-hung-one.md).
-- **BUG-531, high.** [A retention that had been corrected still deleted in another region](bug-531-a-corrected-retention-still-deleted-in-another-region.md).
-- **BUG-520, medium** (outage). [Repeated parts of a catch-up multiplied](bug-520-repeated-parts-multiplied.md).
-- **BUG-521, medium** (outage). [Each append could decode and encode thousands of receipts](bug-521-each-append-decoded-thousands-of-receipts.md).
-- **BUG-460, low** (fixed in part). [A trim behind a snapshot waited for a remote link](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md).
-- **BUG-522, high**. [A catch-up that takes over 8 s begins again for ever](bug-522-a-long-catch-up-never-ends.md).
-- **BUG-532, medium.** [A new region trusted one that still lacked the topics](bug-532-a-new-region-trusted-one-that-lacked-the-topics.md).
-- **BUG-306, test.** [The audit timed many HTTP reads as one wait](bug-306-the-audit-timed-many-http-reads-as-one.md).
-- **BUG-307, test** (in part). [Checks were loosened after they failed](bug-307-checks-were-loosened-after-failures.md).
-- **BUG-308, medium**. [The documents of 0.3.0 made untrue statements](bug-308-untrue-statements.md).
-- **BUG-600, medium**. [State machines that lived briefly never trimmed](bug-600-brief-replicas-never-trimmed.md).
-- **BUG-570, medium**. [A retired region forgot it at a restart](bug-570-a-retired-region-forgot-it-at-a-restart.md).
-- **BUG-550, high** (partly fixed). [A loss that was never shipped blocks shipping](bug-550-a-loss-that-was-never-shipped-blocks-shipping.md).
-- **BUG-590, medium**. [A region's first trim counted one that still lacked the topics](bug-590-a-first-trim-counted-a-region-that-lacked-the-topics.md).
-- **BUG-591, low**. [Slow syncs kept surplus copies from being released](bug-591-slow-syncs-kept-surplus-copies.md).
-- **BUG-580, high**. [A node was blamed for the time that it took to write large states](bug-580-a-node-was-blamed-for-writing-states.md).
-- **BUG-630, medium**. [A client of 0.3 took a record's peak for a time in the far future](bug-630-a-client-of-0.3-took-a-peak-for-a-time.md).
-- **BUG-631, medium** (partly fixed). [After a very fast clock, reads from a time fail until the true time has passed it](bug-631-a-very-fast-clock-stops-reads-from-a-time.md).
-- **BUG-620, critical**. [A guard rested on part of a key's shards](bug-620-a-guard-rested-on-part-of-a-keys-shards.md).
-- **BUG-621, critical**. [Guards on a chosen shard missed each other](bug-621-guards-on-a-chosen-shard-missed-each-other.md).
-- **BUG-622, low**. [A restore gave tagged entries a second shard](bug-622-a-restore-gave-tagged-entries-a-second-shard.md).
-- **BUG-623, medium**. [A replica with a slow clock finished an old trim](bug-623-a-slow-clock-finished-an-old-trim.md).
-- **BUG-601, medium**. [A thin link's queue was taken for a blocked link](bug-601-a-queue-was-taken-for-a-blocked-link.md).
-- **BUG-640, critical**. [A trimmed copy hid a lost object, on nobody's word](bug-640-a-trimmed-copy-hid-a-lost-object.md).
-- **BUG-641, medium**. [A trimmed copy is taken whole or not at all](bug-641-a-trimmed-copy-is-taken-whole-or-not-at-all.md).
-- **BUG-642, low**. [After a restore, an accepted loss seemed to end later than it did](bug-642-a-restored-loss-seemed-to-end-late.md).
-- **BUG-610, low**. [A reader of lost records was sometimes not told where to go on](bug-610-a-damaged-read-named-no-stamp.md).
-- **BUG-650, critical.** [A lane whose nodes alone went back to old snapshots went on](bug-650-a-lane-on-old-snapshots-went-on-without-a-cold-start.md).
-- **BUG-651, high.** [A client checked only one lane of an atomic append](bug-651-a-client-checked-one-lane-of-an-atomic-append.md).
-- **BUG-652, high.** [A torn lane that waited kept its region from stopping](bug-652-a-waiting-lane-kept-its-region-from-stopping.md).
-- **BUG-660, high**. [A new member that never got a large state held its lanes for ever](bug-660-a-member-that-got-no-part-held-its-lanes.md).
-- **BUG-670, high.** [An append that cannot wait trusted an old lookup](bug-670-an-append-that-cannot-wait-trusts-an-old-lookup.md).
-- **BUG-671, high.** [An automatic exclusion let a restored lane go on](bug-671-an-automatic-exclusion-let-a-restored-lane-go-on.md).
-- **BUG-680, medium.** [Rival changes of a retention undid each other](bug-680-rival-changes-of-a-retention-undid-each-other.md).
-- **BUG-1001, high.** [A transfer used another region's shard for its second account](bug-1001-a-transfer-used-another-regions-shard.md).
-- **BUG-1040, high.** [Retention could destroy a backup in the 5 s after an overrule](bug-1040-retention-outran-a-lapsing-verdict.md).
-- **BUG-1020, low** (partly fixed). [A wait for a full member could hold an atomic append for half a second](bug-1020-a-wait-for-a-full-member-took-half-a-second.md).
-- **BUG-392, medium**. [One lane caught up at 215 MB/s, whatever the hardware](bug-392-one-lane-catches-up-at-a-fixed-speed.md).
-- **BUG-393, medium** (partly fixed). [The pacer took jitter for congestion](bug-393-the-pacer-takes-jitter-for-congestion.md).
-- **BUG-394, medium**. [A heal missed its second if a node went silent as the link returned](bug-394-a-heal-is-late-if-a-node-goes-silent.md).
-- **BUG-395, medium** (partly fixed). [A catch-up queued seconds of records on a thin link, and restarts wasted them](bug-395-a-thin-link-filled-with-queued-credit.md).
-- **BUG-461, medium**. [Heals over thin links missed their second](bug-461-heals-over-thin-links-are-late.md).
-- **BUG-592, medium**. [A delay of two seconds shrank a catch-up's window](bug-592-a-delay-of-two-seconds-shrinks-the-window.md).
-- **BUG-1082, low** (partly fixed). [An append or a trim for a topic that does not exist was told to retry for ever](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md).
-- **BUG-1083, low** (partly fixed). [A forged record stops its snapshot name for good](bug-1083-a-forged-floor-stops-a-snapshot-name.md).
-- **BUG-1084, medium** (open). [Any token's group stops trims behind snapshots by tokens that may not read it](bug-1084-an-unreadable-group-stops-other-topics-trims.md).
-- **BUG-611, low** (late failover). [A mended node was set aside again, and a slow one then kept its lanes](bug-611-a-mended-node-is-set-aside-again.md).
-- **BUG-1042, medium.** [A loss that could be repaired stayed accepted for five minutes](bug-1042-a-repairable-loss-stayed-accepted.md).
-- **BUG-1043, high.** [An old accepted loss stopped groups and state machines for good](bug-1043-an-old-loss-stopped-groups-and-snapshots.md).
-- **BUG-1044, high.** [Eviction stopped for good before an accepted loss](bug-1044-eviction-stopped-before-an-accepted-loss.md).
-- **BUG-1045, high.** [A replacement that was not yet committed ended a repair](bug-1045-an-uncommitted-replacement-ended-a-repair.md).
-- **BUG-1140, medium.** [A tear just after a failover was called healthy](bug-1140-inherited-entries-were-not-announced.md).
-- **BUG-1141, high.** [A torn lane went on if the region started without one of its members](bug-1141-a-missing-member-excused-a-torn-lane.md).
-- **BUG-1180, high** (loss). [A hole took the place of a good copy, which was then deleted](bug-1180-a-hole-took-the-place-of-a-good-copy.md).
-- **BUG-1181, high** (loss). [A release dropped other records that had failed a read](bug-1181-a-release-dropped-records-that-had-failed-a-read.md).
-- **BUG-1182, high** (outage). [Large entries on one lane let a cut link stall another](bug-1182-large-entries-excused-a-follower-for-ever.md).
-- **BUG-1183, medium** (loss). [A hole took the proof that a record was committed](bug-1183-a-hole-took-the-proof-of-a-commit.md).
-- **BUG-1184, low**. [A read took a new hole for a missing record](bug-1184-a-read-took-a-new-hole-for-a-missing-record.md).
-- **BUG-1120, medium** (partly fixed). [Large entries in two lanes at once cost a healthy node its lanes](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
-- **BUG-1002, high.** [A transfer read another region's shard, and its guard was met only on another topic](bug-1002-a-guard-was-met-only-on-another-topic.md).
-- **BUG-1003, medium.** [A late answer to an old lookup let a guard through](bug-1003-a-late-lookup-let-a-guard-through.md).
-- **BUG-1004, high** (partly fixed). [A `Topic` from before a restore placed keys wrongly](bug-1004-a-topic-from-before-a-restore-placed-keys-wrongly.md).
-- **BUG-1005, low.** [A node's budget of credit went to feeds that could not use it, and missed what they held](bug-1005-the-credit-budget-was-miscounted.md).
-- **BUG-1046, high.** [A trim, and a member, passed over a group's lost place](bug-1046-a-group-passed-over-its-lost-place.md).
-- **BUG-1047, medium** (partly fixed). [A group whose last records were lost could not be deleted](bug-1047-a-damaged-group-could-not-be-deleted.md).
-- **BUG-1048, medium.** [After a restore, lost admissions were called a trim](bug-1048-lost-admissions-were-called-a-trim.md).
-- **BUG-1160, low** (never released). [A read from the oldest entries could fail as trimmed](bug-1160-a-read-from-the-oldest-failed-as-trimmed.md).
-- **BUG-681, medium** (open). [A head that cannot reach the bucket uploads nothing](bug-681-a-head-without-the-bucket-uploads-nothing.md).
-- **BUG-682, medium.** [A range stayed short of a copy, since its bundle ended too late](bug-682-a-bundle-that-ended-too-late-was-never-copied.md).
-- **BUG-1121, medium** (open). [A backlog of 30 million took 13 s to read](bug-1121-thirty-million-entries-took-13-s.md).
-- **BUG-1122, low** (open). [On a link of 4 Mbit/s, entries flowed 2 s after a heal](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md).
-- **BUG-683, low**. [`status` was healthy for a moment after the bucket was rolled back](bug-683-status-is-healthy-just-after-a-rollback.md).
-- **BUG-684, high.** [Eviction stopped after losses in the bucket](bug-684-eviction-stopped-after-losses.md).
-- **BUG-1460, high.** [A new member sometimes skipped the end of loading its group](bug-1460-a-new-member-skipped-the-end-of-its-load.md).
-- **BUG-1500, low** (open). [Recent damage on every replica stops a lane, though intact copies exist](bug-1500-recent-damage-on-every-replica-stops-a-lane.md).
-- **BUG-1480, medium** (open). [A repair waits for an operator if the other regions have trimmed a shard](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md).
-- **BUG-1420, high.** [A knock was answered too late if `upload_after` was long](bug-1420-a-knock-was-answered-too-late.md).
-- **BUG-1421, high.** [A knock that the bucket had refused counted as one](bug-1421-a-refused-knock-counted.md).
-- **BUG-1422, low.** [A repair from two trimmed copies took 3 s for each bundle](bug-1422-a-repair-from-trimmed-copies-was-slow.md).
-- **BUG-685, medium** (partly fixed). [Remote entries waited in a partial split](bug-685-entries-waited-in-a-partial-split.md).
-- **BUG-686, low** (open). [A heal was late as a disk filled](bug-686-a-heal-was-late-as-a-disk-filled.md).
-- **BUG-1440, medium**. [A backlog waited on holders that the other region could not reach](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).
-- **BUG-1540, medium** (partly fixed). [Before an upgrade was finalized, retention went on after an overrule](bug-1540-topics-ages-went-on-after-an-overrule.md).
-- **BUG-1541, medium** (partly fixed). [Before an upgrade was finalized, late horizons took entries that were to be kept](bug-1541-late-horizons-before-an-upgrade-is-finalized.md).
-- **BUG-1550, high.** [A refused trim had trimmed its other lanes](bug-1550-a-refused-trim-had-trimmed-other-lanes.md).
-- **BUG-1551, medium** (open). [A stream of large entries hides a failed follower for over a second](bug-1551-large-entries-hide-a-failed-follower.md).
-- **BUG-1552, low.** [A backlog waited for a member that was fetching it from a frozen node](bug-1552-a-backlog-waited-on-a-frozen-holder.md).
-- **BUG-1501, medium** (partly fixed). [On a thin link, detours send one large entry again and again](bug-1501-detours-resend-a-large-entry.md).
-- **BUG-1400, low** (late). [A read that a node had turned away waited for up to a second](bug-1400-a-read-that-was-turned-away-waited.md).
-- **BUG-1570, low.** [`status` never said that a slow bucket had everything](bug-1570-a-slow-bucket-was-never-verified.md).
-- **BUG-1590, low** (open). [With two regions, parts of a large record keep a gateway on a bad link](bug-1590-parts-keep-a-gateway-on-a-bad-link.md).
-- **BUG-1502, low** (open). [Two heals took just over a second](bug-1502-two-heals-took-just-over-a-second.md).
-- **BUG-1595, medium** (open). [A region admitted nothing more after losses were accepted](bug-1595-an-accepted-loss-stopped-admission.md).

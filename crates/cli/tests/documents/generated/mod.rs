@@ -1,7 +1,8 @@
-//! The pages in `docs/reference` and the README's chart, which must match the code and the data that they describe.
+//! The pages in `docs/reference`, the lists of bugs and the README's chart, which must match what they describe.
 //!
 //! A page is ordinary Markdown. What lies between `<!-- generated: KIND -->` and `<!-- end -->` is written here.
 
+mod bugs;
 mod chart;
 mod commands;
 mod errors;
@@ -28,6 +29,13 @@ fn the_reference_pages_are_up_to_date() {
             "{page} says {MISSING}: add a doc comment, or fill in that cell"
         );
     }
+}
+
+#[test]
+fn the_lists_of_bugs_are_up_to_date() {
+    let pages = ["README.md", "docs/KNOWN_ISSUES.md", "journal/bugs.md", "journal/open.md"];
+    let stale: Vec<_> = pages.iter().filter(|page| is_stale(page, &regenerate(&read(page)))).collect();
+    assert!(stale.is_empty(), "{stale:?} no longer match the bugs' files. Run:\n{REGENERATE}");
 }
 
 #[test]
@@ -67,6 +75,11 @@ fn regenerate(page: &str) -> String {
             "region settings" => settings::region(),
             "cluster settings" => settings::cluster(),
             "client settings" => settings::client(),
+            "counts of known issues" => bugs::counts(),
+            "losses" => bugs::losses(),
+            "known issues" => bugs::known_issues(),
+            "index of bugs" => bugs::index(),
+            "open bugs" => bugs::open(),
             _ => panic!("nothing generates {kind:?}"),
         };
         text += &format!("<!-- generated: {kind} -->\n\n{}\n\n<!-- end -->{after}", new.trim());
