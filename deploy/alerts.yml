@@ -71,9 +71,9 @@ groups:
         annotations:
           summary: "{{ $labels.to }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}."
 
-      # A region that does not run the group sees its commits late, so the least lag is the one that counts.
+      # A region that does not run the group sees its commits late, or not at all in a split. So only its home counts.
       - alert: SennitGroupLagging
-        expr: min by (group) (sennit_group_lag_seconds) > 10
+        expr: max by (group) (sennit_group_lag_seconds * sennit_group_home) > 10
         for: 5m
         labels: { severity: warning }
         annotations:

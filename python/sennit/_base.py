@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
-from typing import Generic, TypeAlias, TypeVar
+from typing import Generic, Literal, TypeAlias, TypeVar
 
 from . import _native
 from ._native import Snapshot
@@ -17,6 +17,7 @@ Shards: TypeAlias = Shard | _native.Topic | Iterable[Shard | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
 Tags: TypeAlias = str | tuple[Shard, str] | Iterable[str | tuple[Shard, str]]
 Guards: TypeAlias = str | Iterable[str]
+GroupOrder: TypeAlias = Literal["causal", "per-key"]
 Headers: TypeAlias = Mapping[str, str]
 Start: TypeAlias = str | _native.Stamp | datetime
 Retain: TypeAlias = str | timedelta
@@ -177,6 +178,11 @@ class Member:
         """The shards that it owns, as far as it has heard."""
         return tuple(self._native.shards())
 
+    @property
+    def standing_by(self) -> str | None:
+        """Why it gets no entries for now, such as "the group works in east". None if it has shards."""
+        return self._native.standing_by()
+
     def rewind(self) -> None:
         """Goes back to the stored place, so that the entries since the last commit come again."""
         self._native.rewind()
@@ -233,6 +239,12 @@ class GroupStatus:
     name: str
     topic: str
     region: str
+    order: GroupOrder
+    home: str | None
+    """The region that it works in, or `is_moving` to. None if it runs in every region."""
+    is_moving: bool
+    repeated: list[str]
+    """Names the entries that two regions may both have processed."""
     members: dict[str, list[int]]
     """The numbers of each member's shards, by its id, in this region's last plan."""
     active_in: str | None

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupOrder, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
 from .errors import SennitError
 
@@ -82,6 +82,13 @@ class Client(_base.Client):
     async def describe_group(self, name: str) -> GroupStatus:
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**await _finish(self._native.describe_group(name)))
+
+    async def move_group(self, name: str, *, force: bool = False, every_region: bool = False) -> None:
+        """Makes this region the one that a group works in, or lets it run in every region. Raises GroupError.
+
+        With `force` it does not wait for the old region, so entries may be done twice.
+        """
+        await _finish(self._native.move_group(name, force, every_region))
 
     async def delete_group(self, name: str) -> None:
         """Forgets the places of a group that has no live member. The next to join creates it anew, at its `start`."""
@@ -163,10 +170,18 @@ class Session(_base.Session):
         return Reader(await _finish(self._native.read(shards, _base.start_text(start), last, follow)))
 
     async def join_group(
-        self, name: str, topic: Topic, *, start: Start | None = None, follow: bool = True, max_idle: float = 300
+        self,
+        name: str,
+        topic: Topic,
+        *,
+        start: Start | None = None,
+        follow: bool = True,
+        max_idle: float = 300,
+        order: GroupOrder | None = None,
     ) -> Member:
         """Joins a consumer group. See `sennit.Session.join_group`."""
-        return Member(await _finish(self._native.join_group(name, topic, _base.start_text(start), follow, max_idle)))
+        joining = self._native.join_group(name, topic, _base.start_text(start), follow, max_idle, order)
+        return Member(await _finish(joining))
 
     async def trim(self, shards: Shards, before: str) -> None:
         """Lets go of all that the bookmark's reader had of these shards, in this region only. Raises TrimError."""

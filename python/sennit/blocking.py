@@ -6,7 +6,7 @@ import json
 from collections.abc import Callable, Iterable, Iterator
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupOrder, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Entry, Snapshot, Stamp, Topic
 from .errors import SennitError
 
@@ -65,6 +65,13 @@ class Client(_base.Client):
     def describe_group(self, name: str) -> GroupStatus:
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**self._native.describe_group(name).wait())
+
+    def move_group(self, name: str, *, force: bool = False, every_region: bool = False) -> None:
+        """Makes this region the one that a group works in, or lets it run in every region. Raises GroupError.
+
+        With `force` it does not wait for the old region, so entries may be done twice.
+        """
+        self._native.move_group(name, force, every_region).wait()
 
     def delete_group(self, name: str) -> None:
         """Forgets the places of a group that has no live member. The next to join creates it anew, at its `start`."""
@@ -156,14 +163,25 @@ class Session(_base.Session):
         return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())
 
     def join_group(
-        self, name: str, topic: Topic, *, start: Start | None = None, follow: bool = True, max_idle: float = 300
+        self,
+        name: str,
+        topic: Topic,
+        *,
+        start: Start | None = None,
+        follow: bool = True,
+        max_idle: float = 300,
+        order: GroupOrder | None = None,
     ) -> Member:
         """Joins the consumer group of this name, and creates it if there is none.
 
         `start` is as for `read`, and counts only if the group has no stored place. Without `follow`, the member's
         entries end with those of its shards. If it is not used for `max_idle` seconds, others take its shards.
+
+        In order "causal", which a new group has by default, one member works and the others stand by. In order
+        "per-key" they share the shards. Without `order`, a member takes its group's.
         """
-        return Member(self._native.join_group(name, topic, _base.start_text(start), follow, max_idle).wait())
+        joining = self._native.join_group(name, topic, _base.start_text(start), follow, max_idle, order)
+        return Member(joining.wait())
 
     def trim(self, shards: Shards, before: str) -> None:
         """Lets go of all that the bookmark's reader had of these shards, in this region only. Raises TrimError."""

@@ -111,6 +111,17 @@ impl Client {
         self.1.task(async move { client.delete_group(&name).await.map_err(error::from_group) })
     }
 
+    fn move_group(&self, name: String, force: bool, every_region: bool) -> PyResult<Task> {
+        let to = match (force, every_region) {
+            (false, false) => sennit::GroupMove::Here,
+            (true, false) => sennit::GroupMove::HereByForce,
+            (false, true) => sennit::GroupMove::EveryRegion,
+            (true, true) => return Err(PyValueError::new_err("give force or every_region, and not both")),
+        };
+        let client = self.0.clone();
+        self.1.task(async move { client.move_group(&name, to).await.map_err(error::from_group) })
+    }
+
     fn snapshots(&self) -> PyResult<Task> {
         let client = self.0.clone();
         self.1.task(async move { client.snapshots().await.map_err(error::from_snapshot) })
@@ -196,7 +207,10 @@ impl Session {
         start: Option<&str>,
         follow: bool,
         max_idle: Seconds,
+        order: Option<&str>,
     ) -> PyResult<Task> {
+        let order =
+            order.map(str::parse).transpose().map_err(|error: Malformed| PyValueError::new_err(error.0))?;
         let start = start
             .unwrap_or("beginning")
             .parse()
@@ -204,7 +218,8 @@ impl Session {
         let until = if follow { Until::Forever } else { Until::End };
         let (session, threads, topic) = (self.0.clone(), self.1, topic.0.clone());
         threads.task(async move {
-            let options = GroupOptions { start, until, max_idle: max_idle.0, ..GroupOptions::default() };
+            let options =
+                GroupOptions { start, until, max_idle: max_idle.0, order, ..GroupOptions::default() };
             let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
             Ok(Member::new(Exclusive::new(member, session.client(), threads)))
         })

@@ -1,7 +1,7 @@
-//! `sennit group`: lists, describes and deletes consumer groups. `sennit read --group` joins one.
+//! `sennit group`: lists, describes, moves and deletes consumer groups. `sennit read --group` joins one.
 
 use clap::Subcommand;
-use sennit::GroupStatus;
+use sennit::{GroupMove, GroupStatus};
 use serde_json::json;
 
 use crate::target::Target;
@@ -21,6 +21,18 @@ pub enum Group {
         #[arg(long)]
         json: bool,
     },
+    /// Make --region the one that a group works in. Its members elsewhere stand by as soon as they hear
+    ///
+    /// It waits for the old region's last commits, so nothing is done twice, and fails if that region is out of reach
+    Move {
+        name: String,
+        /// Do not wait for the old region. Entries whose commits have yet to arrive are done again, and `status` names them
+        #[arg(long)]
+        force: bool,
+        /// Let each region that has members process every entry, apart from the others
+        #[arg(long, conflicts_with = "force")]
+        every_region: bool,
+    },
     /// Forget the places of a group that has no live member. The next to join starts it again, at its --from
     Delete { name: String },
 }
@@ -35,6 +47,11 @@ impl Group {
             }
             Self::Describe { name, json: true } => println!("{}", json!(client.describe_group(&name).await?)),
             Self::Describe { name, json: false } => print(&client.describe_group(&name).await?),
+            Self::Move { name, every_region: true, .. } => {
+                client.move_group(&name, GroupMove::EveryRegion).await?
+            }
+            Self::Move { name, force: true, .. } => client.move_group(&name, GroupMove::HereByForce).await?,
+            Self::Move { name, .. } => client.move_group(&name, GroupMove::Here).await?,
             Self::Delete { name } => client.delete_group(&name).await?,
         }
         Ok(())
@@ -46,6 +63,10 @@ fn print(group: &GroupStatus) {
     for lag in &group.shards {
         let owner = group.members.iter().find(|member| member.shards.contains(&lag.shard));
         let owner = owner.map_or("no member".into(), |member| format!("member {}", member.id));
-        println!("  {}/{}\t{owner}\tlag {}", group.topic, lag.shard, lag.lag_entries);
+        println!("  {}/{}\t{owner}\tlag {}{}", group.topic, lag.shard, group.lag_prefix(), lag.lag_entries);
     }
+    for member in group.members.iter().filter(|member| member.shards.is_empty()) {
+        println!("  member {} is standing by", member.id);
+    }
+    group.repeated.iter().for_each(|work| println!("  {work}"));
 }

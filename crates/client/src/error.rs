@@ -554,6 +554,17 @@ pub enum GroupError {
     Unknown(String),
     #[error("the group reads the topic {0}; delete it, or use another name")]
     OtherTopic(String),
+    #[error("the group keeps the order `{0}`; ask for that or for none, or delete the group")]
+    OtherOrder(crate::GroupOrder),
+    #[error(
+        "the group has a stored place, so it cannot start elsewhere; give no start, or delete the group first"
+    )]
+    Exists,
+    #[error(
+        "the group is with {region}, which is out of reach or has just been given it; if {region} is down, \
+         `sennit group move --force` takes the group, and may repeat entries"
+    )]
+    Elsewhere { region: String },
     #[error(
         "the group was idle for so long that retention has dropped its place; \
          join it from `oldest`, which may repeat entries, or delete it"
@@ -564,7 +575,7 @@ pub enum GroupError {
          to go on without them, delete the group and join it from `oldest`, which may repeat entries"
     )]
     Trimmed { region: String },
-    #[error("the group could not be described in time")]
+    #[error("the group could not be described or moved in time")]
     TimedOut,
     #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
     Active,

@@ -66,11 +66,11 @@ mod writer;
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
+pub use group::{GroupMove, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange};
 pub use machine::{
     AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation, KeyedPending,
-    MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt, ShardOrKey, Start, Topic, TopicKey, Tuning,
-    Until,
+    MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt, ShardOrKey, Standby, Start, Topic, TopicKey,
+    Tuning, Until,
 };
 #[doc(hidden)]
 pub use metadata::Addressed;

@@ -126,8 +126,18 @@ fn register_groups(registry: &mut Registry, groups: &[(String, Result<GroupStatu
         "0 if the token may not read the group, entries after its place were trimmed, or it did not answer",
         |it| Some(it.is_some().into()),
     );
-    add("lag_entries", "Entries after the stored places. Counting stops at 100,000 or 8 MiB", |it| {
-        Some(it?.lag_entries as f64)
+    add(
+        "lag_entries",
+        "Entries after the stored places. A lower bound if sennit_group_lag_is_exact is 0",
+        |it| Some(it?.lag_entries as f64),
+    );
+    add(
+        "lag_is_exact",
+        "0 if the backlog has more entries from before release 0.5 than were counted",
+        |it| Some(it?.lag_is_exact.into()),
+    );
+    add("home", "1 if the group works in this region, as far as the region has heard", |it| {
+        Some(it?.is_home().into())
     });
     add("lag_seconds", "Age of the oldest entry after the stored places", |it| Some(it?.lag_seconds));
     add("members", "Members of the group, dead ones included until another joins", |it| {

@@ -15,7 +15,8 @@ async fn lag(client: &Client) -> u64 {
 
 async fn bill(client: Client) -> Result<(), GroupError> {
     let (orders, invoices) = (client.topic("orders").await?, client.topic("invoices").await?);
-    let mut member = client.session().join_group("billing", &orders, GroupOptions::default()).await?;
+    let options = GroupOptions { order: Some(sennit::GroupOrder::PerKey), ..GroupOptions::default() };
+    let mut member = client.session().join_group("billing", &orders, options).await?;
     loop {
         let outcome = match member.next().await.expect("it follows") {
             Ok(order) => {
@@ -139,7 +140,7 @@ async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
 async fn a_follower_takes_over_from_a_paused_process() {
     let rig = Rig::one_region(|_| {}).await;
     rig.shell.run("topic create orders --shards 4").await.succeeds();
-    let follow = || rig.shell.spawn("read --topic orders --group billing --follow");
+    let follow = || rig.shell.spawn("read --topic orders --group billing --order per-key --follow");
     let (paused, mut heir) = (follow(), follow());
     let shares = async || {
         Some(

@@ -49,7 +49,9 @@ use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
-pub use self::group::{COMMIT_HEADER, GroupOptions, GroupOrder, MemberCore, MemberId, planned_topic};
+pub use self::group::{
+    COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, MemberCore, MemberId, Standby, planned_topic,
+};
 pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};
 pub use self::read::{CountEntries, Counted};

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Epoch, Lane, Origin, Report, Time};
+use sennit_wire::{Epoch, Lane, MAX_ORIGINS, Origin, Report, Time};
 
 use super::view::View;
 use super::{GatherReports, OpContext, Operation};
@@ -51,6 +51,12 @@ impl HearFromRegions {
             due_at: Time::default(),
             is_asking: false,
         }
+    }
+
+    /// Waits for no other regions than these.
+    pub fn only(mut self, regions: &[Origin]) -> Self {
+        self.heard.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
+        self
     }
 
     fn first_unheard(&self, view: &View) -> Option<Origin> {

@@ -23,8 +23,11 @@ use crate::{Client, GroupError, GroupStatus};
 /// Status must not wait long for a catalogue whose lane is not serving.
 const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// For all of a region's consumer groups, whose lag is found by reading it.
+/// For all of a region's consumer groups, whose logs must be read.
 const GROUPS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long there is a warning of entries that a group may have done twice. Its description keeps them.
+const REPEATED_WORK_WARNING: Duration = Duration::from_secs(24 * 3600);
 
 /// How often status asks the heads whether they have checked the bucket.
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -65,7 +68,7 @@ pub struct Status {
     pub lag: Vec<Lag>,
     /// Those that any region knows of, by name.
     pub topics: Vec<TopicJson>,
-    /// Each consumer group, as the region that it was last active in sees it.
+    /// Each consumer group, as the region that it works in sees it.
     pub groups: Vec<GroupStatus>,
 }
 
@@ -254,10 +257,10 @@ impl Status {
         self.topics.dedup_by(|next, kept| next.name == kept.name);
     }
 
-    /// Lists the consumer groups. It reads their backlogs to count them, so it is too expensive to poll.
+    /// Lists the consumer groups. It reads their logs, so it is too expensive to poll.
     ///
-    /// A group is listed for each region in which its last record is a local one. One that no region can
-    /// describe gets a warning, and so does one that a trim has overtaken, unless it is active in another region.
+    /// A group is listed for each region that takes itself for its home. One that no region can
+    /// describe gets a warning, and so does one that a trim has overtaken, unless it works in another region.
     pub async fn gather_groups(&mut self, clients: &[Client]) {
         let groups = clients.iter().map(async |client| {
             let names =
@@ -269,7 +272,22 @@ impl Status {
         described.sort_by(|one, other| one.0.cmp(&other.0));
         for views in described.chunk_by(|one, other| one.0 == other.0) {
             let found = || views.iter().filter_map(|(_, view, _)| view.as_ref().ok());
-            let is_home = |view: &&GroupStatus| view.active_in.as_ref() == Some(&view.region);
+            let is_home = |view: &&GroupStatus| view.is_home();
+            let mut repeated = Vec::from_iter(found().flat_map(|view| &view.repeated));
+            repeated.retain(|it| it.age_seconds < REPEATED_WORK_WARNING.as_secs_f64());
+            repeated.sort_by(|a, b| a.region.cmp(&b.region));
+            repeated.dedup_by(|a, b| (&a.region, &a.entries) == (&b.region, &b.entries));
+            self.warnings.extend(repeated.iter().map(|it| format!("group {}: {it}", views[0].0)));
+            let homes = Vec::from_iter(
+                found().filter(|it| it.is_home() && it.home.is_some() && !it.is_moving).map(|it| &*it.region),
+            );
+            if homes.len() > 1 {
+                self.warnings.push(format!(
+                    "group {} works in {} at once, and does entries twice until they hear of each other",
+                    views[0].0,
+                    homes.join(" and ")
+                ));
+            }
             match (found().next(), &views[0]) {
                 (Some(_), _) if found().any(|view| is_home(&view)) => {
                     self.groups.extend(found().filter(is_home).cloned())

@@ -16,7 +16,8 @@ use futures::future::{AbortHandle, Abortable};
 use ring::digest::{SHA256, digest};
 use sennit::json::EntryJson;
 use sennit::{
-    GroupError, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata, choose_shards,
+    GroupError, GroupMove, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata,
+    choose_shards,
 };
 use sennit_gateway::{Fingerprint, Holder, Permit};
 use sennit_wire::Shards;
@@ -83,8 +84,18 @@ struct ResultSummary {
 pub struct JoinGroupRequest {
     topic: String,
     start: Option<String>,
+    order: Option<String>,
     max_idle_ms: Option<u64>,
     context: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MoveGroupRequest {
+    #[serde(default)]
+    force: bool,
+    #[serde(default)]
+    every_region: bool,
 }
 
 #[derive(Deserialize)]
@@ -123,6 +134,27 @@ pub async fn delete(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<
     Ok(Json(json!({})))
 }
 
+pub async fn move_here(
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<MoveGroupRequest>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), Query(parameters)) = (name.map_err(Problem::bad_request)?, parameters?);
+    let to = match (parameters.force, parameters.every_region) {
+        (false, false) => GroupMove::Here,
+        (true, false) => GroupMove::HereByForce,
+        (false, true) => GroupMove::EveryRegion,
+        (true, true) => return Err(Problem::bad_request("give force or every_region, and not both")),
+    };
+    let _permit = caller.reader_permit()?;
+    caller.client().await?.move_group(&name, to).await?;
+    Ok(Json(json!({})))
+}
+
+fn standing_by(member: &Member) -> Option<String> {
+    member.standby().map(|why| why.to_string())
+}
+
 pub async fn join(
     caller: HttpCaller,
     name: GroupPath<String>,
@@ -134,6 +166,7 @@ pub async fn join(
         _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
     };
     let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
+    let order = parameters.order.map(|order| order.parse()).transpose()?;
     // The member outlives this connection, so an eviction from the pool must end the member instead.
     let (abort, eviction) = AbortHandle::new_pair();
     let holder = Holder { abort, ..caller.holder.clone() };
@@ -142,14 +175,14 @@ pub async fn join(
     let join = async {
         let session = caller.session(parameters.context.as_deref()).await?;
         let topic = session.client().topic(&parameters.topic).await?;
-        let options = GroupOptions { start, ..GroupOptions::default() };
+        let options = GroupOptions { start, order, ..GroupOptions::default() };
         Ok::<_, Problem>((session.join_group(&name, &topic, options).await?, session))
     };
     let (member, session) = tokio::select! {
         joined = join => joined?,
         _ = &mut evicted => return Err(Problem::crowded()),
     };
-    let id = member.id().to_string();
+    let (id, standing_by) = (member.id().to_string(), standing_by(&member));
     let hosted = Arc::new(Mutex::new(Hosted {
         member,
         session,
@@ -171,7 +204,7 @@ pub async fn join(
         }
         state.members.0.lock().remove(&key);
     });
-    Ok(Json(json!({ "member": id })))
+    Ok(Json(json!({ "member": id, "standing_by": standing_by })))
 }
 
 /// Every read starts from the stored place, so an answer that is lost skips nothing.
@@ -200,8 +233,11 @@ pub async fn read(
     }
     let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
     let context = hosted.session.context().to_string();
+    let standing_by = standing_by(&hosted.member);
     let json =
-        json!({ "batch": hosted.batch, "entries": entries, "context": context }).to_string().into_bytes();
+        json!({ "batch": hosted.batch, "entries": entries, "context": context, "standing_by": standing_by })
+            .to_string()
+            .into_bytes();
     hosted.used_at = Instant::now();
     Ok(([(CONTENT_TYPE, "application/json")], read::page_body(json, memory)))
 }
@@ -292,7 +328,9 @@ impl From<GroupError> for Problem {
             GroupError::Read(error) => return error.into(),
             GroupError::Append(error) => return Self::from(error).of_append(false),
             GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
-            GroupError::NothingToCommit | GroupError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
+            GroupError::Exists | GroupError::NothingToCommit | GroupError::BadName => {
+                (StatusCode::BAD_REQUEST, "bad_request")
+            }
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),
@@ -300,6 +338,8 @@ impl From<GroupError> for Problem {
             GroupError::Deleted => (StatusCode::GONE, "deleted"),
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
+            GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),
+            GroupError::Elsewhere { .. } => (StatusCode::CONFLICT, "group_elsewhere"),
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             GroupError::Expired => (StatusCode::GONE, "expired"),
             GroupError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),

@@ -117,6 +117,7 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/trim", post(topics::trim))
         .route("/v1/groups", get(groups::list))
         .route("/v1/groups/{name}", get(groups::describe).delete(groups::delete))
+        .route("/v1/groups/{name}/move", post(groups::move_here))
         .route("/v1/groups/{name}/members", post(groups::join))
         .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
         .route("/v1/groups/{name}/members/{member}/read", post(groups::read))

@@ -41,7 +41,7 @@ fn start(shards: u32) -> (World, Process) {
 }
 
 async fn join(client: &Client, start: Start) -> Member {
-    let options = GroupOptions { start, order: sennit::GroupOrder::PerKey, ..GroupOptions::default() };
+    let options = GroupOptions { start, order: Some(sennit::GroupOrder::PerKey), ..GroupOptions::default() };
     client.session().join_group("billing", &orders(client).await, options).await.unwrap()
 }
 

@@ -107,7 +107,7 @@ impl Shop {
                 client.session(),
                 GroupOptions {
                     start: start.clone(),
-                    order: sennit::GroupOrder::PerKey,
+                    order: Some(sennit::GroupOrder::PerKey),
                     ..Default::default()
                 },
             );

@@ -10,7 +10,7 @@ use sennit_wire::Origin;
 const EAST: Origin = Origin(0);
 
 fn per_key() -> GroupOptions {
-    GroupOptions { order: GroupOrder::PerKey, ..GroupOptions::default() }
+    GroupOptions { order: Some(GroupOrder::PerKey), ..GroupOptions::default() }
 }
 
 /// Its data, after a `*` if the order starts anew.

@@ -153,7 +153,7 @@ fn hire(world: &mut World, region: Origin) -> Process {
     let process = world.new_process(region);
     let session = process.client().session();
     let (topic, results) = (describe(world, &process), [ShardSet::from(RESULTS)]);
-    let options = sennit::GroupOptions { order: sennit::GroupOrder::PerKey, ..Default::default() };
+    let options = sennit::GroupOptions { order: Some(sennit::GroupOrder::PerKey), ..Default::default() };
     let join = async move { session.join_group("mailer", &topic, options).await.unwrap() };
     let mut member = world.block_on(&process, join);
     world.spawn(&process, async move {

@@ -4,11 +4,12 @@
 //! |---|---|---|
 //! | Heartbeat | The member is alive | none |
 //! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan`, unless it passes only entries whose home is another shard |
-//! | Plan | Who owns which shard in this region, and every place as of some point in this log | has and guards `plan` |
+//! | Plan | Who owns which shard in this region, and every place as of some point in this log, and the group's [`Terms`] | has and guards `plan` |
 //! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
 //!
 //! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
-//! the region whose plan names them. Plans and commits of an earlier generation, which another region can still send,
+//! the region whose plan names them, and only while that [has the group](super::home).
+//! Plans and commits of an earlier generation, which another region can still send,
 //! count for nothing.
 //!
 //! Regions that create a group in a split may give it two topics. The lower name wins, and the other's plans are ignored.
@@ -25,11 +26,15 @@ use std::task::{Poll, Waker, ready};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use sennit_wire::{Bookmark, Origin, Ranges, Shard, Stamp, Time, TopicId, Wire, difference, is_ascending};
+use sennit_wire::{
+    Bookmark, Origin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference, is_ascending,
+};
 
 use super::PLAN_TAG;
+use super::home::Claim;
 use super::lazy_reader::LazyReader;
 use super::places::Places;
+use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
 use crate::{GroupError, ReadError, metadata};
 
@@ -103,9 +108,21 @@ pub struct Assignment {
     pub places: Framed,
     /// `places` covers the group's log up to here, so a newcomer need read nothing earlier.
     pub as_of: Framed,
+    /// None in a plan that was stored before release 0.5.
+    pub terms: Trailing<Option<Terms>>,
 }
 
 impl Assignment {
+    fn terms(&self, stamp: Stamp) -> Terms {
+        self.terms.0.clone().unwrap_or_else(|| Terms::implied(stamp, self.places.0.clone()))
+    }
+
+    /// Its record, which is appended only if no other plan has come since it was made.
+    pub fn into_append(self) -> (GroupRecord, Conditions) {
+        let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&self.as_of.0);
+        (GroupRecord::Assignment(Box::new(self)), conditions)
+    }
+
     /// Whether it is for a log that is one of these shards.
     fn is_for(&self, shards: &[Shard]) -> bool {
         shards.iter().any(|shard| self.as_of.0.shards == [(*shard, *shard)])
@@ -132,7 +149,9 @@ pub enum GroupEvent {
     Planned(MemberId),
     /// The group was deleted, in any region.
     Deleted,
-    /// Another region's record, or one that this version does not know.
+    /// A heartbeat, commit or plan of another region.
+    Remote { region: Origin, is_commit: bool },
+    /// A record that counts for nothing.
     Other,
 }
 
@@ -143,14 +162,29 @@ pub struct GroupState {
     pub places: Places,
     /// As of this region's last plan.
     pub owners: Owners,
+    pub terms: Terms,
+    /// Whether the last plan of its home left a member there, or asked for the group.
+    pub is_attended: bool,
     /// The region and time of the last record.
     pub last_active: Option<(Origin, SystemTime)>,
 }
 
 impl GroupState {
-    fn new(plan: &Assignment) -> Self {
-        let places = Places::new(TopicId::of(&plan.topic).expect("the plan is sound"), &plan.places.0);
-        Self { topic: plan.topic.clone(), places, owners: Owners::new(), last_active: None }
+    /// That of a group with no members.
+    pub fn new(topic: &str, places: &Bookmark, terms: Terms) -> Self {
+        let places = Places::new(TopicId::of(topic).expect("the topic's name is sound"), places);
+        Self {
+            topic: topic.into(),
+            places,
+            owners: Owners::new(),
+            terms,
+            is_attended: false,
+            last_active: None,
+        }
+    }
+
+    fn of(plan: &Assignment, stamp: Stamp) -> Self {
+        Self::new(&plan.topic, &plan.places.0, plan.terms(stamp))
     }
 }
 
@@ -160,6 +194,8 @@ pub struct GroupLog {
     pub state: Option<GroupState>,
     /// How often the group has been deleted.
     pub generation: u64,
+    /// Retention has dropped records that it needed, and it was loaded from what is left.
+    pub has_expired: bool,
     session: SessionState,
     shard: Shard,
     feed: LazyReader,
@@ -185,7 +221,7 @@ enum LoadStage {
         wanted: Option<u64>,
         read: u64,
         /// The last plan or deletion among them.
-        found: Option<GroupRecord>,
+        found: Option<(GroupRecord, Stamp)>,
     },
     Replaying,
     Following,
@@ -199,6 +235,7 @@ impl GroupLog {
         Self {
             state: None,
             generation: 0,
+            has_expired: false,
             session: session.clone(),
             shard,
             feed,
@@ -224,14 +261,21 @@ impl GroupLog {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
                     let is_start = |record: &GroupRecord| record.is_start(&entry, &self.feed);
-                    *found = decode(&entry).filter(is_start).or(found.take());
+                    *found =
+                        decode(&entry).filter(is_start).map(|record| (record, entry.stamp)).or(found.take());
                 }
-                (LoadStage::Searching { found: Some(GroupRecord::Assignment(plan)), .. }, Ok(None)) => {
+                (
+                    LoadStage::Searching { found: Some((GroupRecord::Assignment(plan), stamp)), .. },
+                    Ok(None),
+                ) => {
                     let start = start_at(&plan.as_of.0, &self.feed);
-                    (self.state, self.generation) = (Some(GroupState::new(plan)), plan.generation);
+                    (self.state, self.generation) = (Some(GroupState::of(plan, *stamp)), plan.generation);
                     self.replay(client, start);
                 }
-                (LoadStage::Searching { found: Some(GroupRecord::Deletion(_, as_of)), .. }, Ok(None)) => {
+                (
+                    LoadStage::Searching { found: Some((GroupRecord::Deletion(_, as_of), _)), .. },
+                    Ok(None),
+                ) => {
                     let start = start_at(&as_of.0, &self.feed);
                     self.replay(client, start);
                 }
@@ -248,6 +292,7 @@ impl GroupLog {
                 (LoadStage::Replaying, Err(ReadError::Trimmed { .. }))
                     if self.tolerance >= Tolerance::Expiry =>
                 {
+                    self.has_expired = true;
                     self.replay(client, Start::Oldest)
                 }
                 // A later plan has all that the lost records said. If there is none, the replay meets them again.
@@ -326,13 +371,16 @@ impl GroupLog {
         let (is_local, before) = (entry.origin() == here, self.generation);
         let event = match (entry.header(COMMIT_HEADER).and_then(parse_commit), decode(entry)) {
             (Some((member, generation, place)), _) if generation == self.generation => {
-                self.state.iter_mut().for_each(|state| state.places.advance_to(&place));
+                if let Some(state) = &mut self.state {
+                    state.places.advance_to(&place);
+                    state.terms.note_work(entry.origin(), &place, time_ms(entry));
+                }
                 GroupEvent::Heartbeat(member)
             }
             (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
             (_, Some(GroupRecord::Assignment(plan))) if plan.generation >= self.generation => {
                 self.enter(plan.generation);
-                self.apply_plan(&plan, is_local)
+                self.apply_plan(&plan, here, entry)
             }
             (_, Some(GroupRecord::Deletion(generation, _))) => {
                 self.enter(generation);
@@ -345,19 +393,30 @@ impl GroupLog {
         }
         match event {
             _ if self.generation > before => GroupEvent::Deleted,
-            event if is_local => event,
-            _ => GroupEvent::Other,
+            GroupEvent::Heartbeat(_) | GroupEvent::Planned(_) if !is_local => GroupEvent::Remote {
+                region: entry.origin(),
+                is_commit: entry.header(COMMIT_HEADER).is_some(),
+            },
+            event => event,
         }
     }
 
-    fn apply_plan(&mut self, plan: &Assignment, is_local: bool) -> GroupEvent {
+    fn apply_plan(&mut self, plan: &Assignment, here: Origin, entry: &Entry) -> GroupEvent {
         self.state.take_if(|state| plan.topic < state.topic);
-        let state = self.state.get_or_insert_with(|| GroupState::new(plan));
+        let state = self.state.get_or_insert_with(|| GroupState::of(plan, entry.stamp));
         if state.topic != plan.topic {
             return GroupEvent::Other;
         }
+        let terms = plan.terms(entry.stamp);
+        let is_current = !state.terms.claim.beats(terms.claim);
+        state.terms.merge(|| state.places.bookmark(), &terms, &plan.places.0, time_ms(entry));
         state.places.advance_to(&plan.places.0);
-        if is_local {
+        if is_current {
+            state.is_attended = !plan.owners.is_empty() || terms.claim.is_requested();
+        }
+        if !state.terms.claim.lets_work(here) {
+            state.owners.clear();
+        } else if entry.origin() == here {
             state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
         }
         GroupEvent::Planned(plan.author)
@@ -366,6 +425,24 @@ impl GroupLog {
     fn enter(&mut self, generation: u64) {
         if generation > self.generation {
             (self.state, self.generation) = (None, generation);
+        }
+    }
+
+    /// A plan that gives a group in this state a claim and owners, as of all that has been read.
+    pub fn plan(&self, author: MemberId, state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
+        let (mut terms, places) = (state.terms, Framed(state.places.bookmark()));
+        if claim.term != terms.claim.term || terms.claim.is_requested() {
+            terms.taken_at = places.clone();
+        }
+        terms.claim = claim;
+        Assignment {
+            author,
+            generation: self.generation,
+            topic: state.topic,
+            owners: owners.iter().map(|(id, shards)| (*id, sennit_wire::shard_ranges(shards))).collect(),
+            places,
+            as_of: Framed(self.bookmark()),
+            terms: Trailing(Some(terms)),
         }
     }
 
@@ -403,10 +480,14 @@ fn decode(entry: &Entry) -> Option<GroupRecord> {
     if entry.header(COMMIT_HEADER).is_some() {
         return None;
     }
-    let since_1970 = entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let last_generation = GENERATIONS_AT_1970 + since_1970.as_millis() as u64;
+    let last_generation = GENERATIONS_AT_1970 + time_ms(entry);
     match GroupRecord::from_bytes(entry.data.clone()).ok()? {
         GroupRecord::Assignment(plan) if !plan.is_sound() => None,
+        GroupRecord::Assignment(plan)
+            if plan.terms.0.as_ref().is_some_and(|it| !it.is_sound(last_generation)) =>
+        {
+            None
+        }
         GroupRecord::Assignment(plan)
             if !plan.is_for(entry.shards()) || plan.generation > last_generation =>
         {
@@ -426,6 +507,10 @@ fn parse_commit(text: &str) -> Option<(MemberId, u64, Bookmark)> {
     let (generation, place) = rest.split_once(' ')?;
     let place = Bookmark::parse_up_to(place, MAX_STORED_PLACES)?;
     Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place))
+}
+
+fn time_ms(entry: &Entry) -> u64 {
+    entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn spell_out(ranges: &Ranges) -> Vec<Shard> {
@@ -451,6 +536,7 @@ mod tests {
             owners: vec![(author, shards)],
             places: Framed(place.clone()),
             as_of: Framed(place),
+            terms: Trailing(None),
         };
         let plan = GroupRecord::Assignment(Box::new(plan));
         assert_eq!(GroupRecord::from_bytes(plan.to_bytes()), Ok(plan.clone()));

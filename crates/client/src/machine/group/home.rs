@@ -1,0 +1,176 @@
+//! G7: which region a group works in. This is the rule alone, for any kind of group that keeps a log.
+//!
+//! A group's log holds **claims**, and the highest wins. Merging them is a join, so regions agree whatever order they
+//! hear them in. A region takes a group in two steps:
+//!
+//! 1. It logs a [request](Claim::request). Every other region stops when it has that.
+//! 2. It makes a round trip with each region that [may have been working](Claim::awaited), which brings it all of their
+//!    commits. If the request still wins, it [settles](Claim::settled) it, and works.
+//!
+//! Of two concurrent requests, the old home admits one no later than the other. So the round trip of the later one brings
+//! it the earlier, and it either loses or awaits that region too.
+//!
+//! A [forced](Claim::forced) claim, and that of a [new group](Claim::first), skip the round trip. Only then can two
+//! regions work at once, until they hear of each other.
+
+use std::cmp::Reverse;
+
+use sennit_wire::{MAX_ORIGINS, Origin, Wire};
+
+/// Where a group works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub enum Home {
+    /// Each region processes every entry, apart from the others.
+    #[wire(tag = 0)]
+    EveryRegion,
+    #[wire(tag = 1)]
+    Region(Origin),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+enum Stage {
+    /// It awaits the regions of these bits.
+    #[wire(tag = 0)]
+    Requested(u16),
+    /// An operator chose the home, which keeps the group though it has yet to have a member.
+    #[wire(tag = 1)]
+    Reserved,
+    #[wire(tag = 2)]
+    Settled,
+}
+
+/// A region's right to work on a group, or its request for that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Claim {
+    /// It rises with each move.
+    pub term: u64,
+    pub home: Home,
+    stage: Stage,
+}
+
+impl Claim {
+    /// That of a group which is created in `here`.
+    pub fn first(here: Origin) -> Self {
+        Self { term: 0, home: Home::Region(here), stage: Stage::Settled }
+    }
+
+    /// The same in another term.
+    pub fn in_term(self, term: u64) -> Self {
+        Self { term, ..self }
+    }
+
+    /// Asks for the group on behalf of `here`.
+    pub fn request(self, here: Origin) -> Self {
+        let stage = Stage::Requested(self.may_have_worked() & !bit(here));
+        Self { term: self.term + 1, home: Home::Region(here), stage }
+    }
+
+    /// Gives the group to `home` at once, whoever may be working.
+    pub fn forced(self, home: Home) -> Self {
+        Self { term: self.term + 1, home, stage: Stage::Reserved }
+    }
+
+    /// What a member of its home logs, once all that are [awaited](Self::awaited) have been heard from.
+    pub fn settled(self) -> Self {
+        Self { stage: Stage::Settled, ..self }
+    }
+
+    /// What an operator logs instead.
+    pub fn reserved(self) -> Self {
+        Self { stage: Stage::Reserved, ..self }
+    }
+
+    pub fn is_requested(self) -> bool {
+        matches!(self.stage, Stage::Requested(_))
+    }
+
+    /// Whether a member elsewhere must leave the group alone, unless its home is retired.
+    pub fn is_reserved(self) -> bool {
+        self.stage == Stage::Reserved
+    }
+
+    /// Whether members in `region` may read and commit.
+    pub fn lets_work(self, region: Origin) -> bool {
+        !self.is_requested() && self.other_home(region).is_none()
+    }
+
+    /// Its home, if that is one region and is not `here`.
+    pub fn other_home(self, here: Origin) -> Option<Origin> {
+        match self.home {
+            Home::Region(home) if home != here => Some(home),
+            _ => None,
+        }
+    }
+
+    /// The regions whose commits must arrive before a request is settled.
+    pub fn awaited(self) -> Vec<Origin> {
+        let Stage::Requested(bits) = self.stage else { return Vec::new() };
+        (0..MAX_ORIGINS as u8).map(Origin).filter(|origin| bits & bit(*origin) != 0).collect()
+    }
+
+    /// Within a term, a region that works beats one that asks, and then the first in the cluster file wins.
+    pub fn beats(self, other: Self) -> bool {
+        let rank = |it: Self| (it.term, !it.is_requested(), Reverse(it.home), it.stage == Stage::Settled);
+        rank(self) > rank(other)
+    }
+
+    /// The winner. If that is a request, it awaits the loser too.
+    pub fn merged(self, other: Self) -> Self {
+        let (mut winner, loser) = if other.beats(self) { (other, self) } else { (self, other) };
+        if let (Stage::Requested(bits), Home::Region(home)) = (&mut winner.stage, winner.home) {
+            *bits |= loser.may_have_worked() & !bit(home);
+        }
+        winner
+    }
+
+    /// Whether a claim that was read from a log can be used.
+    pub fn is_sound(self) -> bool {
+        match self.home {
+            Home::EveryRegion => !self.is_requested(),
+            Home::Region(home) => usize::from(home.0) < MAX_ORIGINS,
+        }
+    }
+
+    fn may_have_worked(self) -> u16 {
+        match (self.home, self.stage) {
+            (Home::EveryRegion, _) => u16::MAX,
+            (Home::Region(home), Stage::Requested(bits)) => bits | bit(home),
+            (Home::Region(home), _) => bit(home),
+        }
+    }
+}
+
+fn bit(origin: Origin) -> u16 {
+    1 << origin.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REGIONS: [Origin; 3] = [Origin(0), Origin(1), Origin(2)];
+
+    #[test]
+    fn of_two_concurrent_requests_the_winner_awaits_the_other_unless_that_was_settled() {
+        let [east, central, far] = REGIONS;
+        let (one, other) = (Claim::first(east).request(central), Claim::first(east).request(far));
+        assert!(REGIONS.iter().all(|region| !one.lets_work(*region)));
+        assert_eq!((one.awaited(), one.merged(other).awaited()), (vec![east], vec![east, far]));
+        assert_eq!(one.merged(other.settled()), other.settled());
+        assert_eq!(one.request(far).awaited(), [east, central]);
+    }
+
+    #[test]
+    fn regions_agree_whatever_order_they_hear_claims_in() {
+        let mut claims = Vec::from(REGIONS.map(Claim::first));
+        for (from, region) in claims.clone().into_iter().flat_map(|it| REGIONS.map(|region| (it, region))) {
+            let request = from.request(region);
+            claims.extend([request, request.settled(), request.request(REGIONS[0])]);
+            claims.extend([from.forced(Home::Region(region)), from.forced(Home::EveryRegion)]);
+        }
+        for (a, b) in claims.iter().flat_map(|a| claims.iter().map(move |b| (*a, *b))) {
+            assert_eq!(a.merged(b), b.merged(a));
+            claims.iter().for_each(|c| assert_eq!(a.merged(b).merged(*c), a.merged(b.merged(*c))));
+        }
+    }
+}
