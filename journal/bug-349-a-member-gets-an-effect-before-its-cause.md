@@ -1,6 +1,10 @@
 # BUG-349: a group's member gets an effect before its cause
 
-2027-01-02. Severity: critical. Status: **fixed**. One member of a new group does all the work, unless sharing is asked for.
+2027-01-02. Severity: critical. Status: **fixed**.
+
+**The fix.** A group has an order, which its plans store. In `causal`, the default, one member has every shard. Sharing is asked for as `per-key`, which promises
+only the order of a key and of a shard. A joined bookmark is no wrong answer: the effect went to another reader. The test is `by_default_no_member_has_an_effect_before_its_cause`.
+The rest of this entry is from before that.
 
 **How it showed.** A member that gained a shard got that shard's older entries after effects of them that it had already had. So did a reader of a joined bookmark. Nothing told either that its order had broken.
 
@@ -43,7 +47,7 @@ Step 1 leaves two ways out: never to give `effect` first, or never to give `caus
 
 **Cost.** One more field of an entry. A plain `sennit read --group` that resumes a group says so on stderr. With entries from several regions, a mark can be needless. A reader that is resumed before it has passed all the parts of its bookmark marks its first entry again.
 
-**The fix, in 0.5.** By default one member owns every shard after all, and the others stand by (`by_default_no_member_has_an_effect_before_its_cause`). A group that asks for the order `per-key`, or that 0.4 stored, shares the work, and is promised only that order.
+**What is left.** The order itself.
 
 **Review.** An independent review read the proof, and every path by which an entry reaches Rust, Python, HTTP and the command line. It found no order that breaks without a mark, but for a new member's, which is now marked.
 The proof shows that a fix would cost a group its parallel work, and not that none exists. Step 2 also overstates a little:

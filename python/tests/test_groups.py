@@ -73,3 +73,20 @@ def test_asyncio_has_the_same_calls(cluster, orders, shard):
         assert [entry.data async for entry in await client.session().read(shard)] == [b"A", b"B", b"C"]
 
     asyncio.run(main())
+
+
+def test_a_group_keeps_its_order_and_its_region(client, orders, shard):
+    session, name = client.session(), f"billing-{shard}"
+    with session.join_group(name, orders) as first, session.join_group(name, orders) as second:
+        assert (first.standing_by, second.standing_by) == (None, "every shard is with another member")
+        with pytest.raises(sennit.GroupError, match="keeps the order `causal`"):
+            session.join_group(name, orders, order="per-key")
+    with pytest.raises(ValueError, match="per-key"):
+        session.join_group(name, orders, order="any")
+    group = client.describe_group(name)
+    assert (group.order, group.home, group.repeated) == ("causal", group.region, [])
+    client.move_group(name, every_region=True)
+    assert client.describe_group(name).home is None
+
+    with session.join_group(f"shared-{shard}", orders, order="per-key"), session.join_group(f"shared-{shard}", orders):
+        assert client.describe_group(f"shared-{shard}").order == "per-key"

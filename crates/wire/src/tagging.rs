@@ -17,6 +17,14 @@ pub struct Tag {
     pub hash: u64,
 }
 
+impl Tag {
+    /// A guard with this hash is stale unless its `since` is past where the lane's clock was [`GUARD_LEASE`] ago.
+    pub const LEASE: u64 = u64::from_be_bytes(*b"\0\0\0lease");
+}
+
+/// It is measured by the head's monotonic clock.
+pub const GUARD_LEASE: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// Refuses its append if an entry with `tag` has a stamp above `since`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Guard {

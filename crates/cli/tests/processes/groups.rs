@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use sennit::{Client, GroupError, GroupOptions, NewEntry, Start, Until};
 use serde_json::json;
 
-use crate::rig::{CENTRAL, EAST, Rig, patiently, until};
+use crate::rig::{CENTRAL, EAST, FAR, Rig, patiently, until};
 
 async fn lag(client: &Client) -> u64 {
     client.describe_group("billing").await.map_or(u64::MAX, |group| group.lag_entries)
@@ -189,4 +189,79 @@ async fn status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region() {
     run("group delete billing").await.succeeds();
     run("read --topic orders --group billing --from oldest").await.succeeds();
     assert!(!run("status").await.stdout.contains("cannot go on"));
+}
+
+/// BUG-349, BUG-1608 and BUG-1609.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_command_line_says_who_stands_by_counts_a_long_lag_and_ignores_no_start() {
+    let rig = Rig::one_region(|_| {}).await;
+    let run = async |words| rig.shell.run(words).await;
+    run("topic create orders --shards 1").await.succeeds();
+    run("read --topic orders --group billing --from oldest").await.succeeds();
+    run("read --topic orders --group billing --from oldest").await.fails(1, "--from");
+    run("read --topic orders --group billing --last 1").await.fails(1, "--last");
+    run("read --topic orders --group billing --order per-key").await.fails(1, "keeps the order `causal`");
+
+    let mut members = [(); 2].map(|()| rig.shell.spawn("read --topic orders --group billing --follow"));
+    until("a standby", async || run("group describe billing").await.stdout.contains("is standing by")).await;
+    assert!(run("read --topic orders --group billing").await.stderr.contains("standing by"));
+    for member in &mut members {
+        member.signal(Signal::INT);
+        member.status().await;
+    }
+    let orders = format!("{}\n", "x".repeat(1000)).repeat(10_000);
+    rig.shell.feed("append --topic orders", orders.as_bytes()).await.succeeds();
+    assert!(run("group describe billing").await.succeeds().contains("\tlag 10000\n"));
+}
+
+/// BUG-1604.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_group_works_in_one_region_through_a_split_a_forced_move_a_kill_and_a_retirement() {
+    let mut rig = Rig::three_regions(|_| {}).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    let follow =
+        |region| rig.shell.spawn(&format!("read --topic orders --group billing --follow --region {region}"));
+    run("topic create orders --shards 4").await.succeeds();
+    let mut eastern = follow("east");
+    until("far to have the group", async || lag(rig.client(FAR)).await == 0).await;
+    [CENTRAL, FAR].into_iter().for_each(|region| rig.split(EAST, region));
+    let mut distant = follow("far");
+    run("append --topic orders first").await.succeeds();
+    assert!(eastern.line().await.unwrap().ends_with("first"));
+    run("group move billing --region far").await.fails(1, "--force");
+    run("group move billing --region far --force").await.succeeds();
+    run("append --topic orders second --region far").await.succeeds();
+    assert!(distant.line().await.unwrap().ends_with("second"));
+    until("a warning", async || run("status").await.stdout.contains("works in east and far at once")).await;
+
+    distant.signal(Signal::STOP);
+    eastern.signal(Signal::STOP);
+    rig.apply(sennit_lab::cluster::Fault::Heal);
+    until("the repeats to be named", async || {
+        run("status").await.stdout.contains("may have been done twice")
+    })
+    .await;
+    distant.signal(Signal::KILL);
+    until("east to have far's commit", async || {
+        run("group describe billing")
+            .await
+            .stdout
+            .contains("lag is 0 entries and 0.0 s; order causal; works in far")
+    })
+    .await;
+    eastern.signal(Signal::CONT);
+    let is_home = async |region| {
+        rig.client(region).describe_group("billing").await.is_ok_and(|it| it.is_home() && !it.is_moving)
+    };
+    until("east to take the group back", async || is_home(EAST).await).await;
+    run("group move billing --region far").await.succeeds();
+    run("append --topic orders third").await.succeeds();
+    run("read --topic orders --group billing").await.fails(1, "the group is with far");
+    assert_eq!(lag(rig.client(EAST)).await, 1);
+
+    rig.destroy(FAR);
+    rig.shell.run("admin retire far --yes --accept-loss").await.succeeds();
+    // A member that wakes may print an entry before it learns that it was replaced.
+    while !eastern.line().await.unwrap().ends_with("third") {}
 }

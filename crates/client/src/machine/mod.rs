@@ -50,7 +50,8 @@ pub use self::calls::Mailbox;
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{
-    COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, MemberCore, MemberId, Standby, planned_topic,
+    COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, LEASE_WAIT, MemberCore, MemberId, Standby,
+    planned_topic,
 };
 pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};

@@ -36,6 +36,8 @@ pub struct HearFromRegions {
     /// When the next reports are due, or when those that were asked for are too late.
     due_at: Time,
     is_asking: bool,
+    linger: Duration,
+    ends_at: Option<Time>,
 }
 
 impl HearFromRegions {
@@ -50,6 +52,8 @@ impl HearFromRegions {
             reports,
             due_at: Time::default(),
             is_asking: false,
+            linger: Duration::ZERO,
+            ends_at: None,
         }
     }
 
@@ -57,6 +61,11 @@ impl HearFromRegions {
     pub fn only(mut self, regions: &[Origin]) -> Self {
         self.heard.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
         self
+    }
+
+    /// Ends only this long after they have all been heard from.
+    pub fn then_wait(self, linger: Duration) -> Self {
+        Self { linger, ..self }
     }
 
     fn first_unheard(&self, view: &View) -> Option<Origin> {
@@ -130,10 +139,13 @@ impl Operation for HearFromRegions {
                 return Some(self.timeout_error(ctx));
             }
         }
-        Some(Ok(()))
+        let ends_at = *self.ends_at.get_or_insert(ctx.now + self.linger);
+        ctx.has_come(ends_at).then_some(Ok(()))
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
-        self.first_unheard(ctx.view).map_or(Ok(()), |origin| Err(ctx.view.region_name(origin)))
+        // A wait that was cut short must not pass for a whole one.
+        let unheard = self.first_unheard(ctx.view).or((!self.linger.is_zero()).then_some(ctx.view.origin));
+        unheard.map_or(Ok(()), |origin| Err(ctx.view.region_name(origin)))
     }
 }

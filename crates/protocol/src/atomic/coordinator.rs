@@ -311,7 +311,7 @@ impl Coordinator {
         let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
         let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.layout, here)) {
             None => (Ok(()), Vec::new()),
-            Some(tagging) => match queue.judge(builder, &tagging) {
+            Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
                 Verdict::Clear => {
                     assert!(!builder.tag_locks().blocks(&tagging), "A6: {attempt:?} passed a locked tag");
                     (Ok(()), tagging.tags)

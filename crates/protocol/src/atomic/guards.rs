@@ -46,8 +46,8 @@ pub(crate) struct TagQueue {
 }
 
 impl TagQueue {
-    pub fn judge(&self, builder: &RecordBuilder, tagging: &Tagging) -> Verdict {
-        match builder.check_guards(tagging) {
+    pub fn judge(&self, now: Time, builder: &RecordBuilder, tagging: &Tagging) -> Verdict {
+        match builder.check_guards(now, tagging) {
             Err(refusal) => Verdict::Refused(refusal),
             Ok(()) if builder.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
             Ok(()) => Verdict::Clear,

@@ -114,7 +114,7 @@ impl Participant {
         waiter: Waiter,
     ) {
         let Waiter { coordinator, attempt, .. } = waiter;
-        let answer = match queue.judge(builder, &waiter.tagging) {
+        let answer = match queue.judge(ctx.now, builder, &waiter.tagging) {
             Verdict::Blocked => return queue.push(waiter),
             // This too waits for a commit, since the entry in the way may not be committed yet.
             Verdict::Refused(refusal) => ToCoordinator::GuardFailed { attempt, refusal },

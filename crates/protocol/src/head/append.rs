@@ -225,7 +225,7 @@ impl Head {
                 require(layout.coordinator(append.id.writer, *key, tagging, shards) == self.lane)?;
                 require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
                 // An append that is bound to conflict should trouble no other lane.
-                tagging.map_or(Ok(()), |tagging| self.builder.check_guards(tagging))?;
+                tagging.map_or(Ok(()), |tagging| self.builder.check_guards(ctx.now, tagging))?;
                 require(key.is_none_or(|key| key.since <= append.after))?;
                 unknown_shard = shards.iter().copied().find(|shard| known.lacks(*shard));
                 count = 1;

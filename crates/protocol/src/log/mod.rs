@@ -5,6 +5,7 @@
 mod catch_up_parts;
 mod clock;
 mod key_fetch;
+mod lease;
 mod pending;
 mod record_builder;
 mod region_action;

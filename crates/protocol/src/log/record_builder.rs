@@ -14,6 +14,7 @@ use sennit_wire::{
 use super::Log;
 use super::RegionAction;
 use super::clock::Clock;
+use super::lease::ClockSamples;
 use crate::context::NodeContext;
 use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
 use crate::state::{
@@ -90,6 +91,7 @@ pub(crate) struct RecordBuilder {
     pub state: LaneState,
     pub agreements: AgreementWriter,
     tags: TagIndex,
+    clock_samples: ClockSamples,
     pub clock: Clock,
     /// The time by which idle producers are aged, and when it last ticked.
     producer_clock: (Duration, Time),
@@ -126,6 +128,7 @@ impl RecordBuilder {
             generation,
             agreements: AgreementWriter::new(&inherited, stream_state.position.index + 1),
             tags: TagIndex::of(&state.tags),
+            clock_samples: ClockSamples::default(),
             producer_clock: (Duration::from_millis(state.producers.clock_ms), ctx.now),
             state,
             clock,
@@ -183,6 +186,7 @@ impl RecordBuilder {
     }
 
     pub fn stamp(&mut self, now: Time, after: Stamp, count: u64) -> Stamp {
+        self.clock_samples.note(now, self.clock.newest());
         self.clock.issue(now, after, count)
     }
 
@@ -283,8 +287,12 @@ impl RecordBuilder {
         }
     }
 
-    pub fn check_guards(&self, tagging: &Tagging) -> Result<(), Refusal> {
-        self.tags.check(&self.state.tags, &tagging.guards)
+    pub fn check_guards(&self, now: Time, tagging: &Tagging) -> Result<(), Refusal> {
+        self.tags.check(&self.state.tags, &tagging.guards)?;
+        if tagging.guards.iter().any(|guard| self.clock_samples.has_expired(now, guard)) {
+            return Err(Refusal::StaleGuard(self.clock.newest()));
+        }
+        Ok(())
     }
 
     pub fn tag_locks(&self) -> &TagLocks {

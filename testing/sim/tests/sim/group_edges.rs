@@ -441,3 +441,21 @@ fn a_group_can_be_joined_and_deleted_whatever_a_forged_record_says() {
         });
     }
 }
+
+#[test]
+fn a_group_whose_plans_name_no_order_or_home_is_per_key_and_works_where_it_last_ran() {
+    let mut world = World::healthy(Shape::plain(2));
+    let processes = [EAST, WEST].map(|region| world.new_process(region));
+    for process in &processes {
+        run(&mut world, process, async |client| {
+            client.create_topic("orders", 2).await.unwrap();
+            let log = client.create_topic("_group.billing", 1).await.unwrap();
+            client.session().append(&log, forge_plan(&client, Vec::new(), Stamp::ZERO)).await.unwrap();
+        });
+        world.run_for(ms(1000));
+    }
+    for (process, is_home) in processes.iter().zip([false, true]) {
+        let group = run(&mut world, process, async |client| client.describe_group("billing").await.unwrap());
+        assert_eq!((group.order, group.is_home()), (sennit::GroupOrder::PerKey, is_home));
+    }
+}

@@ -9,7 +9,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit::machine::{self, MemberCore, OpenReader};
 use sennit::{
-    Addressed, AppendError, Client, Entry, GroupError, GroupOptions, Pending, Retain, Start, Topic, Until,
+    Addressed, AppendError, Client, Entry, GroupError, GroupMove, GroupOptions, Pending, Retain, Start,
+    Topic, Until,
 };
 use sennit_sim::{ClientId, Fate, Party, Shape, World};
 use sennit_wire::{Origin, Request, Response, Shard, ShardSet, Stamp, Time};
@@ -164,6 +165,12 @@ impl Shop {
         let skipped: Vec<_> = orders.keys().filter(|number| !counts.contains_key(number)).collect();
         assert!(skipped.is_empty(), "orders were skipped: {skipped:?}");
         counts.values().filter(|count| **count > 1).count()
+    }
+
+    fn move_to(&mut self, region: Origin, to: GroupMove) {
+        let operator = self.world.new_process(region);
+        let client = operator.client();
+        self.world.block_on(&operator, async move { client.move_group("billing", to).await }).unwrap();
     }
 
     fn committed(&self) -> usize {
@@ -336,6 +343,7 @@ fn a_group_resumes_in_another_region_and_repeats_only_what_a_split_hid() {
     assert_eq!(shop.committed(), 20);
     shop.world.kill_client(eastern.client);
 
+    shop.move_to(WEST, GroupMove::HereByForce);
     let western = shop.hire(WEST);
     shop.world.run_for(ms(1000));
     assert_eq!(western.state.borrow().committed, 5, "it starts from the last place that reached the west");
@@ -443,6 +451,7 @@ fn a_deleted_group_starts_again_and_ignores_what_its_old_members_commit_in_a_spl
 
     shop.world.kill_client(eastern.client);
     shop.world.isolate(EAST);
+    shop.move_to(WEST, GroupMove::HereByForce);
     let western = shop.hire(WEST);
     shop.order(WEST);
     shop.world.run_for(ms(4000));

@@ -17,6 +17,7 @@ mod former_members;
 mod forming;
 mod full_disks;
 mod group_edges;
+mod group_regions;
 mod groups;
 mod histories;
 mod history;

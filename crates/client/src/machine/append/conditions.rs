@@ -108,6 +108,13 @@ impl Conditions {
         self
     }
 
+    /// Has [`Self::unless_changed`] refuse a bookmark that is over [`GUARD_LEASE`](sennit_wire::GUARD_LEASE) behind its lane.
+    #[doc(hidden)]
+    pub fn leased(mut self) -> Self {
+        self.guards.push(hash("lease").map(|name| NameHashes { tag: Tag::LEASE, ..name }));
+        self
+    }
+
     /// Appends only if no entry of this region follows the bookmark with one of the entry's tags, or one
     /// given to [`Self::guard`], on the shards that the entry and the bookmark share.
     pub fn unless_changed(mut self, bookmark: &Bookmark) -> Self {

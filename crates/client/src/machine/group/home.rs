@@ -4,8 +4,9 @@
 //! hear them in. A region takes a group in two steps:
 //!
 //! 1. It logs a [request](Claim::request). Every other region stops when it has that.
-//! 2. It makes a round trip with each region that [may have been working](Claim::awaited), which brings it all of their
-//!    commits. If the request still wins, it [settles](Claim::settled) it, and works.
+//! 2. It makes a round trip with each region that [may have been working](Claim::awaited), waits out [the lease](LEASE_WAIT)
+//!    under which their members commit, and makes another, which brings it all of their commits. If the request still
+//!    wins, it [settles](Claim::settled) it, and works.
 //!
 //! Of two concurrent requests, the old home admits one no later than the other. So the round trip of the later one brings
 //! it the earlier, and it either loses or awaits that region too.
@@ -14,8 +15,12 @@
 //! regions work at once, until they hear of each other.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use sennit_wire::{MAX_ORIGINS, Origin, Wire};
+use sennit_wire::{GUARD_LEASE, MAX_ORIGINS, Origin, Wire};
+
+/// A lease, and a tenth more for clocks that run at different rates.
+pub const LEASE_WAIT: Duration = Duration::from_millis(GUARD_LEASE.as_millis() as u64 * 11 / 10);
 
 /// Where a group works.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]

@@ -117,9 +117,12 @@ impl Assignment {
         self.terms.0.clone().unwrap_or_else(|| Terms::implied(stamp, self.places.0.clone()))
     }
 
-    /// Its record, which is appended only if no other plan has come since it was made.
-    pub fn into_append(self) -> (GroupRecord, Conditions) {
+    /// Its record, which is appended only if no other plan has come since it was made. One that settles the
+    /// `current` claim is leased, as a commit is, since a rival region may be waiting to settle its own.
+    pub fn into_append(self, current: Option<Claim>) -> (GroupRecord, Conditions) {
         let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&self.as_of.0);
+        let conditions =
+            if current.is_some_and(Claim::is_requested) { conditions.leased() } else { conditions };
         (GroupRecord::Assignment(Box::new(self)), conditions)
     }
 

@@ -1,14 +1,14 @@
 //! A member whose region may not work: when it asks for the group, and when it has it. [`super::home`] has the rule.
 //!
 //! Silence from the group's home may be a split. So a member asks only once a round trip has shown that the home is in
-//! reach and still has no live member. A second round trip then settles the request. See journal/230.
+//! reach and still has no live member. Two more then settle the request. See journal/230.
 
 use std::fmt;
 use std::task::Waker;
 
 use sennit_wire::{Epoch, Origin, Stamp, Time};
 
-use super::home::Claim;
+use super::home::{Claim, LEASE_WAIT};
 use super::{MemberCore, SESSION_TIMEOUT};
 use crate::GroupError;
 use crate::machine::{ClientCore, HearFromRegions, PendingOp, Until};
@@ -43,6 +43,8 @@ pub(super) enum RoundTrip {
     Hearing(Epoch, Box<PendingOp<HearFromRegions>>),
     /// A region was out of reach, and is tried again at this time.
     Paused(Epoch, Time),
+    /// They have its region's request. It starts again at this time, when their members' leases have ended.
+    Outwaiting(Time),
     /// Their records are admitted here. It has read them all once it reads back a new heartbeat.
     Reading {
         is_sent: bool,
@@ -94,6 +96,7 @@ impl MemberCore {
     }
 
     pub(super) fn end_round_trip(&mut self, client: &mut ClientCore) {
+        self.has_outwaited_leases = false;
         if let Some(RoundTrip::Hearing(_, hearing)) = self.round_trip.take() {
             client.close(hearing.mailbox());
         }
@@ -117,6 +120,9 @@ impl MemberCore {
             }
         };
         let trip = self.round_trip.get_or_insert(RoundTrip::Starting { is_sent: false });
+        if matches!(*trip, RoundTrip::Outwaiting(until) if until <= now) {
+            (*trip, self.has_outwaited_leases) = (RoundTrip::Starting { is_sent: false }, true);
+        }
         if let RoundTrip::Paused(since, until) = *trip
             && until <= now
         {
@@ -131,6 +137,9 @@ impl MemberCore {
         client.view.passing_failures = failures;
         match heard {
             None => client.wake_on_mail(hearing.mailbox(), waker),
+            Some(Ok(())) if claim.other_home(self.here).is_none() && !self.has_outwaited_leases => {
+                *trip = RoundTrip::Outwaiting(now + LEASE_WAIT)
+            }
             Some(Ok(())) => *trip = RoundTrip::Reading { is_sent: false },
             Some(Err(region)) if self.options.until == Until::End => {
                 return Err(GroupError::Elsewhere { region });

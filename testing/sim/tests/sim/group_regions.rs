@@ -1,0 +1,259 @@
+//! A consumer group works in one region at a time (promise 14, BUG-1604).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit::{Client, GroupError, GroupMove, GroupStatus, Member, Standby, Start, Until};
+use sennit_sim::{Fate, Party, Process, Shape, World};
+use sennit_wire::{Origin, Request, Stamp};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const PAYMENTS: u32 = 1;
+
+struct Shop {
+    world: World,
+    /// One for each region.
+    clerks: Vec<Process>,
+    orders: Vec<Stamp>,
+}
+
+async fn join(client: &Client) -> Member {
+    client
+        .session()
+        .join_group("pay", &client.topic("orders").await.unwrap(), Default::default())
+        .await
+        .unwrap()
+}
+
+impl Shop {
+    fn open(regions: u8, seed: u64) -> Self {
+        let mut world = World::new(Shape::plain(regions as _), seed);
+        world.await_health();
+        let clerks = (0..regions).map(|region| world.new_process(Origin(region))).collect();
+        let mut shop = Self { world, clerks, orders: Vec::new() };
+        shop.run(EAST, async |client| client.create_topic("orders", 4).await.unwrap());
+        shop.wait(1);
+        shop
+    }
+
+    fn run<T: 'static>(&mut self, region: Origin, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+        let clerk = &self.clerks[usize::from(region.0)];
+        let client = clerk.client();
+        self.world.block_on(clerk, async move { task(client).await })
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.world.run_for(Duration::from_secs(seconds));
+    }
+
+    fn order(&mut self, region: Origin) {
+        let number = self.orders.len().to_string();
+        let stamp = self.run(region, async |client| {
+            client.session().append(&client.topic("orders").await.unwrap(), number).await.unwrap()
+        });
+        self.orders.push(stamp);
+    }
+
+    /// Places an order in the east and in the west each second.
+    fn trade(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            [EAST, WEST].into_iter().for_each(|region| self.order(region));
+            self.wait(1);
+        }
+    }
+
+    fn hire(&mut self, region: Origin) -> Process {
+        let process = self.world.new_process(region);
+        let client = process.client();
+        self.world.spawn(&process, async move {
+            let mut member = join(&client).await;
+            while let Some(order) = member.next().await {
+                let outcome = match order {
+                    Ok(order) => member.commit_with([PAYMENTS], order.stamp.to_string()).await,
+                    Err(error) => Err(error),
+                };
+                assert!(outcome.as_ref().err().is_none_or(GroupError::is_retryable), "{outcome:?}");
+            }
+        });
+        process
+    }
+
+    fn move_to(&mut self, region: Origin, to: GroupMove) -> Result<(), GroupError> {
+        self.run(region, async move |client| client.move_group("pay", to).await)
+    }
+
+    fn describe(&mut self, region: Origin) -> GroupStatus {
+        self.run(region, async |client| client.describe_group("pay").await.unwrap())
+    }
+
+    /// For each order, the regions that paid it.
+    fn payers(&mut self) -> Vec<Vec<Origin>> {
+        let mut payers = self.run(WEST, async |client| {
+            let mut payments = client.session().read([PAYMENTS], Start::Beginning, Until::End).await.unwrap();
+            let mut payers = BTreeMap::<Stamp, Vec<Origin>>::new();
+            while let Some(payment) = payments.next().await.transpose().unwrap() {
+                let order = str::from_utf8(&payment.data).unwrap().parse().unwrap();
+                payers.entry(order).or_default().push(payment.origin());
+            }
+            payers
+        });
+        self.orders.iter().map(|order| payers.remove(order).unwrap_or_default()).collect()
+    }
+
+    fn assert_paid_once(&mut self) {
+        let payers = self.payers();
+        assert!(payers.iter().all(|it| it.len() == 1), "not every order was paid once: {payers:?}");
+        assert_eq!((self.describe(EAST).repeated, self.describe(WEST).repeated), (vec![], vec![]));
+    }
+
+    /// Heals a split in which both regions worked.
+    fn heal_and_assert_that_repeats_are_named(&mut self, home: Origin) {
+        self.world.mend_all();
+        self.wait(3);
+        let healed = self.orders.len();
+        self.trade(8);
+        let payers = self.payers();
+        assert!(payers[healed..].iter().all(|it| *it == [home]) && !payers.contains(&vec![]), "{payers:?}");
+        let twice =
+            Vec::from_iter(self.orders.iter().zip(payers).filter(|it| it.1.len() > 1).map(|it| *it.0));
+        assert!(!twice.is_empty());
+        for region in [EAST, WEST] {
+            let ranges = self.describe(region).repeated.remove(0).entries;
+            let is_named = |order: &Stamp| {
+                ranges.iter().any(|range| {
+                    let through: Stamp = range.through.parse().unwrap();
+                    let after = range.after.as_ref().map_or(Stamp::ZERO, |it| it.parse().unwrap());
+                    through.origin() == order.origin() && after < *order && *order <= through
+                })
+            };
+            assert!(twice.iter().all(is_named) && !self.orders[healed..].iter().any(is_named), "{ranges:?}");
+        }
+    }
+}
+
+#[test]
+fn a_member_in_another_region_stands_by_through_a_split_and_takes_over_after_a_death() {
+    let mut shop = Shop::open(2, 1);
+    let eastern = shop.hire(EAST);
+    shop.trade(2);
+    shop.world.isolate(EAST);
+    shop.hire(WEST);
+    let standby = shop.run(WEST, async |client| join(&client).await.standby());
+    assert_eq!(standby, shop.describe(EAST).home.map(Standby::ForRegion));
+    shop.trade(10);
+    assert!(matches!(shop.move_to(WEST, GroupMove::Here), Err(GroupError::Elsewhere { .. })));
+    shop.world.mend_all();
+    shop.trade(10);
+    assert_eq!(shop.payers(), vec![[EAST]; 44]);
+
+    shop.world.kill_client(eastern.id);
+    shop.trade(10);
+    assert_eq!(shop.payers()[44..], vec![[WEST]; 20]);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn a_commit_that_is_delayed_until_another_region_has_taken_over_is_refused() {
+    let mut shop = Shop::open(2, 1);
+    let eastern = shop.hire(EAST);
+    shop.trade(1);
+    let party = Party::Client(eastern.id);
+    shop.world.filter(move |it| match it.request() {
+        Some(Request::Append(_)) if it.from == party => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    shop.trade(10);
+    assert_eq!(shop.payers()[2..], vec![[WEST]; 20]);
+    shop.world.clear_filter();
+    shop.world.take_held().into_iter().for_each(|late| shop.world.deliver(late));
+    shop.trade(3);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn a_moved_group_waits_for_a_member_in_its_new_home_and_can_be_let_run_in_every_region() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.trade(1);
+    shop.move_to(WEST, GroupMove::Here).unwrap();
+    shop.trade(10);
+    shop.hire(WEST);
+    shop.wait(2);
+    assert_eq!(shop.payers()[2..], vec![[WEST]; 20]);
+    shop.assert_paid_once();
+
+    shop.move_to(WEST, GroupMove::EveryRegion).unwrap();
+    shop.wait(2);
+    shop.trade(1);
+    assert!(shop.payers()[22..].iter().all(|it| it.len() == 2));
+    shop.move_to(EAST, GroupMove::Here).unwrap();
+    shop.trade(2);
+    assert_eq!((&shop.payers()[24..], shop.describe(EAST).repeated), (&vec![vec![EAST]; 4][..], vec![]));
+}
+
+#[test]
+fn after_a_forced_move_the_old_members_stop_and_what_was_done_twice_is_named() {
+    let mut shop = Shop::open(2, 1);
+    let eastern = shop.hire(EAST);
+    shop.trade(1);
+    shop.world.pause_client(eastern.id);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    shop.world.resume_client(eastern.id);
+    shop.hire(WEST);
+    shop.move_to(WEST, GroupMove::HereByForce).unwrap();
+    shop.trade(7);
+    shop.heal_and_assert_that_repeats_are_named(WEST);
+}
+
+#[test]
+fn a_group_that_two_regions_create_in_a_split_goes_on_in_one() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    shop.world.isolate(EAST);
+    let _workers = [EAST, WEST].map(|region| shop.hire(region));
+    shop.trade(7);
+    shop.heal_and_assert_that_repeats_are_named(EAST);
+}
+
+/// Members in three regions die and pause while regions are cut off, and nobody forces a move.
+fn survive(seed: u64) {
+    println!("seed {seed}");
+    let (mut shop, mut random) = (Shop::open(3, seed), fastrand::Rng::with_seed(seed));
+    shop.world.allow_unfired_faults();
+    let mut workers = vec![shop.hire(EAST)];
+    shop.wait(1);
+    for _ in 0..50 {
+        let (region, worker) = (Origin(random.u8(..3)), random.usize(..workers.len()));
+        shop.order(region);
+        shop.world.run_for(Duration::from_micros(random.u64(..12_000)));
+        match random.u8(..8) {
+            0 if workers.len() < 4 => workers.push(shop.hire(region)),
+            0..=2 => {
+                shop.world.kill_client(workers[worker].id);
+                workers[worker] = shop.hire(region);
+            }
+            3 => shop.world.pause_client(workers[worker].id),
+            4 => shop.world.resume_client(workers[worker].id),
+            5 => shop.world.isolate(region),
+            _ => shop.world.mend_all(),
+        }
+        shop.world.run_for(Duration::from_millis(random.u64(..2500)));
+    }
+    shop.world.mend_all();
+    workers.iter().for_each(|worker| shop.world.resume_client(worker.id));
+    shop.wait(15);
+    shop.assert_paid_once();
+}
+
+#[test]
+fn each_order_is_paid_once_whichever_regions_have_members() {
+    (0..2).for_each(survive);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn each_order_is_paid_once_over_many_seeds() {
+    (2..20).for_each(survive);
+}
