@@ -158,6 +158,7 @@ fn a_commit_that_is_delayed_until_another_region_has_taken_over_is_refused() {
     let mut shop = Shop::open(2, 1);
     let eastern = shop.hire(EAST);
     shop.trade(1);
+    shop.hire(WEST);
     let party = Party::Client(eastern.id);
     shop.world.filter(move |it| match it.request() {
         Some(Request::Append(_)) if it.from == party => Fate::Hold,
