@@ -196,8 +196,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1601](bug-1601-a-named-writer-appended-everything-again.md) | critical | fixed | A named writer appended everything again |
 | [1602](bug-1602-a-lost-append-was-called-committed.md) | critical | fixed | A lost append was called committed |
 | [1603](bug-1603-a-retry-duplicated-after-an-overrule.md) | high | fixed | A retry under a dated key was appended again after an overrule |
+| [1604](bug-1604-a-group-worked-in-two-regions.md) | critical | fixed | A group with members in two regions did everything twice |
 | [1605](bug-1605-joined-http-fields-changed-their-meaning.md) | high | fixed | Two `Sennit-Header` lines that a client had joined were stored as one header |
 | [1607](bug-1607-the-environment-overrode-a-buckets-url.md) | high | fixed | `AWS_ENDPOINT_URL_S3` sent the backup to another server than the bucket's URL named |
+| [1608](bug-1608-a-groups-lag-was-understated.md) | high | fixed | A group's lag was understated, and its alert missed a split |
+| [1609](bug-1609-a-groups-start-was-ignored.md) | high | fixed | `read --group --from` ignored `--from` in silence |
 | [1610](bug-1610-a-windows-file-gave-other-entries.md) | medium | fixed | `append` kept a Windows file's byte order mark, carriage returns and blank lines |
 | [1611](bug-1611-a-second-process-with-a-nodes-name.md) | high | fixed | A second process with a node's name kept every lane moving, while `status` was healthy |
 | [1612](bug-1612-changing-the-entry-limit-stopped-appends.md) | high | fixed | Changing `max_entry_bytes` stopped appends, and running clients for good |
@@ -205,6 +208,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1614](bug-1614-clients-never-learned-a-new-address.md) | high | fixed | A running client never learned a node's new address |
 | [1615](bug-1615-a-lasting-rejection-passed-for-an-outage.md) | medium | fixed | A client that the cluster would never accept waited in silence, or was told to retry |
 | [1616](bug-1616-too-few-descriptors-passed-for-a-failed-disk.md) | high | fixed | A node that ran out of file descriptors exited, and blamed its disk |
+| [1620](bug-1620-a-head-that-hung-in-a-checkpoint-kept-its-lanes.md) | high | fixed | A head whose disk hung in a large checkpoint kept its lanes |
 | [1640](bug-1640-a-seek-ran-from-the-disk-into-a-loss.md) | medium | fixed | A seek that ran from the disk into an accepted loss was repeated for ever |
 | [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
