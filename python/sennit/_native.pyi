@@ -19,6 +19,7 @@ __all__ = [
     "Bell",
     "Task",
     "Topic",
+    "TopicKey",
     "join_bookmarks",
     "split_bookmark",
     "Entry",
