@@ -112,3 +112,7 @@ def upgrade(top, old, new):
                 found = sorted((it["stamp"], it["data"]) for it in got if it["origin"] == writer.region)
                 need(found == due, f"{region} has {len(found)} entries of {writer.region}, which are not its {len(due)}")
         print(f"every region has all {len(got)} entries, each once")
+
+        c.stop()
+        refusal = Cluster(old, top).run(None, "node", "--config", c.dir / "east-1/node.toml").stderr.decode()
+        need("the data folder has format version" in refusal, f"the old program should refuse an upgraded folder: {refusal}")
