@@ -11,7 +11,7 @@
 ## Cause
 
 `LogReplay::commit` salvages a committed record whose chunks are damaged, by keeping its header and changes with no chunks. A change `DecideInPlace` takes its entry from those chunks.
-If that decision may still be open at the log's tip, `OpenAgreements::apply_batch` fails with "a decision's entry is not in its record", and `Log::recover` turns that into `OpenError::State`. Both parts are in 0.4.0.
+If that decision may still be open at the log's tip, `OpenAgreements::apply_batch` fails with "a decision's entry is not in its record", and `Log::recover` turns that into `OpenError::State`. Salvaging came with the fix of BUG-1500, so 0.4.0 does not have this bug.
 
 Dropping the decision is no fix: as head, the node would then abort an append that was committed. The replica must instead count as lacking that record, and take the lane's state from its head.
 
