@@ -6,32 +6,56 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, ready};
+use futures::future::ready;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use sennit::Pending;
 
 use crate::broker::Caller;
-use crate::frame::Request;
-use crate::{metadata, sasl};
+use crate::fetch::Fetcher;
+use crate::frame::{Answer, Request};
+use crate::{list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
 const NEWEST: &[(ApiKey, i16)] = &[
+    (ApiKey::Produce, 11),
+    (ApiKey::Fetch, 12),
+    (ApiKey::ListOffsets, 6),
     (ApiKey::Metadata, 12),
     (ApiKey::SaslHandshake, 1),
     (ApiKey::ApiVersions, 3),
+    (ApiKey::InitProducerId, 4),
     (ApiKey::SaslAuthenticate, 2),
 ];
 
-/// What remains of a request once the next may begin. It gives the frame to send, which is empty if none is due.
-pub type Answer = LocalBoxFuture<'static, Result<Bytes>>;
+/// A request that is waiting for the connection's earlier ones to begin.
+pub enum Arrival {
+    /// Its barrier is already under way.
+    Produce(Request, Pending),
+    Other(Request),
+}
+
+pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
+    check_version(&request)?;
+    Ok(match request.key {
+        ApiKey::Produce => Arrival::Produce(request, caller.client().await?.barrier()),
+        _ => Arrival::Other(request),
+    })
+}
 
 /// Does the part of a request that must come before the connection's next. That is all of it, but for waiting on appends.
-pub async fn begin(caller: &Arc<Caller>, request: Request) -> Result<Answer> {
-    check_version(&request)?;
+pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival) -> Result<Answer> {
+    let request = match arrival {
+        Arrival::Produce(request, barrier) => return produce::begin(caller, request, barrier).await,
+        Arrival::Other(request) => request,
+    };
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => list_versions(&request),
+        ApiKey::Fetch => request.answer(&fetcher.fetch(caller, request.decode()?).await?),
+        ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
+        ApiKey::InitProducerId => request.answer(&caller.broker.producer_ids.issue(request.decode()?)),
         ApiKey::Metadata => {
             request.answer(&metadata::describe(caller, request.decode()?, request.version()).await?)
         }
@@ -77,10 +101,9 @@ pub fn check_version(request: &Request) -> Result<()> {
 
 pub fn list_versions(request: &Request) -> Result<Bytes> {
     let describe = |&(key, newest): &(ApiKey, i16)| {
-        ApiVersion::default()
-            .with_api_key(key as i16)
-            .with_min_version(*versions(key, newest).start())
-            .with_max_version(newest)
+        // librdkafka compresses only if version 0 of Produce is listed, so Kafka lists it too (KAFKA-18659).
+        let oldest = if key == ApiKey::Produce { 0 } else { *versions(key, newest).start() };
+        ApiVersion::default().with_api_key(key as i16).with_min_version(oldest).with_max_version(newest)
     };
     let list = ApiVersionsResponse::default().with_api_keys(NEWEST.iter().map(describe).collect());
     if is_understood(request) {

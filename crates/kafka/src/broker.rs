@@ -6,11 +6,19 @@ use std::time::Duration;
 use sennit::{Client, ClientOptions, ConnectError};
 use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
+use crate::producer_ids::ProducerIds;
+
 const MAX_CONNECTIONS: u64 = 16_384;
 /// Connections may hold one in this many of the files that the process may open.
 const FILES_PER_CONNECTION: u64 = 16;
 /// For requests that are arriving, or have yet to be answered.
 const MAX_REQUEST_BYTES: usize = 256 << 20;
+/// For what compressed batches grow by, until they have been submitted.
+const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
+/// Each partition that a connection fetches has one.
+const MAX_CURSORS: usize = 4096;
+/// How far each cursor's reader fetches ahead.
+const READER_BYTES: usize = 512 << 10;
 /// Kafka's clients wait 30 s by default, so they get our answer before they give up.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,6 +34,9 @@ pub struct Broker {
     pub clients: Clients,
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
+    pub decompressed_bytes: Arc<Pool>,
+    pub cursors: Arc<Pool>,
+    pub producer_ids: ProducerIds,
 }
 
 impl Broker {
@@ -35,6 +46,9 @@ impl Broker {
             clients: Clients::new(host.clone(), adjust),
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
+            decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
+            cursors: host.pool("kafka_cursors", MAX_CURSORS),
+            producer_ids: ProducerIds::new(host.me().id),
             options,
             host,
         }
@@ -42,8 +56,11 @@ impl Broker {
 }
 
 fn adjust(options: ClientOptions) -> ClientOptions {
-    // Nobody could tell this client to connect again.
-    options.timeout(REQUEST_TIMEOUT).tune(|tuning| tuning.stops_on_rollback = false)
+    options.timeout(REQUEST_TIMEOUT).tune(|tuning| {
+        tuning.reader_bytes = READER_BYTES;
+        // Nobody could tell this client to connect again.
+        tuning.stops_on_rollback = false;
+    })
 }
 
 /// A connection that has authenticated.

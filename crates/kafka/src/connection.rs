@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::future::{AbortHandle, Abortable};
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable, try_join3};
 use kafka_protocol::messages::ApiKey;
 use sennit_gateway::{Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -12,9 +13,10 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{self, Answer};
+use crate::api::{self, Arrival};
 use crate::broker::{Broker, Caller};
-use crate::frame::Prefix;
+use crate::fetch::Fetcher;
+use crate::frame::{Answer, Prefix};
 use crate::sasl;
 
 /// For TLS and SASL together.
@@ -29,7 +31,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
 /// An idempotent producer has at most five requests in flight.
-const MAX_UNANSWERED: usize = 16;
+const MAX_WAITING: usize = 5;
+const MAX_UNANSWERED: usize = 5;
+const IDLE_CURSORS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
     let handshake = async {
@@ -47,11 +51,14 @@ pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> 
 
     let caller = Arc::new(Caller { broker, credentials, holder });
     let ((input, output), (begun, due)) = (tokio::io::split(socket), mpsc::channel(MAX_UNANSWERED));
+    let (arrived, waiting) = mpsc::channel(MAX_WAITING);
     let work = async {
+        // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
+        let receiving = receive(&caller, input, arrived).map(Ok);
+        let stages = try_join3(receiving, begin_requests(&caller, waiting, begun), send_answers(output, due));
         tokio::select! {
             biased;
-            ended = begin_requests(&caller, input, begun) => ended,
-            ended = send_answers(output, due) => ended,
+            ended = stages => ended.and_then(|(why_it_stopped, (), ())| why_it_stopped),
             ended = await_revocation(&caller) => ended,
         }
     };
@@ -87,19 +94,38 @@ async fn authenticate(
     bail!("it showed no token")
 }
 
-async fn begin_requests(
-    caller: &Arc<Caller>,
+async fn receive(
+    caller: &Caller,
     mut input: impl AsyncRead + Unpin,
-    begun: mpsc::Sender<(Answer, Permit)>,
+    arrived: mpsc::Sender<(Arrival, Permit)>,
 ) -> Result<()> {
     loop {
-        let place = begun.reserve().await?;
+        let place = arrived.reserve().await?;
         let prefix = timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??;
         prefix.check_size(api::max_request_bytes(prefix.key))?;
         let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
-        place.send((api::begin(caller, request).await?, permit));
+        place.send((api::arrive(caller, request).await?, permit));
+    }
+}
+
+async fn begin_requests(
+    caller: &Arc<Caller>,
+    mut waiting: mpsc::Receiver<(Arrival, Permit)>,
+    begun: mpsc::Sender<(Answer, Permit)>,
+) -> Result<()> {
+    let mut fetcher = Fetcher::default();
+    loop {
+        let place = begun.reserve().await?;
+        match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
+            Ok(Some((arrival, permit))) => {
+                place.send((api::begin(caller, &mut fetcher, arrival).await?, permit))
+            }
+            Ok(None) => return Ok(()),
+            Err(_) => {}
+        }
+        fetcher.close_idle();
     }
 }
 

@@ -2,12 +2,16 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::{ApiKey, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The key and the version, which begin every header.
 const KIND_BYTES: usize = 4;
+
+/// What remains of a request once the next may begin. It gives the frame to send, which is empty if none is due.
+pub type Answer = LocalBoxFuture<'static, Result<Bytes>>;
 
 /// The first bytes of a request. They are enough to decide whether to read the rest.
 #[derive(Clone, Copy)]

@@ -6,17 +6,31 @@
 //! | Module | Its question |
 //! |---|---|
 //! | `frame` | How is a request read, and its answer written? |
+//! | `failure` | Which of Kafka's codes stands for an error? |
+//! | `compression`, `batch` | How are records encoded? |
+//! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `broker` | What do all connections share, and who is calling? |
-//! | `metadata` | Which brokers, topics and partitions are there? |
+//! | `partition`, `metadata` | Which brokers, topics and partitions are there? |
+//! | `produce` | How does a batch become entries? |
+//! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `sasl` | Which token does a caller have? |
 //! | `api` | Which requests are understood, and who handles each? |
 //! | `connection` | In what order are a connection's requests handled and answered? |
 
 mod api;
+mod batch;
 mod broker;
+mod compression;
 mod connection;
+mod cursor;
+mod failure;
+mod fetch;
 mod frame;
+mod list_offsets;
 mod metadata;
+mod partition;
+mod produce;
+mod producer_ids;
 mod sasl;
 
 use std::net::TcpListener;

@@ -1,0 +1,213 @@
+//! Kafka's record batches, of magic 2. `kafka-protocol` has a codec too, but it merges headers of one name.
+//!
+//! ```text
+//! batch    base offset, length, leader epoch, magic, CRC-32C of the rest, attributes, last offset delta,
+//!          base timestamp, max timestamp, producer, epoch, base sequence, count, records (compressed together)
+//! record   length, attributes, timestamp delta, offset delta, key, value, count, (name, value)…
+//! ```
+//!
+//! A record's numbers and lengths are zigzag varints, and a length of -1 is null.
+
+use bytes::{Buf, BufMut};
+use kafka_protocol::ResponseError;
+use sennit::{ProducerId, RecordSequence, RichEntry};
+use sennit_wire::{checksum, put_varint, take_varint};
+
+use crate::failure::Failure;
+
+pub type Record<'a> = RichEntry<&'a [u8]>;
+
+const HEADER_BYTES: usize = 61;
+/// Where the bytes that the length counts begin, and those that the checksum covers.
+const COUNTED_FROM: usize = 12;
+const SUMMED_FROM: usize = 21;
+const MAGIC_AT: usize = 16;
+const MAGIC: u8 = 2;
+
+const CODEC_MASK: i16 = 0x07;
+const TRANSACTIONAL: i16 = 0x10;
+const CONTROL: i16 = 0x20;
+
+/// A batch from a producer, whose checksum is right.
+pub struct Batch<'a> {
+    /// None unless the producer is idempotent.
+    pub sequence: Option<RecordSequence>,
+    pub codec: i16,
+    pub compressed: &'a [u8],
+    base_timestamp_ms: i64,
+    count: i32,
+}
+
+impl<'a> Batch<'a> {
+    /// A request has exactly one batch for each partition.
+    pub fn parse(whole: &'a [u8]) -> Result<Self, Failure> {
+        if whole.get(MAGIC_AT).is_some_and(|magic| *magic != MAGIC) {
+            let reason = "the records are in a format from before Kafka 0.11; upgrade the client";
+            return Err(Failure::new(ResponseError::UnsupportedForMessageFormat, reason));
+        }
+        let (mut header, compressed) =
+            whole.split_at_checked(HEADER_BYTES).ok_or_else(|| invalid("it is cut short"))?;
+        let (_base_offset, length) = (header.get_i64(), header.get_u32());
+        let (_leader_epoch, _magic, sum) = (header.get_i32(), header.get_u8(), header.get_u32());
+        let (attributes, _last_offset_delta) = (header.get_i16(), header.get_i32());
+        let (base_timestamp_ms, _max_timestamp_ms) = (header.get_i64(), header.get_i64());
+        let (producer, epoch, first) = (header.get_i64(), header.get_i16(), header.get_i32());
+        let count = header.get_i32();
+        if length as usize != whole.len() - COUNTED_FROM {
+            return Err(invalid("a partition must have exactly one batch"));
+        } else if sum != checksum(&whole[SUMMED_FROM..]) {
+            return Err(Failure::new(ResponseError::CorruptMessage, "the batch's checksum is wrong"));
+        } else if attributes & (TRANSACTIONAL | CONTROL) != 0 {
+            return Err(invalid("Sennit has no transactions"));
+        } else if count <= 0 {
+            return Err(invalid("it has no records"));
+        }
+        let sequence = match (u64::try_from(producer), epoch.try_into(), first.try_into()) {
+            (Err(_), _, _) => None,
+            (Ok(id), Ok(epoch), Ok(first)) => Some(RecordSequence { producer: ProducerId(id), epoch, first }),
+            _ => return Err(invalid("it has a producer, but no epoch or sequence")),
+        };
+        Ok(Self { sequence, codec: attributes & CODEC_MASK, compressed, base_timestamp_ms, count })
+    }
+
+    /// Gives `visit` each record of the decompressed body.
+    pub fn visit_records(
+        &self,
+        mut body: &[u8],
+        max_record_bytes: usize,
+        mut visit: impl FnMut(&Record) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        for _ in 0..self.count {
+            let encoded =
+                take_bytes(&mut body).flatten().ok_or_else(|| invalid("it lacks some of its records"))?;
+            if encoded.len() > max_record_bytes {
+                let reason = format!(
+                    "a record has over {max_record_bytes} bytes; raise the cluster's max_entry_bytes"
+                );
+                return Err(Failure::new(ResponseError::MessageTooLarge, reason));
+            }
+            let record = parse_record(encoded, self.base_timestamp_ms)
+                .ok_or_else(|| invalid("a record is malformed"))?;
+            visit(&record)?;
+        }
+        if body.is_empty() { Ok(()) } else { Err(invalid("it has more records than it says")) }
+    }
+}
+
+fn invalid(reason: &str) -> Failure {
+    Failure::new(ResponseError::InvalidRecord, format!("the batch is refused: {reason}"))
+}
+
+fn parse_record(mut encoded: &[u8], base_timestamp_ms: i64) -> Option<Record<'_>> {
+    let input = &mut encoded;
+    let _attributes = input.split_off_first()?;
+    let timestamp_ms = Some(base_timestamp_ms.wrapping_add(take_zigzag(input)?));
+    let _offset_delta = take_zigzag(input)?;
+    let (key, data) = (take_bytes(input)?, take_bytes(input)?);
+    let mut headers = Vec::new();
+    for _ in 0..u64::try_from(take_zigzag(input)?).ok()? {
+        headers.push((take_bytes(input)??, take_bytes(input)?));
+    }
+    input.is_empty().then_some(Record { key, data, timestamp_ms, headers })
+}
+
+/// An uncompressed batch for a consumer.
+pub struct BatchWriter {
+    bytes: Vec<u8>,
+    base_offset: u64,
+    base_timestamp_ms: i64,
+    max_timestamp_ms: i64,
+    count: i32,
+    /// A record's length comes first, so each is built here.
+    record: Vec<u8>,
+}
+
+impl BatchWriter {
+    pub fn new(base_offset: u64) -> Self {
+        let bytes = vec![0; HEADER_BYTES];
+        Self {
+            bytes,
+            base_offset,
+            base_timestamp_ms: 0,
+            max_timestamp_ms: i64::MIN,
+            count: 0,
+            record: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        let timestamp_ms = record.timestamp_ms.unwrap_or(-1);
+        if self.is_empty() {
+            self.base_timestamp_ms = timestamp_ms;
+        }
+        self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
+        let out = &mut self.record;
+        out.clear();
+        out.put_u8(0);
+        put_zigzag(out, timestamp_ms.wrapping_sub(self.base_timestamp_ms));
+        put_zigzag(out, self.count.into());
+        put_bytes(out, record.key);
+        put_bytes(out, record.data);
+        put_zigzag(out, record.headers.len() as i64);
+        for (name, value) in &record.headers {
+            put_bytes(out, Some(name));
+            put_bytes(out, *value);
+        }
+        put_bytes(&mut self.bytes, Some(out));
+        self.count += 1;
+    }
+
+    /// With no records, there is no batch.
+    pub fn finish(mut self) -> Vec<u8> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let length = self.bytes.len() - COUNTED_FROM;
+        let (mut front, summed) = self.bytes.split_at_mut(SUMMED_FROM);
+        let mut header = &mut summed[..];
+        header.put_i16(0);
+        header.put_i32(self.count - 1);
+        header.put_i64(self.base_timestamp_ms);
+        header.put_i64(self.max_timestamp_ms);
+        // No producer, epoch or sequence.
+        header.put_i64(-1);
+        header.put_i16(-1);
+        header.put_i32(-1);
+        header.put_i32(self.count);
+        front.put_u64(self.base_offset);
+        front.put_u32(length as u32);
+        front.put_i32(-1);
+        front.put_u8(MAGIC);
+        front.put_u32(checksum(summed));
+        self.bytes
+    }
+}
+
+fn take_zigzag(input: &mut &[u8]) -> Option<i64> {
+    take_varint(input).ok().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
+}
+
+fn put_zigzag(out: &mut Vec<u8>, number: i64) {
+    put_varint(out, ((number << 1) ^ (number >> 63)) as u64);
+}
+
+/// The inner option is None for null.
+fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match take_zigzag(input)? {
+        -1 => Some(None),
+        length => input.split_off(..usize::try_from(length).ok()?).map(Some),
+    }
+}
+
+fn put_bytes(out: &mut Vec<u8>, bytes: Option<&[u8]>) {
+    put_zigzag(out, bytes.map_or(-1, |bytes| bytes.len() as i64));
+    out.extend_from_slice(bytes.unwrap_or_default());
+}

@@ -1,0 +1,68 @@
+//! Kafka's four kinds of compression. Each is undone only up to a limit, since a small batch can hold gigabytes.
+
+use std::borrow::Cow;
+use std::io::{self, Read};
+
+use kafka_protocol::ResponseError;
+
+use crate::failure::Failure;
+
+/// Java's clients wrap Snappy's blocks in the framing of xerial's library. Others send one bare block.
+const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
+const XERIAL_HEADER_BYTES: usize = 16;
+
+pub fn decompress(codec: i16, input: &[u8], limit: usize) -> Result<Cow<'_, [u8]>, Failure> {
+    let output = match codec {
+        0 => return Ok(input.into()),
+        1 => read_up_to(flate2::bufread::MultiGzDecoder::new(input), limit),
+        2 => unsnap(input, limit),
+        3 => read_up_to(lz4_flex::frame::FrameDecoder::new(input), limit),
+        4 => zstd::Decoder::with_buffer(input).and_then(|decoder| read_up_to(decoder, limit)),
+        _ => {
+            return Err(Failure::new(
+                ResponseError::UnsupportedCompressionType,
+                "the compression is unknown",
+            ));
+        }
+    };
+    match output {
+        Ok(Some(output)) => Ok(output.into()),
+        Ok(None) => Err(Failure::new(
+            ResponseError::MessageTooLarge,
+            format!("the batch has over {limit} bytes once it is decompressed; lower batch.size"),
+        )),
+        Err(error) => {
+            Err(Failure::new(ResponseError::InvalidRecord, format!("cannot decompress the batch: {error}")))
+        }
+    }
+}
+
+/// None if there is more.
+fn read_up_to(decoder: impl Read, limit: usize) -> io::Result<Option<Vec<u8>>> {
+    let mut output = Vec::new();
+    decoder.take(limit as u64 + 1).read_to_end(&mut output)?;
+    Ok((output.len() <= limit).then_some(output))
+}
+
+fn unsnap(input: &[u8], limit: usize) -> io::Result<Option<Vec<u8>>> {
+    let is_framed = input.starts_with(XERIAL_MAGIC);
+    let mut rest = if is_framed { input.get(XERIAL_HEADER_BYTES..).unwrap_or_default() } else { input };
+    let mut output = Vec::new();
+    while !rest.is_empty() {
+        let (block, after) =
+            if is_framed { split_block(rest).ok_or(io::ErrorKind::UnexpectedEof)? } else { (rest, &[][..]) };
+        let (start, length) = (output.len(), snap::raw::decompress_len(block)?);
+        if length > limit - start {
+            return Ok(None);
+        }
+        output.resize(start + length, 0);
+        snap::raw::Decoder::new().decompress(block, &mut output[start..])?;
+        rest = after;
+    }
+    Ok(Some(output))
+}
+
+fn split_block(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = input.split_first_chunk()?;
+    rest.split_at_checked(u32::from_be_bytes(*length) as usize)
+}

@@ -1,0 +1,69 @@
+//! Why one part of a request failed, in Kafka's terms. The code decides whether a client tries again.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::protocol::StrBytes;
+use sennit::{AppendError, ReadError, Refusal, TopicError};
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub kind: ResponseError,
+    /// Only some answers have room for it.
+    pub reason: String,
+}
+
+impl Failure {
+    pub fn new(kind: ResponseError, reason: impl ToString) -> Self {
+        Self { kind, reason: reason.to_string() }
+    }
+
+    pub fn code(&self) -> i16 {
+        self.kind.code()
+    }
+
+    pub fn message(&self) -> Option<StrBytes> {
+        Some(self.reason.clone().into())
+    }
+}
+
+impl From<TopicError> for Failure {
+    fn from(error: TopicError) -> Self {
+        let kind = match error {
+            TopicError::Bad(_) | TopicError::Collision(_) => ResponseError::InvalidTopicException,
+            TopicError::Unknown(_) | TopicError::NoSuchShard { .. } => ResponseError::UnknownTopicOrPartition,
+            TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
+            _ => ResponseError::LeaderNotAvailable,
+        };
+        Self::new(kind, error)
+    }
+}
+
+impl From<AppendError> for Failure {
+    fn from(error: AppendError) -> Self {
+        let kind = match error.refusal() {
+            Some(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
+            Some(Refusal::UnknownShard(_)) => ResponseError::UnknownTopicOrPartition,
+            Some(Refusal::TooLarge { .. }) => ResponseError::MessageTooLarge,
+            Some(Refusal::OutOfSequence { .. }) => ResponseError::OutOfOrderSequenceNumber,
+            Some(Refusal::StaleProducer) => ResponseError::InvalidProducerEpoch,
+            Some(Refusal::DiskFull) => ResponseError::KafkaStorageError,
+            _ if !error.is_definite() => ResponseError::RequestTimedOut,
+            // Clients take this code to mean that nothing was appended, and that they should try again.
+            _ if error.is_retryable() => ResponseError::NotEnoughReplicas,
+            _ => ResponseError::UnknownServerError,
+        };
+        Self::new(kind, error)
+    }
+}
+
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        let kind = match error {
+            ReadError::Forbidden => ResponseError::TopicAuthorizationFailed,
+            ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. } => ResponseError::OffsetOutOfRange,
+            ReadError::Uncounted(_) => ResponseError::UnsupportedForMessageFormat,
+            ReadError::Damaged { .. } | ReadError::Corrupt(_) => ResponseError::CorruptMessage,
+            _ => ResponseError::NotLeaderOrFollower,
+        };
+        Self::new(kind, error)
+    }
+}

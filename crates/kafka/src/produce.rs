@@ -1,0 +1,173 @@
+//! Produce. A record is an entry, and a batch is one run, or several if it is large. The lane finds repeats.
+//!
+//! Kafka's clients carry no context. So a request waits for a [barrier](sennit::Client::barrier) that began after it
+//! arrived, which puts its records after all that the region had acknowledged or delivered.
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
+use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, Session};
+
+use crate::batch::{Batch, Record};
+use crate::broker::Caller;
+use crate::compression::decompress;
+use crate::failure::Failure;
+use crate::frame::{Answer, Request};
+use crate::partition::Partition;
+
+/// For all of a request's batches together.
+const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
+/// An entry is at most this much longer than its record.
+const ENTRY_OVERHEAD_BYTES: usize = 16;
+/// Clients add each record's index to the base offset, so -1 would give some of them false offsets.
+const NO_OFFSET: i64 = -(1 << 32);
+
+struct Submitted {
+    index: i32,
+    runs: Result<Vec<PendingRun>, Failure>,
+}
+
+/// Submits the records, in order. The answer waits for them to be durable, whatever `acks` is.
+pub async fn begin(caller: &Caller, request: Request, barrier: Pending) -> Result<Answer> {
+    let ProduceRequest { acks, topic_data, .. } = request.decode()?;
+    let client = caller.client().await?;
+    let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
+    let mut submitter =
+        Submitter { caller, session: client.session(), client, spare_bytes: MAX_DECOMPRESSED_BYTES };
+    let mut topics = Vec::new();
+    for topic in topic_data {
+        let mut partitions = Vec::new();
+        for data in &topic.partition_data {
+            let runs = match &passed {
+                Ok(_) => submitter.submit(&topic.name, data).await,
+                Err(failure) => Err(failure.clone()),
+            };
+            partitions.push(Submitted { index: data.index, runs });
+        }
+        topics.push((topic.name, partitions));
+    }
+    let session = submitter.session;
+    let answer = async move {
+        let responses =
+            join_all(topics.into_iter().map(|(name, partitions)| finish_topic(&session, name, partitions)))
+                .await;
+        if acks != 0 {
+            return request.answer(&ProduceResponse::default().with_responses(responses));
+        }
+        // Such a producer reads no answer, so only a closed connection can tell it of a failure.
+        for partition in responses.iter().flat_map(|topic| &topic.partition_responses) {
+            ensure!(partition.error_code == 0, "records with acks=0 failed: {:?}", partition.error_message);
+        }
+        Ok(Bytes::new())
+    };
+    Ok(answer.boxed_local())
+}
+
+struct Submitter<'a> {
+    caller: &'a Caller,
+    client: Client,
+    session: Session,
+    /// How much more the request may decompress to.
+    spare_bytes: usize,
+}
+
+impl Submitter<'_> {
+    /// Every record is checked before any is submitted, so a batch that is refused for good leaves nothing behind.
+    async fn submit(&mut self, topic: &str, data: &PartitionProduceData) -> Result<Vec<PendingRun>, Failure> {
+        let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
+        let partition = Partition::find(&self.client, topic, data.index).await?;
+        // A batch that fails to decompress may have cost all that was spare.
+        let spare_bytes = std::mem::take(&mut self.spare_bytes);
+        let body = decompress(batch.codec, batch.compressed, spare_bytes)?;
+        self.spare_bytes = spare_bytes.saturating_sub(body.len());
+        let growth = body.len().saturating_sub(batch.compressed.len());
+        let permit = self.caller.broker.decompressed_bytes.try_acquire(&self.caller.holder, growth);
+        let _permit = permit
+            .ok_or_else(|| Failure::new(ResponseError::NotEnoughReplicas, "the broker is short of memory"))?;
+
+        let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
+        let mut runs = vec![Run::new(partition.shard)];
+        batch.visit_records(&body, max_record_bytes, |record| {
+            check_key(&partition, record)?;
+            let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
+            while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
+                runs.push(Run::new(partition.shard));
+            }
+            Ok(())
+        })?;
+        drop(body);
+
+        let mut pending = Vec::new();
+        for run in numbered(runs, batch.sequence) {
+            pending.push(self.session.submit_run(run).await);
+        }
+        Ok(pending)
+    }
+}
+
+fn numbered(runs: Vec<Run>, first: Option<RecordSequence>) -> Vec<Run> {
+    let Some(mut next) = first else { return runs };
+    let mut numbered = Vec::new();
+    for run in runs {
+        let entries = run.len() as u32;
+        numbered.push(run.sequenced(next));
+        next = next.after(entries);
+    }
+    numbered
+}
+
+/// Native readers of a key look only on its shard, so they would miss a record that was put elsewhere.
+fn check_key(Partition { topic, shard }: &Partition, record: &Record) -> Result<(), Failure> {
+    if record.key.is_none_or(|key| topic.accepts_key(key, shard.number())) {
+        return Ok(());
+    }
+    let remedy = match topic.key_hash() {
+        KeyHash::Murmur2 => {
+            "use the Java client's default partitioner, which in librdkafka is partitioner=murmur2_random"
+        }
+        KeyHash::Crc32c => {
+            "it places keys as no Kafka client does, so use a topic that was created by release 0.5 or later"
+        }
+    };
+    let reason =
+        format!("a key does not belong on partition {} of {}; {remedy}", shard.number(), topic.name());
+    Err(Failure::new(ResponseError::InvalidRecord, reason))
+}
+
+async fn finish_topic(
+    session: &Session,
+    name: TopicName,
+    partitions: Vec<Submitted>,
+) -> TopicProduceResponse {
+    let finish = async |Submitted { index, runs }| {
+        let response = PartitionProduceResponse::default().with_index(index);
+        match async { base_offset(session, runs?).await }.await {
+            Ok(offset) => response.with_base_offset(offset.map_or(NO_OFFSET, |offset| offset as i64)),
+            Err(failure) => response
+                .with_base_offset(-1)
+                .with_error_code(failure.code())
+                .with_error_message(failure.message()),
+        }
+    };
+    TopicProduceResponse::default()
+        .with_name(name)
+        .with_partition_responses(join_all(partitions.into_iter().map(finish)).await)
+}
+
+/// Waits for every run. None if the records are durable, but their offsets are unknown or not consecutive.
+async fn base_offset(session: &Session, runs: Vec<PendingRun>) -> Result<Option<u64>, Failure> {
+    let (mut bases, mut earlier_entries) = (Vec::new(), 0);
+    for run in runs {
+        let receipt = run.await?;
+        let offset = session.offset_of_run(&receipt).await.ok().flatten();
+        bases.push(offset.and_then(|offset| offset.checked_sub(earlier_entries)));
+        earlier_entries += u64::from(receipt.entries);
+    }
+    bases.dedup();
+    Ok(if let [base] = bases[..] { base } else { None })
+}
