@@ -1,4 +1,4 @@
-//! An entry's key and headers. Servers know nothing of them: they are the front of its payload.
+//! An entry's key and headers. They are the front of its payload, and servers read only [a commit's](sennit_wire::CommitHeader).
 //!
 //! ```text
 //! payload    length of metadata   [key's length + 1, or 0    key    (length, name, length, value)…]   data

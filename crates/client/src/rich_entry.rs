@@ -7,13 +7,11 @@
 //! Each key, name and value is its length + 1 and then its bytes, or 0 if it is null. The first form begins with the
 //! key's length + 1, which is under 2048, so the first number tells the two apart.
 
-use sennit_wire::{put_varint, take_number, take_slice, take_varint};
+use sennit_wire::{HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint};
 
 use crate::{AsEntry, BadEntry};
 
-const SECOND_FORM: u64 = 2048;
 const NULL_DATA: u64 = 1;
-const HAS_TIMESTAMP: u64 = 2;
 
 const _: () = assert!(crate::MAX_KEY_BYTES as u64 + 1 < SECOND_FORM);
 

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, hash_map};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Anchor, Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{Anchor, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
 use super::guards::{TagQueue, Verdict, Waiter};
@@ -369,7 +369,10 @@ impl Coordinator {
             entry: AtomicEntry { stamp, shards: shards.clone(), data: data.clone() },
             reservations,
         };
-        let is_in_place = !is_participant && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
+        // A group's log gets only part of a commit, from which a new head could not finish it.
+        let is_whole = CommitHeader::of(shards, data).is_none();
+        let is_in_place =
+            !is_participant && is_whole && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
         let logged = builder.agreements.decide(attempt, &decision, is_in_place);
         let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
         unfinished.reply_tos.push(pending.reply_to());

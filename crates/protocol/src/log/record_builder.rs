@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Anchor, AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout,
-    Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
-    TimePeak, TopicDefinition, Trailing, Wire, watermark,
+    Anchor, AtomicHeader, ChunksBuilder, CommitHeader, Encoder, Epoch, EpochVector, Generation, Header, Lane,
+    Layout, Position, Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging,
+    Time, TimePeak, TopicDefinition, Trailing, Wire, watermark,
 };
 
 use super::Log;
@@ -267,11 +267,14 @@ impl RecordBuilder {
         assert!(stamp > floor, "L3: {stamp} is behind the watermark {floor}");
         self.clock.raise_to(stamp);
         let lane_of = |shard: &Shard| layout.lane_of(*shard);
+        let commit = CommitHeader::of(shards, data);
         for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
             // A reader must learn which reservation an entry ends, even if the entry has only one shard.
             let atomic_header = (shards.len() > 1 || reservation != Stamp::ZERO)
                 .then(|| AtomicHeader { shards: shards.clone(), reservation });
-            self.chunks.add(shard, stamp, atomic_header, data.clone());
+            let payload =
+                commit.filter(|it| it.log == shard).map_or_else(|| data.clone(), CommitHeader::alone);
+            self.chunks.add(shard, stamp, atomic_header, payload);
         }
         // One lane counts the entry: its coordinator, unless that is a key's lane and holds none of it.
         let counter = shards.iter().map(lane_of).find(|lane| *lane == stamp.lane());

@@ -459,3 +459,62 @@ fn a_group_whose_plans_name_no_order_or_home_is_per_key_and_works_where_it_last_
         assert_eq!((group.order, group.is_home()), (sennit::GroupOrder::PerKey, is_home));
     }
 }
+
+/// BUG-1606.
+#[test]
+fn the_largest_entry_can_be_a_result_and_none_of_it_stays_in_the_groups_log() {
+    let (mut world, process) = start(1);
+    run(&mut world, &process, async |client| {
+        let (session, topic) = (client.session(), orders(&client).await);
+        let mut member = join(&client, Start::Beginning).await;
+        let log = client.topic("_group.billing").await.unwrap().id().shard(0);
+        // Its metadata takes 12 bytes.
+        let data = "x".repeat(client.max_entry_bytes() as usize - 12);
+        let letter = NewEntry::new(data.clone()).key("card").header("to", "me");
+        for shard in (0..4).map(Shard) {
+            session.append(&topic, letter.clone()).await.unwrap();
+            let order = member.next().await.unwrap().unwrap();
+            let stamp = member.commit_with([shard], letter.clone()).await.unwrap();
+            for (shards, expected) in [
+                (vec![log], Default::default()),
+                (vec![shard], order.to_rich()),
+                (vec![shard, log], order.to_rich()),
+            ] {
+                let mut reader = session.read(shards, Start::Beginning, Until::End).await.unwrap();
+                let mut entry = reader.next().await.unwrap().unwrap();
+                while entry.stamp != stamp {
+                    entry = reader.next().await.unwrap().unwrap();
+                }
+                assert!(entry.to_rich() == expected, "a reader got {} bytes of the result", entry.data.len());
+            }
+        }
+        session.append(&topic, "order").await.unwrap();
+        member.next().await.unwrap().unwrap();
+        let error = member.commit_with([RESULTS], data + &"x".repeat(200)).await.unwrap_err();
+        assert!(error.to_string().contains("over the limit"), "{error}");
+    });
+}
+
+/// The log's head decides a commit, and has none of the result among its entries.
+#[test]
+fn a_result_is_whole_whenever_its_region_crashes_during_the_commit() {
+    for micros in (0..6000).step_by(300) {
+        let (mut world, process) = start(1);
+        let mut member = run(&mut world, &process, async |client| {
+            client.session().append(&orders(&client).await, "order").await.unwrap();
+            let mut member = join(&client, Start::Beginning).await;
+            member.next().await.unwrap().unwrap();
+            member
+        });
+        let layout = process.client().cluster().layout();
+        let log_lane = layout.lane_of(TopicId::of("_group.billing").unwrap().shard(0));
+        let shard = (0..).map(Shard).find(|it| layout.lane_of(*it) != log_lane).unwrap();
+        world.spawn(&process, async move { _ = member.commit_with([shard], "result").await });
+        world.run_for(Duration::from_micros(micros));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+        world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+        world.run_for(ms(5000));
+        let results = run(&mut world, &process, async move |client| read_all(&client, shard).await.0);
+        assert!(results.is_empty() || results == ["result"], "after {micros} µs: {results:?}");
+    }
+}

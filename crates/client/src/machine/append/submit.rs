@@ -238,7 +238,7 @@ impl ClientCore {
         let Sender { session, writer, number } = sender;
         let mut shards = Shards::from_slice(shards);
         shards.sort_unstable();
-        let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, data));
+        let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, &[]));
         if let Err(refusal) = self.view.layout.check_atomic(&shards, data).and(granted) {
             return Ok(self.refuse(sender, refusal));
         }

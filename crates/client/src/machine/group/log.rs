@@ -3,7 +3,7 @@
 //! | Record | Says | Tag and guard |
 //! |---|---|---|
 //! | Heartbeat | The member is alive | none |
-//! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan`, unless it passes only entries whose home is another shard |
+//! | Commit | The place of the member's shards. It is a header, so the entry's other shards can have a result. | guards `plan`, unless it passes only entries whose home is another shard |
 //! | Plan | Who owns which shard in this region, and every place as of some point in this log, and the group's [`Terms`] | has and guards `plan` |
 //! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
 //!
@@ -26,6 +26,7 @@ use std::task::{Poll, Waker, ready};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+pub use sennit_wire::COMMIT_HEADER;
 use sennit_wire::{
     Bookmark, Origin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference, is_ascending,
 };
@@ -37,10 +38,6 @@ use super::places::Places;
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
 use crate::{GroupError, ReadError, metadata};
-
-/// The header that makes an entry a commit. Its value is the member's id, the group's generation and a bookmark,
-/// parted by spaces.
-pub const COMMIT_HEADER: &str = "sennit.commit";
 
 /// How many of the newest records are first searched for a plan. Each further search takes four times as many.
 const FIRST_SEARCH_RECORDS: u64 = 64;
@@ -501,12 +498,13 @@ fn decode(entry: &Entry) -> Option<GroupRecord> {
     }
 }
 
-pub fn format_commit(member: MemberId, generation: u64, place: &Bookmark) -> String {
-    format!("{member} {generation} {place}")
+pub fn format_commit(member: MemberId, log: Shard, generation: u64, place: &Bookmark) -> String {
+    format!("{member}@{:x} {generation} {place}", log.0)
 }
 
 fn parse_commit(text: &str) -> Option<(MemberId, u64, Bookmark)> {
     let (member, rest) = text.split_once(' ')?;
+    let member = member.split_once('@').map_or(member, |(member, _)| member);
     let (generation, place) = rest.split_once(' ')?;
     let place = Bookmark::parse_up_to(place, MAX_STORED_PLACES)?;
     Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place))

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp};
+use sennit_wire::{AtomicHeader, COMMIT_HEADER, Origin, PerOrigin, Shard, Shards, Stamp};
 
 use crate::rich_entry::Decoded;
 use crate::{RichEntry, metadata};
@@ -135,14 +135,15 @@ impl Entry {
             .filter_map(|(name, value)| Some((str::from_utf8(name).ok()?, str::from_utf8(value?).ok()?)))
     }
 
-    /// The last of [`Self::headers`] with this name.
+    /// The last of [`Self::headers`] with this name. It finds [`COMMIT_HEADER`] too, which no list of headers has.
     pub fn header(&self, name: &str) -> Option<&str> {
-        self.headers().filter(|(it, _)| *it == name).last().map(|(_, value)| value)
+        let named = Decoded::new(self.metadata()).headers().filter(|(it, _)| *it == name.as_bytes());
+        named.filter_map(|(_, value)| str::from_utf8(value?).ok()).last()
     }
 
-    /// Every header as it was sent.
+    /// Every header as its application sent it.
     pub fn raw_headers(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        Decoded::new(self.metadata()).headers()
+        Decoded::new(self.metadata()).headers().filter(|(name, _)| *name != COMMIT_HEADER.as_bytes())
     }
 
     /// Whether its data is null, as in a Kafka record that deletes a key. `data` is then empty.
@@ -157,9 +158,9 @@ impl Entry {
 
     /// All that its producer sent. Append this to copy the entry to a topic.
     pub fn to_rich(&self) -> RichEntry<&[u8]> {
-        let decoded @ Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
+        let Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
         let data = (!is_null).then_some(&self.data[..]);
-        RichEntry { key, data, timestamp_ms, headers: decoded.headers().collect() }
+        RichEntry { key, data, timestamp_ms, headers: self.raw_headers().collect() }
     }
 
     /// The size of its data, key and headers.
