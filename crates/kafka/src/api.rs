@@ -15,7 +15,7 @@ use sennit::Pending;
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Request};
-use crate::{list_offsets, metadata, produce, sasl};
+use crate::{admin, list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
 const NEWEST: &[(ApiKey, i16)] = &[
@@ -27,6 +27,12 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::ApiVersions, 3),
     (ApiKey::InitProducerId, 4),
     (ApiKey::SaslAuthenticate, 2),
+    (ApiKey::CreateTopics, 7),
+    (ApiKey::DeleteTopics, 5),
+    (ApiKey::DeleteRecords, 2),
+    (ApiKey::CreatePartitions, 3),
+    (ApiKey::DescribeConfigs, 4),
+    (ApiKey::IncrementalAlterConfigs, 1),
 ];
 
 /// A request that is waiting for the connection's earlier ones to begin.
@@ -66,6 +72,12 @@ pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival
         ApiKey::SaslAuthenticate if !host.requires_tokens() => {
             request.answer(&sasl::authenticate(host, request.decode()?).1)
         }
+        ApiKey::CreateTopics
+        | ApiKey::DeleteTopics
+        | ApiKey::DeleteRecords
+        | ApiKey::CreatePartitions
+        | ApiKey::DescribeConfigs
+        | ApiKey::IncrementalAlterConfigs => admin::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
     Ok(ready(frame).boxed_local())

@@ -13,10 +13,12 @@
 //! | `partition`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `produce` | How does a batch become entries? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
+//! | `admin` | How are topics created, configured and trimmed? |
 //! | `sasl` | Which token does a caller have? |
 //! | `api` | Which requests are understood, and who handles each? |
 //! | `connection` | In what order are a connection's requests handled and answered? |
 
+mod admin;
 mod api;
 mod batch;
 mod broker;

@@ -12,7 +12,7 @@ use sennit::{Client, NodeId, NodeInfo, Refusal, Shard, Topic, TopicError, Topolo
 use crate::broker::Caller;
 
 /// As Kafka's `num.partitions`.
-const CREATED_PARTITIONS: u32 = 1;
+pub const CREATED_PARTITIONS: u32 = 1;
 
 pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
     let (host, client) = (&caller.broker.host, caller.client().await?);

@@ -76,6 +76,7 @@ impl Node {
         let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
         let (disk, store, recovered) = open_store(&path, wrap_disk, identity, &config.storage.options())?;
         let rounds = Rounds::new(config.tuning.round);
+        let (replicas, min_replicas) = (config.tuning.replicas, config.tuning.min_replicas);
         let file_settings = file_settings(&cluster, &config.tuning);
         let spare_signing_key = Some(SigningKey::new(u128::from_le_bytes(random())));
         let folder = folder_id(&path).map_err(|cause| unusable(OpenError::from(cause)))?;
@@ -144,7 +145,12 @@ impl Node {
         }
         if let Some(listener) = kafka_listener {
             node.spawn_async(sennit_kafka::THREAD_NAME, false, move |shared| {
-                let options = sennit_kafka::Options { creates_topics: shared.dev_socket.is_some() };
+                let nodes = shared.cluster.region(shared.origin).map_or(1, |region| region.nodes.len());
+                let options = sennit_kafka::Options {
+                    creates_topics: shared.dev_socket.is_some(),
+                    replicas: nodes.min(replicas.into()),
+                    min_replicas: nodes.min(min_replicas.into()),
+                };
                 sennit_kafka::serve(shared, listener, options)
             })?;
         }

@@ -1,0 +1,151 @@
+//! CreateTopics and DeleteRecords, and the changes to a topic that the log cannot make.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
+use kafka_protocol::messages::delete_records_request::DeleteRecordsPartition;
+use kafka_protocol::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
+};
+use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, TopicError, TrimError};
+use sennit_wire::{MAX_TOPIC_SHARDS, validate_configs};
+
+use super::settings;
+use crate::Options;
+use crate::failure::Failure;
+use crate::metadata::CREATED_PARTITIONS;
+use crate::partition::Partition;
+
+/// In DeleteRecords, it stands for the partition's end.
+const HIGH_WATERMARK: i64 = -1;
+
+pub async fn create(
+    client: &Client,
+    options: &Options,
+    request: CreateTopicsRequest,
+) -> CreateTopicsResponse {
+    let mut results = Vec::new();
+    for topic in request.topics {
+        let result = CreatableTopicResult::default().with_name(topic.name.clone());
+        results.push(match create_one(client, options, &topic, request.validate_only).await {
+            Ok(shards) => result
+                .with_error_message(None)
+                .with_num_partitions(shards as i32)
+                .with_replication_factor(options.replicas as i16),
+            Err(failure) => result.with_error_code(failure.code()).with_error_message(failure.message()),
+        });
+    }
+    CreateTopicsResponse::default().with_topics(results)
+}
+
+async fn create_one(
+    client: &Client,
+    options: &Options,
+    asked: &CreatableTopic,
+    is_dry_run: bool,
+) -> Result<u32, Failure> {
+    let topic = define(asked, options)?;
+    let exists =
+        Failure::new(ResponseError::TopicAlreadyExists, format!("the topic {} already exists", topic.name));
+    match client.topic(&topic.name).await {
+        Ok(_) => return Err(exists),
+        Err(TopicError::Unknown(_)) if is_dry_run => return Ok(topic.shards),
+        Err(TopicError::Unknown(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    match client.create_topic_from(topic).await {
+        Ok(topic) => Ok(topic.shard_count()),
+        Err(TopicError::Exists { .. } | TopicError::OtherRetention { .. }) => Err(exists),
+        Err(TopicError::Refused(refusal)) if refusal != Refusal::Forbidden => {
+            Err(Failure::new(ResponseError::PolicyViolation, refusal))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The topic is lax, since Kafka's producers place keys in several ways.
+fn define(asked: &CreatableTopic, options: &Options) -> Result<NewTopic, Failure> {
+    let replicas = options.replicas;
+    if !asked.assignments.is_empty() {
+        return Err(Failure::new(ResponseError::InvalidReplicaAssignment, "Sennit places replicas itself"));
+    }
+    if asked.replication_factor != -1 && !(1..=replicas as i16).contains(&asked.replication_factor) {
+        let reason = format!("this region keeps {replicas} replicas of every topic");
+        return Err(Failure::new(ResponseError::InvalidReplicationFactor, reason));
+    }
+    let shards = if asked.num_partitions == -1 { CREATED_PARTITIONS } else { asked.num_partitions as u32 };
+    if !(1..=MAX_TOPIC_SHARDS).contains(&shards) {
+        return Err(Failure::new(ResponseError::InvalidPartitions, BadTopic::ShardCount));
+    }
+    let mut configs = Configs::new();
+    for config in &asked.configs {
+        let value = config.value.as_deref().unwrap_or_default();
+        settings::check(&config.name, value, options)?;
+        configs.insert(config.name.to_string(), value.into());
+    }
+    validate_configs(&configs).map_err(TopicError::Bad)?;
+    let retain = settings::retention(&configs);
+    Ok(NewTopic { name: asked.name.to_string(), shards, retain, strict_keys: false, configs })
+}
+
+pub async fn delete_records(client: &Client, request: DeleteRecordsRequest) -> DeleteRecordsResponse {
+    let mut topics = Vec::new();
+    for topic in request.topics {
+        let mut partitions = Vec::new();
+        for asked in &topic.partitions {
+            let result = DeleteRecordsPartitionResult::default().with_partition_index(asked.partition_index);
+            partitions.push(match trim(client, &topic.name, asked).await {
+                Ok(first) => result.with_low_watermark(first as i64),
+                Err(failure) => result.with_low_watermark(-1).with_error_code(failure.code()),
+            });
+        }
+        topics.push(DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions));
+    }
+    DeleteRecordsResponse::default().with_topics(topics)
+}
+
+/// Returns the first offset that is left.
+async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> Result<u64, Failure> {
+    let (session, shards) =
+        (client.session(), [Partition::find(client, topic, asked.partition_index).await?.shard]);
+    let offsets = session.offsets(shards).await?;
+    let before = if asked.offset == HIGH_WATERMARK { offsets.end } else { asked.offset as u64 };
+    if before <= offsets.first {
+        return Ok(offsets.first);
+    }
+    session.trim(shards, &session.bookmark_at(shards, before).await?).await.map_err(|error| {
+        let kind = match error {
+            TrimError::Forbidden => ResponseError::TopicAuthorizationFailed,
+            _ if error.is_retryable() => ResponseError::RequestTimedOut,
+            _ => ResponseError::UnknownServerError,
+        };
+        Failure::new(kind, error)
+    })?;
+    Ok(before)
+}
+
+pub fn refuse_deletion(request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+    let refuse = |name| {
+        DeletableTopicResult::default()
+            .with_name(Some(name))
+            .with_error_code(ResponseError::TopicDeletionDisabled.code())
+            .with_error_message(Some("Sennit cannot delete a topic; delete its records instead".into()))
+    };
+    DeleteTopicsResponse::default().with_responses(request.topic_names.into_iter().map(refuse).collect())
+}
+
+pub fn refuse_partitions(request: CreatePartitionsRequest) -> CreatePartitionsResponse {
+    let results = request.topics.into_iter().map(|topic| {
+        CreatePartitionsTopicResult::default()
+            .with_name(topic.name)
+            .with_error_code(ResponseError::InvalidPartitions.code())
+            .with_error_message(Some("Sennit cannot add partitions to a topic; create a larger one".into()))
+    });
+    CreatePartitionsResponse::default().with_results(results.collect())
+}
