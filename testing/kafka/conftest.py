@@ -1,0 +1,99 @@
+"""Real clusters for the tests. Run them with `check`."""
+
+import json
+import os
+import subprocess
+import time
+import tomllib
+import uuid
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from clients import CLIENTS, PATIENCE_S, require
+
+BINARY = os.environ["SENNIT_BINARY"]
+
+
+class Cluster:
+    """A running `sennit dev`."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.file = folder / "cluster.toml"
+        self.description = tomllib.loads(self.file.read_text())
+        token = folder / "admin.token"
+        self.token = token.read_text().strip() if token.exists() else None
+
+    def brokers(self, region="east"):
+        """Each node's address for Kafka's clients, by its name."""
+        [found] = [it for it in self.description["regions"] if it["name"] == region]
+        return {node["name"]: node["kafka"] for node in found["nodes"]}
+
+    def bootstrap(self, region="east"):
+        return ",".join(self.brokers(region).values())
+
+    def run(self, *words, stdin=""):
+        """Runs a command of `sennit`, and returns what it prints."""
+        command = [BINARY, "--cluster", self.file, *map(str, words)]
+        environment = os.environ | ({"SENNIT_TOKEN": self.token} if self.token else {})
+        options = {"input": stdin, "env": environment, "timeout": 2 * PATIENCE_S}
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout.strip()
+
+    def create_topic(self, partitions=1):
+        """Creates a topic natively, so it insists on murmur2 for keys. Returns its name, which is new."""
+        name = f"t{uuid.uuid4().hex[:12]}"
+        self.run("topic", "create", name, "--shards", partitions)
+        return name
+
+    def read(self, topic, *flags):
+        """The entries as a native reader gets them."""
+        return [json.loads(line) for line in self.run("read", "--topic", topic, "--json", *flags).splitlines()]
+
+    def wait_until_healthy(self):
+        self.run("status", "--wait", PATIENCE_S)
+
+
+@contextmanager
+def running(folder, *flags):
+    log = folder / "dev.log"
+    command = [BINARY, "dev", "--dir", folder, "--port", "0", *flags]
+    with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
+        try:
+            deadline = time.monotonic() + PATIENCE_S
+            while "bootstrap.servers" not in log.read_text():
+                assert process.poll() is None and time.monotonic() < deadline, log.read_text()
+                time.sleep(0.1)
+            cluster = Cluster(folder)
+            cluster.wait_until_healthy()
+            yield cluster
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Regions east and far, of three nodes each. Tests share it, so they must leave it healthy."""
+    flags = ["--regions", "east,far", "--nodes", "3", "--lanes", "4", "--rtt", "20ms"]
+    with running(tmp_path_factory.mktemp("dev"), *flags) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path_factory):
+    """Starts a cluster for this test alone, given the flags of `sennit dev`."""
+    with ExitStack() as stack:
+        yield lambda *flags: stack.enter_context(running(tmp_path_factory.mktemp("dev"), *flags))
+
+
+@pytest.fixture
+def topic(cluster):
+    """A new topic of one partition."""
+    return cluster.create_topic()
+
+
+@pytest.fixture(params=CLIENTS, ids=lambda client: client.name)
+def client(request):
+    """Each client in turn."""
+    require(request.param.language)
+    return request.param
