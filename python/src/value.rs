@@ -40,7 +40,7 @@ impl FromPyObject<'_, '_> for Shards {
     type Error = PyErr;
 
     fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
-        const RULE: &str = "shards must be an int, a Topic, a TopicKey or an iterable of them";
+        const RULE: &str = "shards must be an int, a Topic or an iterable of them";
         let extract = |value: &Bound<'_, PyAny>| {
             if let Ok(topic) = value.cast::<Topic>() {
                 Some(ShardSet::from(&topic.get().0))
