@@ -1,6 +1,6 @@
 # A member is one boot of a process, and the controller keeps no log on disk
 
-2027-01-01. Status: in use. [98](98-the-range-map-is-what-disks-report.md) ended its learners, and [86](86-going-on-without-a-node.md) lets a region go on without a node. Code: `crates/protocol/src/replica/recovery.rs`, `crates/protocol/src/controller/bootstrap.rs`.
+2027-01-01. Status: in use. [98](98-the-range-map-is-what-disks-report.md) ended its learners, and [86](86-going-on-without-a-node.md) lets a region go on without a node. Code: `crates/protocol/src/lane/replica/recovery.rs`, `crates/protocol/src/control/bootstrap.rs`.
 Nothing was measured.
 
 ## The problem

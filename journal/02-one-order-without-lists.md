@@ -1,6 +1,6 @@
 # Epoch numbers are Lamport clocks, and stamps name their origin
 
-2027-01-01. Status: in use. Code: `crates/protocol/src/epoch/mod.rs`.
+2027-01-01. Status: in use. Code: `crates/protocol/src/region/epoch/mod.rs`.
 Nothing was measured.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A reservation has no payload, and deduplication is by client
 
-2027-01-01. Status: in use. [94](94-agreement-is-batched-by-record.md) writes most payloads only once. Code: `crates/protocol/src/atomic/mod.rs`, `crates/protocol/src/state/dedup/mod.rs`.
+2027-01-01. Status: in use. [94](94-agreement-is-batched-by-record.md) writes most payloads only once. Code: `crates/protocol/src/lane/atomic/mod.rs`, `crates/protocol/src/state/dedup/mod.rs`.
 Nothing was measured.
 
 Departures from the first design, made to keep state small. They were decided by arithmetic before any code.

@@ -1,6 +1,6 @@
 # The size horizon can lie inside an admission
 
-2027-01-01. Status: current. Code: `crates/protocol/src/retention/size.rs`.
+2027-01-01. Status: current. Code: `crates/protocol/src/keep/retention/size.rs`.
 To repeat: `cargo test -p sennit-sim --test kept`, and `cargo run --release -p sennit-sim -- --from 3 --step 8 --seeds 6000`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # The catalogue of topics is a log in the epoch lane, folded into its state
 
-2027-01-01. Status: current. Code: `crates/protocol/src/epoch/catalogue.rs`, `crates/wire/src/topic.rs`,
+2027-01-01. Status: current. Code: `crates/protocol/src/region/epoch/catalogue.rs`, `crates/wire/src/topic.rs`,
 `crates/client/src/machine/read/scope.rs`.
 To repeat: `cargo test -p sennit-cli --test processes topics -- --include-ignored`, and any simulator seed that 4 divides.
 

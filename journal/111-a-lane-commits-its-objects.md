@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use, but [170](170-the-bucket-is-a-holder-that-can-fail.md) no longer trusts the bucket to keep an object. It builds on [the range map](98-the-range-map-is-what-disks-report.md) and on [trims](70-a-lane-commits-its-trim.md). |
-| Code | `crates/protocol/src/archive`, `crates/storage/src/archive`, `crates/storage/src/store/archive.rs`, `crates/node/src/bucket` |
+| Code | `crates/protocol/src/keep/archive`, `crates/storage/src/archive`, `crates/storage/src/store/archive.rs`, `crates/node/src/bucket` |
 | Repeat | `cargo run -p sennit-sim -- --seeds 1000 --step 7`, and `cargo test -p sennit-cli --test processes buckets -- --include-ignored` |
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It corrects [112](112-a-restore-cuts-at-epochs.md), and is corrected by [171](171-a-restore-goes-on-to-the-last-point-before-a-loss.md). |
-| Code | `crates/protocol/src/archive`, `crates/storage/src/archive/writer.rs` |
+| Code | `crates/protocol/src/keep/archive`, `crates/storage/src/archive/writer.rs` |
 | Repeat | `cargo test -p sennit-sim --test buckets` |
 
 ## The problem

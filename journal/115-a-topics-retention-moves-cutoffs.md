@@ -1,6 +1,6 @@
 # A topic's retention moves cutoffs, and holds back whole records on every lane
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/retention/cutoffs.rs`, `crates/protocol/src/epoch/catalogue.rs`.
+2027-01-01. Status: adopted. Code: `crates/protocol/src/keep/retention/cutoffs.rs`, `crates/protocol/src/region/epoch/catalogue.rs`.
 To repeat: `cargo test -p sennit-sim --test trims -- --include-ignored --nocapture`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Each region has its own newest snapshot, which covers its floor
 
-2027-01-01. Status: adopted. Code: `crates/client/src/snapshot/`. Repeat with `cargo test -p sennit-sim --test snapshots -- --nocapture`.
+2027-01-01. Status: adopted. Code: `crates/client/src/recipes/snapshot/`. Repeat with `cargo test -p sennit-sim --test snapshots -- --nocapture`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A node without tokens refuses web pages by Origin and Host
 
-2027-01-01. Status: adopted. Code: `crates/node/src/http/cross_site.rs`. Repeat with `cargo test -p sennit-node --test node another_sites_page`.
+2027-01-01. Status: adopted. Code: `crates/http/src/cross_site.rs`. Repeat with `cargo test -p sennit-node --test node another_sites_page`.
 
 ## The problem
 

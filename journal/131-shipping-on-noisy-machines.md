@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It corrects [88](88-one-scheduler.md). |
-| Code | `crates/protocol/src/shipping/sender.rs`, `crates/protocol/src/scheduler/pacer.rs` |
+| Code | `crates/protocol/src/ship/sender.rs`, `crates/protocol/src/flow/pacer.rs` |
 | Repeat | `sennit bench testing/workloads/kestrel.toml --cluster …` on [several machines](../docs/BENCHMARKS.md#several-machines) |
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It adds to [90](90-striped-streams.md). |
-| Code | `enlarge_window` and `shorten_queue` in `crates/client/src/transport/socket.rs` |
+| Code | `enlarge_window` and `shorten_queue` in `crates/transport/src/socket.rs` |
 | Repeat | Three sites 150 ms apart under load; kill a server, start it again 4 s later, and watch `remote_delivery` in `seconds` |
 
 ## The problem

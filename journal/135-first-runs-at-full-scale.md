@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | Open. These are first runs, made to find causes. Most targets are missed. |
-| Code | `crates/protocol/src/controller/load.rs`, `crates/protocol/src/scheduler/pacer.rs` |
+| Code | `crates/protocol/src/control/placement/load.rs`, `crates/protocol/src/flow/pacer.rs` |
 | Repeat | `testing/workloads/machines.toml` without its `threads`, `step` and `batches_in_flight`, on [several machines](../docs/BENCHMARKS.md#several-machines) |
 
 Every figure is from one run, on four-core VMs in three sites 150 ms apart, whose traffic crosses a tunnel that runs on their own cores. No run delivered a wrong

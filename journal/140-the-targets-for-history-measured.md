@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | Current. It replaces the figures for replays and fresh writes in [103](103-compact-only-where-it-pays.md). |
-| Code | `crates/protocol/src/history`, `crates/storage`, `crates/client/src/machine/read` |
+| Code | `crates/protocol/src/keep/history`, `crates/storage`, `crates/client/src/machine/read` |
 | Repeat | A name in the table is a file in `testing/workloads/targets`, for `sennit bench`. `history` is `testing/lab/examples/history.rs`. |
 
 Most of these targets had been shown only in the simulator. These are real clusters with default settings, on a 32-core VM with one disk. Two or three

@@ -1,6 +1,6 @@
 # Groups' lag is in every scrape, and no scrape waits long for it
 
-2027-01-01. Status: adopted. Code: `crates/node/src/http/group_metrics.rs`. Repeat with `sennit read --topic orders --group billing` on a `dev` cluster, and
+2027-01-01. Status: adopted. Code: `crates/http/src/group_metrics.rs`. Repeat with `sennit read --topic orders --group billing` on a `dev` cluster, and
 then `curl localhost:8400/metrics | grep sennit_group`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Atomic appends fill a batch interval by their count
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/scheduler/interval.rs`. Repeat with `sennit bench` on `conditional.toml`, `conditional-one-tag.toml`,
+2027-01-01. Status: adopted. Code: `crates/protocol/src/flow/interval.rs`. Repeat with `sennit bench` on `conditional.toml`, `conditional-one-tag.toml`,
 `only-atomics.toml` and `cost-1m.toml`, in `testing/workloads/targets`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Repeated messages prolonged the stall after a failover
 
-2027-01-01. Status: in use. Code: `crates/protocol/src/replica/follower.rs`.
+2027-01-01. Status: in use. Code: `crates/protocol/src/lane/replica/follower.rs`.
 Repeat with `sennit bench testing/workloads/failover.toml`.
 
 **The problem.** With a node frozen at 1.5 M/s, its lanes were led again after 0.5 s, and yet atomic appends and readers

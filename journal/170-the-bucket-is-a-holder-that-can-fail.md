@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Status | In use. It corrects [111](111-a-lane-commits-its-objects.md), and is corrected by [172](172-only-an-operator-marks-a-bucket.md). |
-| Code | `crates/storage/src/archive`, `crates/storage/src/store/eviction.rs`, `crates/protocol/src/archive`, `plan_cache` in `crates/protocol/src/history/plan.rs` |
+| Code | `crates/storage/src/archive`, `crates/storage/src/store/eviction.rs`, `crates/protocol/src/keep/archive`, `plan_cache` in `crates/protocol/src/keep/history/plan.rs` |
 | Repeat | `cargo test -p sennit-sim --test bucket_losses`, and `cargo run -p sennit-sim -- --seeds 1000 --from 7 --step 14` |
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Status | In use. It corrects [170](170-the-bucket-is-a-holder-that-can-fail.md). [BUG-331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md) reverses its last section. |
-| Code | `crates/protocol/src/archive/marker.rs`, `crates/storage/src/archive/reader.rs`, `Publisher` in `crates/protocol/src/archive/archivist.rs` |
+| Code | `crates/protocol/src/keep/archive/marker.rs`, `crates/storage/src/archive/reader.rs`, `Publisher` in `crates/protocol/src/keep/archive/archivist.rs` |
 | Repeat | `cargo test -p sennit-sim --test bucket_losses --test histories`, and `cargo run -p sennit-sim -- --seeds 1000 --from 7 --step 14` |
 
 ## The problem

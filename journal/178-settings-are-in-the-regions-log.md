@@ -1,6 +1,6 @@
 # Retention and the bucket are committed in the region's log
 
-2027-01-02. Status: in use. Code: `protocol/src/settings.rs`, `client/src/status/settings.rs` and `cli/src/settings.rs`.
+2027-01-02. Status: in use. Code: `protocol/src/region/settings.rs`, `client/src/status/settings.rs` and `cli/src/settings.rs`.
 Repeat with `cargo test -p sennit-sim --test settings`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A client's input fails only its own request
 
-2027-01-02. Status: adopted. Code: `crates/node/src/http/isolation.rs`, `crates/node/src/process.rs`, `crates/client/src/machine/group/log.rs`.
+2027-01-02. Status: adopted. Code: `crates/http/src/isolation.rs`, `crates/node/src/process.rs`, `crates/client/src/machine/group/log.rs`.
 Repeat with `cargo run -p sennit-fuzz -- --target group`, and likewise `snapshot`, `metadata`, `query`, `time` and `bookmark`.
 
 ## The problem

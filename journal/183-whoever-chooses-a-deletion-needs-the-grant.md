@@ -1,6 +1,6 @@
 # Whoever chooses what is deleted needs the grant to trim
 
-2027-01-02. Status: adopted. Code: `crates/node/src/security/authorization.rs`, `crates/wire/src/topic.rs`, `crates/client/src/snapshot/mod.rs`.
+2027-01-02. Status: adopted. Code: `crates/node/src/security/authorization.rs`, `crates/wire/src/topic.rs`, `crates/client/src/recipes/snapshot/mod.rs`.
 Repeat with `cargo test -p sennit-sim --test trims --test snapshots`.
 
 ## The problem

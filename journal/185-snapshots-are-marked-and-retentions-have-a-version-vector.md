@@ -1,6 +1,6 @@
 # A snapshot's topic is marked in its id, and a retention has a version vector
 
-2027-01-02. Status: adopted. Code: `crates/wire/src/topic.rs`, `crates/node/src/security/authorization.rs`, `crates/node/src/http/caller.rs`.
+2027-01-02. Status: adopted. Code: `crates/wire/src/topic.rs`, `crates/node/src/security/authorization.rs`, `crates/http/src/caller.rs`.
 Repeat with `cargo test -p sennit-node --test node -- security fairness` and `cargo test -p sennit-sim --test trims`.
 
 [Entry 183](183-whoever-chooses-a-deletion-needs-the-grant.md) left two ways to lose entries.

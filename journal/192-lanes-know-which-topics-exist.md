@@ -1,6 +1,6 @@
 # Each lane knows which topics exist, and never says that one does not
 
-2027-01-02. Status: in use, but [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) added a refusal for a shard that every region denies. It follows [179](179-the-client-checks-that-a-shard-exists.md). Code: `protocol/src/head/topics.rs`.
+2027-01-02. Status: in use, but [BUG-1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) added a refusal for a shard that every region denies. It follows [179](179-the-client-checks-that-a-shard-exists.md). Code: `protocol/src/lane/head/topics.rs`.
 Repeat with `cargo test -p sennit-protocol bad_input`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A region that was copied or moved leaves its bucket alone
 
-2027-01-08. Status: adopted. Code: `crates/protocol/src/controller/bootstrap.rs`, `state/hard_state.rs`. The bug is [BUG-331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
+2027-01-08. Status: adopted. Code: `crates/protocol/src/control/bootstrap.rs`, `state/hard_state.rs`. The bug is [BUG-331](bug-331-a-region-destroyed-a-backup-newer-than-its-disks.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 227: A writer's name has an owner, and its lanes list its gaps
 
-2027-01-08. Status: built. Code: `crates/protocol/src/epoch/names.rs`, `crates/protocol/src/state/numberings.rs`, `crates/client/src/machine/append/numberer.rs`.
+2027-01-08. Status: built. Code: `crates/protocol/src/region/epoch/names.rs`, `crates/protocol/src/state/numberings.rs`, `crates/client/src/machine/append/numberer.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 230: A group works in one region, and a lease fences the old one
 
-2027-01-08. Status: in use. Code: `crates/client/src/machine/group/home.rs`, `crates/client/src/machine/group/takeover.rs`, `crates/protocol/src/log/lease.rs`.
+2027-01-08. Status: in use. Code: `crates/client/src/machine/group/home.rs`, `crates/client/src/machine/group/takeover.rs`, `crates/protocol/src/lane/log/lease.rs`.
 
 ## The problem
 

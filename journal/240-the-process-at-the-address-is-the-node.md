@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-08 |
 | Status | In use |
-| Code | `crates/node/src/shared/processes.rs`, `crates/protocol/src/controller/churn.rs` |
+| Code | `crates/node/src/shared/processes.rs`, `crates/protocol/src/control/placement/churn.rs` |
 | Repeat | `cargo test --workspace --test node -- twins` |
 
 ## The problem

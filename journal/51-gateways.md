@@ -1,6 +1,6 @@
 # One follower receives each remote region's records for its lane
 
-2027-01-01. Status: in use. [89](89-replicas-share-the-sending.md) shares out the rest of the sending. Code: `crates/protocol/src/shipping/mirror.rs`.
+2027-01-01. Status: in use. [89](89-replicas-share-the-sending.md) shares out the rest of the sending. Code: `crates/protocol/src/ship/mirror.rs`.
 Repeat with `sennit bench testing/workloads/machines.toml`, on several machines.
 
 **The problem.** On one machine, bytes are nearly free. On 48, the first run at 3 million a second acknowledged 2.6

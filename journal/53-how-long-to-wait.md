@@ -1,6 +1,6 @@
 # The failure timeout stays at 400 ms
 
-2027-01-01. Status: in use. Code: `crates/protocol/src/controller/failure_detector.rs`.
+2027-01-01. Status: in use. Code: `crates/protocol/src/control/health/failure_detector.rs`.
 Repeat with `sennit bench testing/workloads/failover.toml`, on several machines.
 
 **The problem.** `failure_timeout` is the least that a freeze can cost, so shorter looks better. But a node that is only

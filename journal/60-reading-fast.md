@@ -1,6 +1,6 @@
 # Reads stream their pages within a window, and do not read ahead on disk
 
-2027-01-01. Status: in use, as changed by [96](96-tails-share-a-budget-of-writes.md) and [102](102-packs.md). Code: `crates/protocol/src/reads/mod.rs`.
+2027-01-01. Status: in use, as changed by [96](96-tails-share-a-budget-of-writes.md) and [102](102-packs.md). Code: `crates/protocol/src/serve/reads/mod.rs`.
 Repeat with `sennit bench testing/workloads/replay.toml`.
 
 One reader of 400 shards replayed 2 million entries a second, against a target of 5. On separate machines, the hottest

@@ -1,6 +1,6 @@
 # A backlog of small records is shipped in bundles
 
-2027-01-01. Status: its bundles are in use, and [88](88-one-scheduler.md) succeeds its pacing. Code: `crates/protocol/src/shipping/bundler.rs`.
+2027-01-01. Status: its bundles are in use, and [88](88-one-scheduler.md) succeeds its pacing. Code: `crates/protocol/src/ship/bundler.rs`.
 Repeat with `sennit bench testing/workloads/split.toml`.
 
 **The problem.** On 48 machines, 32 million entries took 41 s after a ten-minute split. Local p99 rose fivefold, memory

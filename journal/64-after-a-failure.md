@@ -1,6 +1,6 @@
 # A failed node's load fell on one survivor
 
-2027-01-01. Status: its spread of partners is in use, and [98](98-the-range-map-is-what-disks-report.md) succeeds its rebuilds. Code: `crates/protocol/src/controller/balance.rs`.
+2027-01-01. Status: its spread of partners is in use, and [98](98-the-range-map-is-what-disks-report.md) succeeds its rebuilds. Code: `crates/protocol/src/control/placement/balance.rs`.
 Repeat with `sennit bench testing/workloads/failover.toml`, on several machines.
 
 **The problem.** On six [separate machines](../docs/SCALE.md) at 800,000 a second, a killed node's lanes were led again at

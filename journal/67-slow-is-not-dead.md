@@ -1,6 +1,6 @@
 # A slow lane was mistaken for a failed one
 
-2027-01-01. Status: its longer wait for slow lanes is in use, and [88](88-one-scheduler.md) succeeds its window. Code: `crates/protocol/src/atomic/coordinator.rs`.
+2027-01-01. Status: its longer wait for slow lanes is in use, and [88](88-one-scheduler.md) succeeds its window. Code: `crates/protocol/src/lane/atomic/coordinator.rs`.
 Repeat with `sennit bench testing/workloads/capped.toml`, with `testing/compare/machines/capped`.
 
 **The problem.** When a node was short of capacity, atomic appends waited 9 to 14 s while single ones waited 2.5, and

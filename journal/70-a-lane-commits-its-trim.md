@@ -1,6 +1,6 @@
 # A lane commits its trim, and disks only follow it
 
-2027-01-01. Status: current, with [a finer size horizon](100-the-size-horizon-enters-admissions.md). Code: `crates/protocol/src/retention/mod.rs`, `crates/storage/src/store/retention.rs`.
+2027-01-01. Status: current, with [a finer size horizon](100-the-size-horizon-enters-admissions.md). Code: `crates/protocol/src/keep/retention/mod.rs`, `crates/storage/src/store/retention.rs`.
 To repeat: `cargo test -p sennit-cli --test processes retention`, and `cargo run --release -p sennit-sim -- --seeds 10000`.
 
 ## The problem

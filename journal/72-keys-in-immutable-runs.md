@@ -1,6 +1,6 @@
 # Idempotency keys live in one lane each, in immutable runs beside its state
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/state/keys/mod.rs`, `crates/protocol/src/head/key_clock.rs`,
+2027-01-01. Status: adopted. Code: `crates/protocol/src/state/keys/mod.rs`, `crates/protocol/src/lane/head/key_clock.rs`,
 `crates/storage/src/store/attachments.rs`. Repeat with `sennit dev --regions east --retain-bytes 768MiB` and
 `cargo run --release -p sennit-lab --example key_soak -- .sennit/cluster.toml 10000 860`.
 

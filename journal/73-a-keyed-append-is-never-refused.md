@@ -1,6 +1,6 @@
 # A keyed append is never told "not appended"
 
-2027-01-01. Status: adopted. Code: `KeyedError` in `crates/client/src/error.rs`, `crates/node/src/http/problem.rs`,
+2027-01-01. Status: adopted. Code: `KeyedError` in `crates/client/src/error.rs`, `crates/http/src/problem.rs`,
 `crates/cli/src/append.rs`. Repeat with `cargo test --workspace key`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A region can go on without an excluded node
 
-2027-01-01. Status: in use. Code: `protocol/src/controller/bootstrap.rs`, `replica/recovery.rs` and `client/src/machine/read/open.rs`.
+2027-01-01. Status: in use. Code: `protocol/src/control/bootstrap.rs`, `replica/recovery.rs` and `client/src/machine/read/open.rs`.
 Repeat with `cargo test -p sennit-protocol --lib model -- --nocapture` and `cargo test -p sennit-sim --test missing_nodes`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A region detects that it has started on empty disks, or on old ones
 
-2027-01-01. Status: in use. Code: `protocol/src/rollback.rs`, `epoch/provenance.rs`, `epoch/copy_spans.rs`, `controller/bootstrap.rs`
+2027-01-01. Status: in use. Code: `protocol/src/region/rollback.rs`, `epoch/provenance.rs`, `epoch/copy_spans.rs`, `controller/bootstrap.rs`
 and `client/src/machine/history.rs`.
 Repeat with `cargo test -p sennit-sim --test restored_regions`.
 

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It succeeds the loops of [61](61-catching-up.md), [66](66-full-links.md) and [67](67-slow-is-not-dead.md). |
-| Code | `crates/protocol/src/scheduler`, and [FLOW_CONTROL.md](../docs/FLOW_CONTROL.md) |
+| Code | `crates/protocol/src/flow`, and [FLOW_CONTROL.md](../docs/FLOW_CONTROL.md) |
 | Repeat | `cargo test -p sennit-sim --test limits -- --include-ignored`, and `sennit bench testing/workloads/targets/split.toml` |
 
 ## The problem

@@ -1,6 +1,6 @@
 # A busy stream is striped over eight connections, below the protocol
 
-2027-01-01. Status: in use. Code: `crates/wire/src/stripe`, `crates/client/src/transport`, `crates/node/src/shared/invitations.rs`.
+2027-01-01. Status: in use. Code: `crates/link/src/stripe`, `crates/client/src/transport`, `crates/node/src/shared/invitations.rs`.
 Repeat with `sennit bench testing/workloads/targets/one-shard.toml`, `sennit bench testing/workloads/model.toml`,
 `cargo test -p sennit-sim --test limits --test deployment -- --include-ignored` and `cargo test -p sennit-node --test node -- --include-ignored widening`.
 

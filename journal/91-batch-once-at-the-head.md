@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It succeeds the rounds of [11](11-rounds.md). |
-| Code | `crates/protocol/src/scheduler/interval.rs`, `crates/node/src/shared/rounds.rs` |
+| Code | `crates/protocol/src/flow/interval.rs`, `crates/node/src/shared/rounds.rs` |
 | Repeat | `sennit bench testing/workloads/targets/cost-1m.toml`, and `cost-100k`, `cost-1k` and `cost-3m` |
 
 ## The problem

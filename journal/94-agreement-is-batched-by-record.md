@@ -1,6 +1,6 @@
 # Atomic agreement is batched by record, and followers do not decode it
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/atomic/`, and `take_proposals` in `crates/protocol/src/head/mod.rs`. Repeat with
+2027-01-01. Status: adopted. Code: `crates/protocol/src/lane/atomic/`, and `take_proposals` in `crates/protocol/src/lane/head/mod.rs`. Repeat with
 `sennit bench` on `testing/workloads/targets/only-atomics.toml`, `atomics-one-shard.toml`, `cost-1m.toml` and `no-atomics.toml`.
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. On nearly full links the target of 300 ms is still missed. |
-| Code | `crates/protocol/src/reads/subscription.rs`, and `Query::last_epoch` in `crates/storage` |
+| Code | `crates/protocol/src/serve/reads/subscription.rs`, and `Query::last_epoch` in `crates/storage` |
 | Repeat | `cargo test -p sennit-sim --test limits catch_up -- --nocapture`, and `sennit bench testing/workloads/targets/split.toml` |
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use |
-| Code | `crates/protocol/src/reads`, `read_slots.rs`, and [FLOW_CONTROL.md](../docs/FLOW_CONTROL.md#readers) |
+| Code | `crates/protocol/src/serve/reads`, `read_slots.rs`, and [FLOW_CONTROL.md](../docs/FLOW_CONTROL.md#readers) |
 | Repeat | `sennit bench` with `cost-1m.toml`, `many-readers.toml` and `many-replays.toml` of `testing/workloads/targets` |
 
 ## The problem

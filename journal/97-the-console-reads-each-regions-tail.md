@@ -1,6 +1,6 @@
 # The console finds causes by reading each region's tail, and only `dev` injects faults
 
-2027-01-01. Status: current. Code: `crates/node/src/http/console`. To repeat: `crates/cli/tests/console/check target/debug/sennit`.
+2027-01-01. Status: current. Code: `crates/http/src/console`. To repeat: `crates/cli/tests/console/check target/debug/sennit`.
 These choices were reasoned, and the losers were not built.
 
 ## What an arrow can mean

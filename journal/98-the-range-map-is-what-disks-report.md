@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It ends the learners of [01](01-members-are-runs.md) and the slow moves of [65](65-machines-differ.md). |
-| Code | `crates/protocol/src/history` |
+| Code | `crates/protocol/src/keep/history` |
 | Repeat | `cargo test -p sennit-sim --test history --test history_faults --test overrule --test balance` |
 
 ## The problem

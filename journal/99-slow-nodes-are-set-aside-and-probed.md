@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It replaces the speeds of [65](65-machines-differ.md). |
-| Code | `crates/protocol/src/controller/slow.rs`, `load.rs` and `balance.rs` |
+| Code | `crates/protocol/src/control/health/slow.rs`, `load.rs` and `balance.rs` |
 | Repeat | `cargo test -p sennit-sim --test balance`, and `sennit bench testing/workloads/sick-nodes.toml` |
 
 ## The problem

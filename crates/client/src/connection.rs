@@ -19,6 +19,7 @@ use rustls::CertificateError;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use sennit_transport::{Resolver, Socket, StripedStream};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES, PREFIX_BYTES, Prefix};
 use sennit_wire::{
     BASE_VERSION, Caller, Cluster, Description, Greeting, Hello, JoinTicket, Malformed, NodeId, NodeInfo,
@@ -32,7 +33,6 @@ use crate::ConnectError;
 use crate::discovery::Seed;
 use crate::machine::Received;
 use crate::shared::{ConnectionFailure, Shared};
-use crate::transport::{Resolver, Socket, StripedStream};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);

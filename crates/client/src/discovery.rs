@@ -9,12 +9,12 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use sennit_transport::Resolver;
 use sennit_wire::{Cluster, DEFAULT_PORT, Malformed, Origin, Rejection};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use crate::shared::ConnectionFailure;
-use crate::transport::Resolver;
 use crate::{ConnectError, connection};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);

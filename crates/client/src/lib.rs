@@ -36,7 +36,6 @@ mod connection;
 mod discovery;
 mod driver;
 mod error;
-mod group;
 pub mod json;
 mod lossless;
 pub mod machine;
@@ -44,6 +43,7 @@ mod metadata;
 mod offsets;
 mod options;
 mod reader;
+mod recipes;
 mod rediscovery;
 #[doc(hidden)]
 pub mod retirement;
@@ -52,21 +52,16 @@ mod session;
 mod shared;
 #[doc(hidden)]
 pub mod simulated;
-mod snapshot;
-mod state_machine;
 pub mod status;
 #[doc(hidden)]
 pub mod text;
 mod topics;
 mod topology;
-#[doc(hidden)]
-pub mod transport;
 mod writer;
 
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use group::{GroupMove, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange};
 pub use machine::{
     AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation, KeyedPending,
     MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt, ShardOrKey, Standby, Start, Topic, TopicKey,
@@ -80,6 +75,9 @@ pub use metadata::{
 pub use offsets::{Backlog, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
+pub use recipes::group::{GroupMove, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange};
+pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
+pub use recipes::state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 #[doc(inline)]
 pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;
@@ -90,8 +88,6 @@ pub use sennit_wire::{
     TopicId,
 };
 pub use session::Session;
-pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
-pub use state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 pub use status::Status;
 pub use topology::Topology;
 pub use writer::Writer;

@@ -21,4 +21,4 @@ pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
 pub use host::{Authorization, Credentials, Fingerprint, Host};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
-pub use sennit::transport::Socket;
+pub use sennit_transport::Socket;

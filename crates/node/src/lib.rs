@@ -19,10 +19,9 @@
 //! | `config` | The node's settings |
 //! | `diagnostics` | Its messages, on their way to stderr |
 //! | `security`, `metrics` | TLS, tokens and grants; every metric |
-//! | `transport` | Frames on one connection |
 //! | `shared` | What all threads share, and the queues between them |
 //! | `net`, `peer` | Accepting connections and serving clients; links to other nodes |
-//! | `dispatch`, `engine`, `http` | The threads' loops |
+//! | `dispatch`, `engine` | The threads' loops |
 //! | `node`, `process` | Starting and stopping |
 //! | `provision`, `restore` | Making a cluster's files, anew or from a backup |
 
@@ -36,7 +35,6 @@ mod engine;
 mod error;
 #[doc(hidden)]
 pub mod files;
-mod http;
 mod metrics;
 mod net;
 mod node;
@@ -48,7 +46,6 @@ pub mod restore;
 mod security;
 mod shared;
 mod timeouts;
-mod transport;
 
 #[doc(hidden)]
 pub use alarm::Alarm;

@@ -16,15 +16,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use sennit::transport::StripedStream;
 use sennit::{GroupError, GroupStatus};
 use sennit_gateway::PoolMetrics;
 use sennit_protocol::{Channel, QueueSize};
+use sennit_transport::StripedStream;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
-use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
-
 use crate::diagnostics::STDERR;
+use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
 
 const MAX_STOPWATCHES: usize = 16;
 

@@ -16,6 +16,7 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
 
+use crate::clock;
 use crate::config::{Settings, file_settings};
 use crate::dispatch::serve;
 use crate::engine::Engine;
@@ -34,7 +35,6 @@ use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
 use crate::shared::processes::OwnStanding;
 use crate::shared::rounds::Rounds;
 use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
-use crate::{clock, http};
 
 /// Room for thousands of clients that all connect at once. The kernel may allow less.
 const LISTEN_BACKLOG: i32 = 8192;
@@ -139,8 +139,8 @@ impl Node {
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
         node.spawn_async("acceptor", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async(http::THREAD_NAME, false, move |shared| {
-                http::serve(shared, listener, config.http_hosts)
+            node.spawn_async(sennit_http::THREAD_NAME, false, move |shared| {
+                sennit_http::serve(shared, listener, config.http_hosts)
             })?;
         }
         if let Some(listener) = kafka_listener {

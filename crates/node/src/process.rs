@@ -11,7 +11,6 @@ use tracing::info;
 use crate::config::Settings;
 use crate::diagnostics::{STDERR, log_to_stderr};
 use crate::error::NodeError;
-use crate::http;
 use crate::node::{Node, WrapDisk};
 use crate::resources::{grow_file_table, raise_file_limit};
 
@@ -59,7 +58,7 @@ fn abort_on_panic() {
         if backtrace.status() == BacktraceStatus::Captured {
             STDERR.push(backtrace.to_string().as_bytes());
         }
-        if !matches!(name, http::THREAD_NAME | sennit_kafka::THREAD_NAME) {
+        if !matches!(name, sennit_http::THREAD_NAME | sennit_kafka::THREAD_NAME) {
             STDERR.await_written();
             process::abort();
         }
@@ -89,7 +88,7 @@ mod tests {
             output.status.success()
         };
         assert_eq!(
-            [http::THREAD_NAME, sennit_kafka::THREAD_NAME, "acceptor"].map(survives),
+            [sennit_http::THREAD_NAME, sennit_kafka::THREAD_NAME, "acceptor"].map(survives),
             [true, true, false]
         );
     }

@@ -84,35 +84,6 @@ pub const TWIN_MAX_AGE: Duration = Duration::from_secs(20);
 /// Reports name a refused process for this long after its last call.
 pub const TWIN_REPORT_AGE: Duration = Duration::from_secs(3600);
 
-// HTTP
-
-/// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
-pub const HTTP_CALLER_TIMEOUT: Duration = Duration::from_secs(15);
-/// How often a connection's token is checked. It is closed at the second failure, so a caller that reads is told why first.
-pub const HTTP_REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
-/// How long a request may take. Most proxies wait longer, so the caller gets our answer and not theirs.
-pub const HTTP_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A handler that has not answered by now is dropped. It is longer than the timeouts of an append's steps together.
-pub const HTTP_HANDLER_DEADLINE: Duration = Duration::from_secs(90);
-/// Anyone may ask for health, so the engine is asked for a report at most this often.
-pub const HEALTH_CACHE_AGE: Duration = Duration::from_millis(100);
-/// How long a health check waits for the engine's report.
-pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often a group's member is checked for having been abandoned by its caller.
-pub const GROUP_IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a member's read waits for an entry.
-pub const GROUP_READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a scrape waits for a count of groups' lag that it began.
-pub const GROUP_SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long that count has for listing the groups, and again for describing them.
-pub const GROUP_COUNT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A console's clients connect to every node of every region, so they are closed soon after its page is.
-pub const CONSOLE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Counting a group's lag reads its backlog, so it is done less often than the page polls.
-pub const CONSOLE_GROUPS_CACHE_AGE: Duration = Duration::from_secs(3);
-/// A region that takes longer is shown as not answering, so that it does not hold up the others.
-pub const CONSOLE_TAIL_TIMEOUT: Duration = Duration::from_secs(3);
-
 // Object storage
 
 /// How long a request to the bucket is retried.

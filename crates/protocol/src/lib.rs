@@ -15,23 +15,23 @@
 //! | `diagnostics` | What is an operator told of changes, stalls and queues? |
 //! | `state` | What do a region and a lane remember? |
 //! | `messages` | What do servers say to each other? |
-//! | `scheduler` | Who goes first when the network or the disk is short? |
+//! | `flow` | Who goes first when the network or the disk is short? |
 //! | `context` | What do all of a node's roles share? |
-//! | `log` | How is a record built, committed, and handed to another replica? |
-//! | `atomic` | How do several lanes agree on one stamp? |
-//! | `head` | How does an append become a committed record? |
-//! | `replica` | Which role does this node have in a lane, and how does a new generation take over? |
-//! | `epoch` | When does a region admit another's entries? |
-//! | `settings` | What does a region keep, and where, and how does each node learn that? |
-//! | `region` | What does the epoch lane's head do for its whole region? |
-//! | `retention` | What may a lane drop? |
-//! | `totals` | How many entries has a shard had? |
-//! | `controller` | Which processes hold which lane? |
-//! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
-//! | `shipping` | How do committed records reach those who lack them? |
-//! | `archive` | What goes to the bucket, and how is a cluster restored from it? |
-//! | `rollback` | Has this region lost records that another holds? |
-//! | `reads` | When is a reader answered? |
+//! | `lane::log` | How is a record built, committed, and handed to another replica? |
+//! | `lane::atomic` | How do several lanes agree on one stamp? |
+//! | `lane::head` | How does an append become a committed record? |
+//! | `lane::replica` | Which role does this node have in a lane, and how does a new generation take over? |
+//! | `region::epoch` | When does a region admit another's entries? |
+//! | `region::settings` | What does a region keep, and where, and how does each node learn that? |
+//! | `region::rollback` | Has this region lost records that another holds? |
+//! | `region::head` | What does the epoch lane's head do for its whole region? |
+//! | `keep::retention` | What may a lane drop? |
+//! | `keep::history` | Which nodes hold a lane's old records, and are there enough copies? |
+//! | `keep::archive` | What goes to the bucket, and how is a cluster restored from it? |
+//! | `control` | Which processes hold which lane? |
+//! | `ship` | How do committed records reach those who lack them? |
+//! | `serve::reads` | When is a reader answered? |
+//! | `serve::totals` | How many entries has a shard had? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 //! | `stored` | Can the fuzzer and the format tests decode what a server stores? |
 
@@ -44,28 +44,20 @@ macro_rules! reached {
     };
 }
 
-mod archive;
-mod atomic;
 mod config;
 mod context;
-mod controller;
+mod control;
 mod diagnostics;
-mod epoch;
-mod head;
-mod history;
-mod log;
+mod flow;
+mod keep;
+mod lane;
+mod region;
+mod serve;
+mod ship;
 // Public so that the simulator's scripts can select messages by type.
 #[doc(hidden)]
 pub mod messages;
-mod reads;
-mod region;
-mod replica;
-mod retention;
-mod rollback;
-mod scheduler;
 mod server;
-mod settings;
-mod shipping;
 mod signing_key;
 mod state;
 #[doc(hidden)]
@@ -73,15 +65,14 @@ pub mod stored;
 #[cfg(test)]
 mod tests;
 mod timeouts;
-mod totals;
 
-pub use archive::restore;
-/// So that a script can exceed it.
-#[doc(hidden)]
-pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use config::{Config, FolderId, Tuning};
 pub use diagnostics::{DIAGNOSTICS, QueueSize};
+pub use keep::archive::restore;
+/// So that a script can exceed it.
+#[doc(hidden)]
+pub use lane::atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
 pub use server::Server;
-pub use shipping::NODE_CREDIT_BYTES;
+pub use ship::NODE_CREDIT_BYTES;
 pub use signing_key::SigningKey;

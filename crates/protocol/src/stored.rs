@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, Record, RegionSettings, STORE_FORMAT, Schema, Wire};
 
-use crate::archive::LaneManifest;
 use crate::config::Tuning;
+use crate::keep::archive::LaneManifest;
 use crate::messages::AtomicMessage;
 use crate::state::{Change, HardState, LaneState};
 

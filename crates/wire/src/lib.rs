@@ -34,7 +34,6 @@ mod shard_stamps;
 mod shares;
 mod signed;
 mod stamp;
-pub mod stripe;
 mod tagging;
 mod time;
 mod token;

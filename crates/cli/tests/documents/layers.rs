@@ -11,19 +11,23 @@ fn imports_run_one_way() {
     let mut wrong = Vec::new();
     for root in ["crates/protocol/src", "crates/node/src"] {
         let order = modules_in_table(&read(&format!("{root}/lib.rs")));
-        let rank = |module: &str| order.iter().position(|listed| listed == module);
+        // The row of the module that holds this path.
+        let rank = |path: &[String]| order.iter().position(|listed| path.starts_with(listed));
         for file in files_under(root, "rs") {
-            let path: Vec<_> = file[root.len() + 1..].trim_end_matches(".rs").split('/').collect();
-            if path == ["lib"] || path.contains(&"tests") {
+            let parts = file[root.len() + 1..].trim_end_matches(".rs").split('/');
+            let module: Vec<String> = parts.filter(|part| *part != "mod").map(String::from).collect();
+            let only_lists_modules =
+                order.iter().any(|listed| listed.len() > module.len() && listed.starts_with(&module));
+            if module == ["lib"] || only_lists_modules || module.iter().any(|part| part == "tests") {
                 continue;
             }
-            let own = rank(path[0]).unwrap_or_else(|| panic!("{root}/lib.rs does not list `{}`", path[0]));
-            let depth = path.iter().filter(|part| **part != "mod").count();
-            let mut imports = Imports { depth, modules: Vec::new() };
+            let own = rank(&module)
+                .unwrap_or_else(|| panic!("{root}/lib.rs does not list `{}`", module.join("::")));
+            let mut imports = Imports { module, paths: Vec::new() };
             imports.visit_file(&syn::parse_file(&read(&file)).unwrap());
             // A name that the crate's root only re-exports has no rank, since it could hide a cycle.
-            let later = imports.modules.into_iter().filter(|it| rank(it).is_none_or(|theirs| theirs > own));
-            wrong.extend(later.map(|module| format!("{file} imports crate::{module}")));
+            let later = imports.paths.into_iter().filter(|it| rank(it).is_none_or(|theirs| theirs > own));
+            wrong.extend(later.map(|path| format!("{file} imports crate::{}", path.join("::"))));
         }
     }
     assert!(
@@ -32,23 +36,25 @@ fn imports_run_one_way() {
     );
 }
 
-fn modules_in_table(lib: &str) -> Vec<String> {
+fn modules_in_table(lib: &str) -> Vec<Vec<String>> {
     let first_cells = lib.lines().filter_map(|line| line.strip_prefix("//! |")?.split('|').next());
-    first_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(String::from).collect()
+    let names = first_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+    names.map(|name| name.split("::").map(String::from).collect()).collect()
 }
 
-/// The names that one file takes from its crate's root.
+/// What one file takes from its own crate, as paths from the root.
 struct Imports {
-    /// How many `super`s lead from the file to the root.
-    depth: usize,
-    modules: Vec<String>,
+    module: Vec<String>,
+    paths: Vec<Vec<String>>,
 }
 
 impl Imports {
     fn add(&mut self, path: &[String]) {
-        let to_root = if path[0] == "crate" { 1 } else { self.depth };
-        if path.iter().take(to_root).all(|part| part == "crate" || part == "super") {
-            self.modules.extend(path.get(to_root).cloned());
+        let supers = path.iter().take_while(|part| *part == "super").count();
+        if path[0] == "crate" && path.len() > 1 {
+            self.paths.push(path[1..].to_vec());
+        } else if supers > 0 && path.len() > supers {
+            self.paths.push([&self.module[..self.module.len() - supers], &path[supers..]].concat());
         }
     }
 

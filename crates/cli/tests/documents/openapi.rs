@@ -8,7 +8,7 @@ use syn::Item;
 
 use crate::terminal::{files_under, read};
 
-const FOLDER: &str = "crates/node/src/http";
+const FOLDER: &str = "crates/http/src";
 
 fn description() -> Value {
     serde_json::from_str(&read(&format!("{FOLDER}/openapi.json"))).unwrap()

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
-use sennit::transport::Socket;
 use sennit_gateway::{Authorization, Holder, Permit, Pool, accept};
 use sennit_protocol::Channel;
+use sennit_transport::Socket;
+use sennit_transport::connection::{Connection, ConnectionError};
+use sennit_transport::outbox::send_one;
 use sennit_wire::{
     BootId, Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
 };
@@ -26,8 +28,6 @@ use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
 use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
 use crate::shared::processes::PeerProcess;
 use crate::timeouts::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, TOKENS_RELOAD_INTERVAL};
-use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::send_one;
 
 /// Peers have permits of their own, so that clients cannot crowd them out.
 const MAX_PEER_CONNECTIONS: usize = 8192;

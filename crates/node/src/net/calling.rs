@@ -1,14 +1,14 @@
 //! The start of a call to another node.
 
-use sennit::transport::Socket;
+use sennit_transport::Socket;
+use sennit_transport::connection::{Connection, ConnectionError};
+use sennit_transport::outbox::send_one;
 use sennit_wire::{BootId, Caller, Greeting, Hello, NodeId, Wire};
 use tokio::time::timeout;
 
 use crate::security::tls;
 use crate::shared::Shared;
 use crate::timeouts::INQUIRY_TIMEOUT;
-use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::send_one;
 
 pub async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<Socket, ConnectionError> {
     let tls = shared.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));

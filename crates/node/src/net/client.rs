@@ -14,9 +14,12 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
-use sennit::transport::StripedStream;
 use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{ConnectionId, Input, PART_BYTES};
+use sennit_transport::StripedStream;
+use sennit_transport::connection::{Connection, ConnectionError};
+use sennit_transport::outbox::{Frame, Outbox, size};
+use sennit_transport::receiver::FrameReceiver;
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{
     LARGEST_ENTRY_BYTES, Layout, MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Shares,
@@ -34,9 +37,6 @@ use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::AcceptedClient;
 use crate::timeouts::CLIENT_STUCK_TIMEOUT;
-use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::{Frame, Outbox, size};
-use crate::transport::receiver::FrameReceiver;
 
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use sennit_transport::outbox::Frame;
 use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
 use tokio::sync::Notify;
@@ -13,7 +14,6 @@ use tracing::warn;
 
 use crate::shared::Shared;
 use crate::shared::inbox::InputBatch;
-use crate::transport::outbox::Frame;
 
 pub struct Worker {
     pub shared: Arc<Shared>,

@@ -12,8 +12,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit::transport::{Socket, StripedStream};
 use sennit_protocol::{Channel, Input, LinkEvent};
+use sennit_transport::connection::{Connection, ConnectionError};
+use sennit_transport::outbox::send_one;
+use sennit_transport::receiver::FrameReceiver;
+use sennit_transport::{Socket, StripedStream};
 use sennit_wire::{Caller, Greeting, JoinTicket, MAX_HELLO_BYTES, NodeId, Rejection, Wire};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -28,9 +31,6 @@ use crate::timeouts::{
     DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
     MIN_DIAL_INTERVAL, QUIET_ACK_INTERVAL, REJECTED_DIAL_INTERVAL,
 };
-use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::send_one;
-use crate::transport::receiver::FrameReceiver;
 
 /// Enough for every attempt to run its course.
 const MAX_ATTEMPTS: usize = 48;

@@ -7,8 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use sennit::transport::StripedStream;
 use sennit_protocol::{Channel, Input, LinkEvent, PART_BYTES};
+use sennit_transport::StripedStream;
+use sennit_transport::connection::{Connection, ConnectionError};
+use sennit_transport::outbox::send_one;
+use sennit_transport::receiver::FrameReceiver;
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
 use tokio::task::{AbortHandle, spawn_local, yield_now};
@@ -24,9 +27,6 @@ use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::{AcceptedPeer, LinkHeader};
 use crate::shared::processes::PeerProcess;
 use crate::timeouts::{LINK_ACK_INTERVAL, LINK_ACK_TIMEOUT, QUIET_ACK_INTERVAL};
-use crate::transport::connection::{Connection, ConnectionError};
-use crate::transport::outbox::send_one;
-use crate::transport::receiver::FrameReceiver;
 
 /// The most that one connection may have waiting for the engine.
 const WAITING_BYTES: u32 = 8 << 20;

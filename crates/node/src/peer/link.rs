@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use sennit_protocol::{Channel, NODE_CREDIT_BYTES, PeerMessage};
+use sennit_transport::outbox::{Frame, Outbox, size};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -17,7 +18,6 @@ use super::frame::{Compressor, PeerFrame};
 use crate::net::worker::Worker;
 use crate::shared::io_threads::LinkHeader;
 use crate::timeouts::{LINK_IDLE_TIMEOUT, QUEUED_MESSAGE_TIMEOUT, QUIET_LINK_DELAY};
-use crate::transport::outbox::{Frame, Outbox, size};
 
 /// Messages beyond this are dropped. The protocol sends again what matters.
 const QUEUE_BYTES: usize = 128 << 20;

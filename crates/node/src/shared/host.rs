@@ -1,10 +1,14 @@
 //! The node, as its gateways see it.
 
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use sennit::ClientOptions;
+use futures::future::BoxFuture;
+use sennit::{ClientOptions, GroupError, GroupStatus};
 use sennit_gateway::{Credentials, Fingerprint, Host, Pool};
-use sennit_wire::{Cluster, NodeInfo, Origin};
+use sennit_http::HttpHost;
+use sennit_wire::{Cluster, NodeInfo, Origin, Report};
 use tokio_rustls::TlsAcceptor;
 
 use super::Shared;
@@ -51,5 +55,27 @@ impl Host for Shared {
 
     fn pool(&self, name: &'static str, capacity: usize) -> Arc<Pool> {
         Pool::new(capacity, self.metrics.pool(name))
+    }
+}
+
+impl HttpHost for Shared {
+    fn report(&self) -> BoxFuture<'_, Option<Report>> {
+        Box::pin(async {
+            let mut report = self.inbox.ask_for_report().await?;
+            self.complete(&mut report);
+            Some(report)
+        })
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.leaving.load(Ordering::Relaxed)
+    }
+
+    fn render_metrics(&self, report: Report, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String {
+        self.metrics.render(&self.cluster, self.origin, report, groups)
+    }
+
+    fn dev_socket(&self) -> Option<&Path> {
+        self.dev_socket.as_deref()
     }
 }

@@ -1,4 +1,4 @@
-//! The callee's side of widening a [`StripedStream`](sennit::transport::StripedStream): the tickets that it has
+//! The callee's side of widening a [`StripedStream`](sennit_transport::StripedStream): the tickets that it has
 //! given out, and the way from the acceptor to the stream that each belongs to.
 //!
 //! A ticket is a secret that only the stream's caller was sent. A connection that presents one must
@@ -10,14 +10,14 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use sennit::transport::Socket;
 use sennit_gateway::{Fingerprint, Holder};
-use sennit_wire::stripe::MAX_CONNECTIONS;
+use sennit_link::stripe::MAX_CONNECTIONS;
+use sennit_transport::Socket;
+use sennit_transport::connection::{Connection, ConnectionError};
 use sennit_wire::{JoinTicket, NodeId};
 use tokio::sync::mpsc;
 
 use crate::resources::random;
-use crate::transport::connection::{Connection, ConnectionError};
 
 #[derive(Default)]
 pub struct Invitations(Mutex<HashMap<JoinTicket, Invitation>>);

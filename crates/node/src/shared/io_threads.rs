@@ -12,9 +12,9 @@ use std::sync::Arc;
 
 use futures::future::AbortRegistration;
 use rustc_hash::FxHashMap;
-use sennit::transport::Socket;
 use sennit_gateway::{Authorization, Holder, Permit};
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
+use sennit_transport::Socket;
 use sennit_wire::{BootId, Decoder, Encoder, Malformed, NodeId, Response, Wire};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use sennit::transport::Resolver;
 use sennit_gateway::Pool;
+use sennit_transport::Resolver;
 use sennit_wire::{BootId, Cluster, FileSetting, NodeInfo, Origin, Report, VersionRange};
 use tokio::sync::watch;
 

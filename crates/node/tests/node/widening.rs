@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sennit::{Client, ClientOptions, Reader, Session, Start, Until};
+use sennit_link::stripe::{MAX_CONNECTIONS, Reassembler, Signal, Striper};
 use sennit_node::provision::CLUSTER_FILE;
-use sennit_wire::stripe::{MAX_CONNECTIONS, Reassembler, Signal, Striper};
 use sennit_wire::{CLIENT_VERSION, Caller, Greeting, JoinTicket, NodeId, Rejection};
 
 use crate::fixture::{Fixture, PATIENCE, eventually, patiently};

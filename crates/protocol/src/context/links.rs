@@ -3,7 +3,7 @@
 //! | | Through | The contract |
 //! |---|---|---|
 //! | Sending | [`NodeContext::send`] | It never waits or fails. The message's kind gives its [`Channel`], and no channel queues behind another. A message to this node itself arrives in the same round. |
-//! | Room | [`Scheduler::may_send`](crate::scheduler::Scheduler::may_send) | Background work asks before it sends. Everything else is bounded by its own window. |
+//! | Room | [`Scheduler::may_send`](crate::flow::Scheduler::may_send) | Background work asks before it sends. Everything else is bounded by its own window. |
 //! | Progress | [`LinkEvent::Progress`], [`Transfers`] | Bytes of an unfinished message are arriving. A role that waits for an answer counts its wait from the last progress. |
 //! | Reset | [`LinkEvent::Opened`], [`LinkEvent::Closed`] | Whatever was sent before may be lost. |
 //!

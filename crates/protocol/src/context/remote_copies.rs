@@ -1,6 +1,6 @@
 //! What this process has seen of copies between regions, from which it can tell that a region was restored.
 //!
-//! [`crate::rollback`] and [`crate::epoch`] act on it.
+//! [`crate::region::rollback`] and [`crate::region::epoch`] act on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -39,7 +39,7 @@ pub(crate) struct Transfers {
     busy_at: Option<Time>,
     /// When a part of a slow message last arrived from each node, or at it.
     progressed: BTreeMap<NodeId, Time>,
-    /// When a whole part of some lane's [state](crate::log::CatchUpParts) last did.
+    /// When a whole part of some lane's [state](crate::lane::log::CatchUpParts) last did.
     moved_state: BTreeMap<NodeId, Time>,
     /// What this node's last heartbeat said, and whether it has begun to send such a record in this round.
     pub is_sending_large_record: bool,

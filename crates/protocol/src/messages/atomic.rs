@@ -1,4 +1,4 @@
-//! Between the coordinator of an atomic append and its participants. [`crate::atomic`] has the sequence.
+//! Between the coordinator of an atomic append and its participants. [`crate::lane::atomic`] has the sequence.
 
 use std::ops::Range;
 

@@ -140,7 +140,7 @@ pub(crate) enum FeedStatus {
     },
 }
 
-/// What the receiver's [scheduler](crate::scheduler) needs to know of some records.
+/// What the receiver's [scheduler](crate::flow) needs to know of some records.
 #[derive(Clone, Copy, Debug, Wire)]
 pub(crate) struct Pacing {
     /// Whether they were sent as class 3, and not as class 4.

@@ -8,16 +8,16 @@ use sennit_wire::{
 
 use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
-use crate::history::doubtful_end;
-use crate::log::has_uncommitted_trim;
+use crate::keep::history::doubtful_end;
+use crate::keep::retention::{Retention, cutoffs_of};
+use crate::lane::log::has_uncommitted_trim;
+use crate::lane::replica::Replica;
 use crate::messages::{
     Channel, ConnectionId, ControlMessage, HeadMessage, Input, LinkEvent, Message, Now, Output,
     ReplicaMessage, ReplicationMessage, RetentionMessage, ShippingMessage,
 };
-use crate::replica::Replica;
-use crate::retention::{Retention, cutoffs_of};
+use crate::serve::totals::Counter;
 use crate::state::ControllerEpoch;
-use crate::totals::Counter;
 
 impl Server {
     pub fn handle(&mut self, now: Now, input: Input) {

@@ -14,25 +14,25 @@ use sennit_wire::{BootId, Lane, Outage, Rope, Shares, Time, Totals, Wire};
 
 use self::idle::IdleState;
 use self::stalls::StallLog;
-use crate::archive::Archiver;
 use crate::config::Config;
 use crate::context::{
     DiskQuota, HealthMonitor, NodeContext, RangeMap, Remembered, RemoteCopies, RemoteRegions,
 };
-use crate::controller::Controller;
-use crate::history::HistoryKeeper;
-use crate::log::Log;
+use crate::control::Controller;
+use crate::flow::{Interval, Scheduler};
+use crate::keep::archive::Archiver;
+use crate::keep::history::HistoryKeeper;
+use crate::keep::retention::Retention;
+use crate::lane::log::Log;
+use crate::lane::replica::Replica;
 use crate::messages::{ConnectionId, Now};
-use crate::reads::ReadService;
-use crate::region::Region;
-use crate::replica::Replica;
-use crate::retention::Retention;
-use crate::scheduler::{Interval, Scheduler};
-use crate::settings::SettingsLearner;
-use crate::shipping::{AcceptedDamage, MirrorSenders, Mirrors};
+use crate::region::head::Region;
+use crate::region::settings::SettingsLearner;
+use crate::serve::reads::ReadService;
+use crate::serve::totals::Counter;
+use crate::ship::{AcceptedDamage, MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
-use crate::totals::Counter;
 
 /// One node's whole protocol.
 ///

@@ -8,9 +8,9 @@ use sennit_wire::{DiskReport, Epoch, Index, Lane, PEER_VERSION, ReplicaReport, R
 use super::{Lifecycle, Server};
 use crate::context::{RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
+use crate::lane::replica::Replica;
 use crate::messages::NodeHealth;
-use crate::replica::Replica;
-use crate::shipping::Mirrors;
+use crate::ship::Mirrors;
 
 impl Server {
     pub(super) fn health(&self) -> NodeHealth {

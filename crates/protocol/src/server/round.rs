@@ -6,9 +6,9 @@ use sennit_wire::{EpochVector, Lane, Response, Time};
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::RemoteRegions;
-use crate::head::Head;
+use crate::lane::head::Head;
+use crate::lane::replica::Replica;
 use crate::messages::{Now, Output};
-use crate::replica::Replica;
 use crate::state::Placement;
 use crate::timeouts::{
     COMMIT_MARK_INTERVAL, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL,

@@ -1,4 +1,4 @@
-//! What a lane remembers of the remote epochs that its region has admitted. [`crate::epoch`] decides them.
+//! What a lane remembers of the remote epochs that its region has admitted. [`crate::region::epoch`] decides them.
 
 use std::collections::VecDeque;
 

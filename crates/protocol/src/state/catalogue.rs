@@ -1,4 +1,4 @@
-//! The topics that the epoch lane knows, folded from every region's definitions. [`crate::epoch`] logs them.
+//! The topics that the epoch lane knows, folded from every region's definitions. [`crate::region::epoch`] logs them.
 
 use std::collections::BTreeMap;
 

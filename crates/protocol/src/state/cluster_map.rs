@@ -225,7 +225,7 @@ pub(crate) struct ClusterMap {
     /// Nodes that have slowed their lanes down. They get none until they have passed probes.
     pub set_aside: BTreeSet<NodeId>,
     /// The regions whose copies of our streams have been compared with our logs since this
-    /// controller was formed, and are prefixes of them. See [`crate::rollback`].
+    /// controller was formed, and are prefixes of them. See [`crate::region::rollback`].
     /// It has this region itself as the mark of [`Self::is_retired_by_someone`].
     pub verified_regions: BTreeSet<Origin>,
     /// The regions that hold records of ours which we have lost.

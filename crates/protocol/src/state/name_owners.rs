@@ -1,4 +1,4 @@
-//! Who has claimed each named writer's name, in any region and through restores (D8). [`crate::epoch`] logs the claims.
+//! Who has claimed each named writer's name, in any region and through restores (D8). [`crate::region::epoch`] logs the claims.
 
 use sennit_wire::{Origin, Principal, ShardRanges, Wire};
 

@@ -1,4 +1,4 @@
-//! What a lane has trimmed, and how old its entries are. [`crate::retention`] decides the trims.
+//! What a lane has trimmed, and how old its entries are. [`crate::keep::retention`] decides the trims.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

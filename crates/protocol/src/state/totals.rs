@@ -1,6 +1,6 @@
 //! How many entries each shard has had in each of a lane's streams, so that nobody need look for a quiet shard's last chunk.
 //!
-//! The local stream's totals follow from its chunks. The head [tallies](crate::totals) the others, and logs them.
+//! The local stream's totals follow from its chunks. The head [tallies](crate::serve::totals) the others, and logs them.
 
 use std::collections::BTreeMap;
 

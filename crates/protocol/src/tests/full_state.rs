@@ -14,7 +14,7 @@ use sennit_wire::{
 use super::process::{Effect, Event, Process, announcement, cluster, member, open, place};
 use super::requests::batch;
 use crate::config::Tuning;
-use crate::log::CatchUpParts;
+use crate::lane::log::CatchUpParts;
 use crate::messages::ReplicationMessage::{CatchUpPart, CatchUpPartRequest, CommitQuery, Retention};
 use crate::messages::{Message, ReplicaMessage, RetentionMessage, TrimScanRequest};
 use crate::state::{AppendOutcome, Change, ClusterMap, LaneState, Member, TagChange, TagLog};

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS};
 use sennit_protocol::{Channel, Input, LinkEvent, PART_BYTES};
-use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
 use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
 use super::{Event, Message, Party, World};

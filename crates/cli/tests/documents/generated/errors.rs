@@ -88,7 +88,7 @@ pub fn http(old: &str) -> String {
             }
         }
     }
-    let files = files_under("crates/node/src/http", "rs");
+    let files = files_under("crates/http/src", "rs");
     let mut codes = Codes::default();
     Source::parse(&Vec::from_iter(files.iter().map(String::as_str)))
         .0

@@ -18,7 +18,7 @@ use self::world::{Action, Model, World};
 use super::requests::{WRITER, atomic, batch, conditional, keyed, under_key};
 use super::truth::Verdict;
 use crate::config::Tuning;
-use crate::controller::may_exclude_automatically;
+use crate::control::may_exclude_automatically;
 use crate::state::Exclusion;
 
 #[derive(Clone, Debug)]

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use sennit_wire::{Generation, Index, Lane, NodeId, Origin, Stream, Time};
 
 use super::memo::fingerprint;
-use crate::history::Releaser;
+use crate::keep::history::Releaser;
 use crate::messages::{Vouch, VouchRequest};
 
 /// PROMISES.md: a vouch counts for no longer than this.

@@ -1,0 +1,106 @@
+//! `POST /v1/append`, and the keys that make it safe to repeat.
+
+use std::error::Error;
+
+use axum::Json;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::Query;
+use axum::http::{HeaderMap, Uri};
+use http_body_util::LengthLimitError;
+use sennit::{Conditions, Refusal, WithMetadata};
+use sennit_gateway::Permit;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::caller::HttpCaller;
+use crate::fields::{parse_key, parse_metadata};
+use crate::problem::Problem;
+use crate::repeated::Repeated;
+use crate::timeouts::HTTP_CALLER_TIMEOUT;
+
+/// A body no longer than this is read without a permit. The limit on connections bounds those.
+const SMALL_BODY_BYTES: u64 = 32 << 10;
+
+#[derive(Deserialize)]
+pub struct AppendQuery {
+    shards: Option<String>,
+    topic: Option<String>,
+    key: Option<String>,
+    context: Option<String>,
+    unless_changed: Option<String>,
+    #[serde(flatten)]
+    repeated: Repeated,
+}
+
+fn parse_conditions(
+    tags: Vec<String>,
+    guards: Vec<String>,
+    unless_changed: Option<String>,
+) -> Result<Conditions, Problem> {
+    let tagged = tags.into_iter().fold(Conditions::new(), Conditions::tag);
+    let conditions = guards.into_iter().fold(tagged, Conditions::guard);
+    let Some(bookmark) = unless_changed else { return Ok(conditions) };
+    Ok(conditions.unless_changed(&bookmark.parse().map_err(Problem::bad_request)?))
+}
+
+pub async fn append(
+    caller: Result<HttpCaller, Problem>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, Problem> {
+    let key = headers.get("idempotency-key");
+    let attempt = async {
+        let caller = caller?;
+        let Query(AppendQuery { shards, topic, key: entry_key, context, unless_changed, repeated }) =
+            Query::try_from_uri(&uri)?;
+        let [tags, guards, entry_headers] =
+            repeated.sort(["tag", "guard", "header"], "shards, topic, key, context, unless_changed")?;
+        let conditions = parse_conditions(tags, guards, unless_changed)?;
+        let key = key.map(parse_key).transpose()?;
+        let metadata = parse_metadata(entry_key, &entry_headers, &headers)?;
+        let shards = caller.shards(shards, topic, &caller.authorization().grants.append).await?;
+        let (data, _permit) = read_body(&caller, body).await?;
+        let data = WithMetadata(&data, &metadata);
+        let session = caller.session(context.as_deref()).await?;
+        let stamp = match (key, &shards[..]) {
+            (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,
+            (None, [shard]) if conditions.is_empty() => session.append(*shard, data).await?,
+            (None, _) => session.append_if(shards, data, &conditions).await?,
+        };
+        Ok(Json(json!({ "stamp": stamp.to_string(), "context": session.context().to_string() })))
+    };
+    attempt.await.map_err(|problem: Problem| problem.of_append(key.is_some()))
+}
+
+pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
+    let key = caller.client().await?.new_key();
+    Ok(Json(json!({ "key": key.to_string() })))
+}
+
+pub async fn read_body(caller: &HttpCaller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
+    let permit = reserve(caller, body.size_hint().upper()).await?;
+    Ok((read_entry(body, caller.state.host.cluster().max_entry_bytes).await?, permit))
+}
+
+/// Waits for room for the whole body, since bodies that each held a part could wait for one another.
+async fn reserve(caller: &HttpCaller, declared_bytes: Option<u64>) -> Result<Option<Permit>, Problem> {
+    let limit_bytes = u64::from(caller.state.host.cluster().max_entry_bytes);
+    let bytes = declared_bytes.map_or(limit_bytes, |declared| declared.min(limit_bytes));
+    if bytes <= SMALL_BODY_BYTES {
+        return Ok(None);
+    }
+    caller.reserve(bytes as usize).await.map(Some)
+}
+
+async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
+    match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes as usize)).await {
+        Ok(Ok(data)) => Ok(data),
+        Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
+            Err(Refusal::TooLarge { limit_bytes: limit_bytes.into() }.into())
+        }
+        Ok(Err(error)) => Err(Problem::short_body(error)),
+        Err(_) => Err(Problem::slow_body()),
+    }
+}

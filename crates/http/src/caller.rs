@@ -1,0 +1,182 @@
+//! Who is asking, and the SDK client that acts for them.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
+use futures::future::AbortHandle;
+use parking_lot::Mutex;
+use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
+use sennit_gateway::{Authorization, Credentials, Holder, Permit};
+use sennit_wire::{MAX_TOPIC_SHARDS, ShardRanges};
+use tokio::time::timeout;
+
+use crate::HttpState;
+use crate::problem::Problem;
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, HTTP_REQUEST_TIMEOUT};
+
+/// How far each reader fetches ahead.
+const READER_BYTES: usize = 2 << 20;
+
+/// Each topic in a list takes a lookup, and may stand for 1,024 shards.
+const MAX_TOPICS_NAMED: usize = 256;
+
+/// A URL no longer than this is parsed without a permit. The limit on connections bounds those.
+const SHORT_URL_BYTES: usize = 1 << 10;
+
+/// The memory that each byte of a longer one may take. A bookmark's part takes about 900 bytes, for 9 of its text.
+const URL_EXPANSION: usize = 128;
+
+/// The memory that a request may take for each shard that it names, beyond those of one topic.
+const SHARD_BYTES: usize = 512;
+
+/// Suits a client to serving HTTP.
+pub fn adjust(options: ClientOptions) -> ClientOptions {
+    options.timeout(HTTP_REQUEST_TIMEOUT).tune(|tuning| {
+        tuning.reader_bytes = READER_BYTES;
+        // Each request brings its own context, and nobody could tell this client to connect again.
+        tuning.stops_on_rollback = false;
+    })
+}
+
+/// A request with a token that is in force, or any request to a node that asks for none.
+#[derive(Clone)]
+pub struct HttpCaller {
+    pub state: Arc<HttpState>,
+    pub credentials: Credentials,
+    pub holder: Holder,
+    /// For the memory that the request's parameters expand to. They are held for as long as it is served.
+    permits: Arc<Mutex<Vec<Permit>>>,
+}
+
+impl HttpCaller {
+    /// `abort` closes the request's connection.
+    pub fn identify(
+        state: &Arc<HttpState>,
+        headers: &HeaderMap,
+        abort: &AbortHandle,
+    ) -> Result<Self, Problem> {
+        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let token = bearer.map(|(_, token)| token.trim());
+        let credentials = state.host.authenticate(token).ok_or_else(Problem::unauthenticated)?;
+        let holder = Holder { principal: credentials.authorization.principal(), abort: abort.clone() };
+        Ok(Self { state: state.clone(), credentials, holder, permits: Arc::default() })
+    }
+
+    pub fn authorization(&self) -> &Authorization {
+        &self.credentials.authorization
+    }
+
+    pub async fn client(&self) -> Result<Client, Problem> {
+        Ok(self.state.clients.get(&self.credentials).await?)
+    }
+
+    pub fn forget_client(&self) {
+        self.state.clients.forget(&self.authorization().fingerprint);
+    }
+
+    /// Counts the request as a reader, because it has a reader's buffers or as large an answer.
+    pub fn reader_permit(&self) -> Result<Permit, Problem> {
+        self.state.readers.try_acquire(&self.holder, 1).ok_or_else(Problem::crowded)
+    }
+
+    /// A session for this request alone, which has seen all that the context has.
+    pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
+        let context = context.map(str::parse).transpose()?;
+        let session = self.client().await?.session();
+        if let Some(context) = context {
+            session.follow(&context).await?;
+        }
+        Ok(session)
+    }
+
+    /// Spells out the parameters `shards` and `topic`, if `granted` covers them. The nodes would refuse
+    /// too, but only after a body had been read, or a follower had had its 200.
+    pub async fn shards(
+        &self,
+        shards: Option<String>,
+        topics: Option<String>,
+        granted: &ShardRanges,
+    ) -> Result<Vec<ShardSet>, Problem> {
+        for name in topics.iter().flat_map(|names| names.split(',')) {
+            TopicId::of(name).map_err(TopicError::from)?;
+        }
+        let list = [shards, topics].into_iter().flatten().collect::<Vec<_>>().join(",");
+        if list.split(',').filter(|part| part.trim().starts_with(char::is_alphabetic)).count()
+            > MAX_TOPICS_NAMED
+        {
+            return Err(Problem::bad_request(format!("a request may name {MAX_TOPICS_NAMED} topics")));
+        }
+        let sets = self.client().await?.resolve(&list).await?;
+        let is_granted = |set: &ShardSet| match *set {
+            ShardSet::One(shard) => granted.contains(shard),
+            ShardSet::Key(key) => granted.contains_topic(key.topic),
+            ShardSet::Topic { id, .. } => granted.contains_topic(id),
+        };
+        if !sets.iter().all(is_granted) {
+            return Err(Refusal::Forbidden.into());
+        }
+        self.reserve_shards(&sets).map(|()| sets)
+    }
+
+    /// Takes room for a reader or a trim of these shards. It does not wait, since the list is in memory already.
+    pub fn reserve_shards(&self, sets: &[ShardSet]) -> Result<(), Problem> {
+        let origins = self.state.host.cluster().regions.len() as u8;
+        let count: usize = sets.iter().map(|set| set.possible_shards(origins).count()).sum();
+        if count > MAX_TOPIC_SHARDS as usize {
+            let bytes = (count - MAX_TOPIC_SHARDS as usize) * SHARD_BYTES;
+            let permit = self.state.bodies.try_acquire(&self.holder, bytes).ok_or_else(Problem::crowded)?;
+            self.permits.lock().push(permit);
+        }
+        Ok(())
+    }
+
+    /// Waits for room for so many bytes of a body, of an answer, or of parsed parameters.
+    pub async fn reserve(&self, bytes: usize) -> Result<Permit, Problem> {
+        let permit = self.state.bodies.acquire(&self.holder, bytes);
+        timeout(HTTP_CALLER_TIMEOUT, permit).await.map_err(|_| Problem::crowded())
+    }
+}
+
+/// Every handler takes this first, so no parameter is parsed until there is room for it.
+impl<State: Sync> FromRequestParts<State> for HttpCaller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Problem> {
+        let caller: Self = parts.extensions.remove().unwrap_or_else(|| Err(Problem::unauthenticated()))?;
+        if !parts.uri.query().is_none_or(is_utf8) {
+            return Err(Problem::bad_request(
+                "every parameter must be UTF-8; use an SDK for other keys and tags",
+            ));
+        }
+        // A follower's bookmark can come in this header instead.
+        let resumed = parts.headers.get("last-event-id").map_or(0, HeaderValue::len);
+        let url_bytes = parts.uri.query().map_or(0, str::len) + resumed;
+        if url_bytes > SHORT_URL_BYTES {
+            let permit = caller.reserve(url_bytes * URL_EXPANSION).await?;
+            caller.permits.lock().push(permit);
+        }
+        Ok(caller)
+    }
+}
+
+/// Whether a query is UTF-8 once its escapes are decoded. If not, the parser would put U+FFFD in place of each bad byte.
+fn is_utf8(query: &str) -> bool {
+    let digit = |byte: &u8| char::from(*byte).to_digit(16).map(|digit| digit as u8);
+    let (mut rest, mut decoded) = (query.as_bytes(), Vec::with_capacity(query.len()));
+    while let [first, after @ ..] = rest {
+        let escaped = match after {
+            [high, low, after @ ..] if *first == b'%' => {
+                digit(high).zip(digit(low)).map(|(high, low)| (high << 4 | low, after))
+            }
+            _ => None,
+        };
+        let (byte, after) = escaped.unwrap_or((*first, after));
+        decoded.push(byte);
+        rest = after;
+    }
+    str::from_utf8(&decoded).is_ok()
+}

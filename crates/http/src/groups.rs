@@ -1,0 +1,349 @@
+//! `/v1/groups`. A caller's member is an SDK member that lives on this node, so all of its requests must come here.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use futures::future::{AbortHandle, Abortable};
+use ring::digest::{SHA256, digest};
+use sennit::json::EntryJson;
+use sennit::{
+    GroupError, GroupMove, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata,
+    choose_shards,
+};
+use sennit_gateway::{Fingerprint, Holder, Permit};
+use sennit_wire::Shards;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::timeout;
+
+use crate::append;
+use crate::caller::HttpCaller;
+use crate::fields::parse_metadata;
+use crate::problem::Problem;
+use crate::read;
+use crate::repeated::Repeated;
+use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
+
+/// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
+const DEFAULT_MAX_IDLE_MS: u64 = 4000;
+const MAX_MAX_IDLE_MS: u64 = 300_000;
+
+const DEFAULT_BATCH_ENTRIES: usize = 100;
+const MAX_BATCH_ENTRIES: usize = 10_000;
+
+/// Once expanded as JSON is, this covers an entry's stamp, shards and time.
+const ENTRY_OVERHEAD_BYTES: usize = 32;
+
+type GroupPath<T> = Result<Path<T>, PathRejection>;
+type GroupQuery<T> = Result<Query<T>, QueryRejection>;
+
+/// A token, a group's name, and the member's first id.
+type MemberKey = (Fingerprint, String, String);
+
+/// The pool of readers bounds how many there are.
+#[derive(Default)]
+pub struct Members(parking_lot::Mutex<BTreeMap<MemberKey, Arc<Mutex<Hosted>>>>);
+
+struct Hosted {
+    member: Member,
+    /// The member's own. It has seen all that the member has read and committed.
+    session: Session,
+    used_at: Instant,
+    /// The number of the last read. Only that one can be committed.
+    batch: u64,
+    committed: Option<Committed>,
+    _permit: Permit,
+}
+
+/// The last batch's commit, for a caller that repeats it.
+struct Committed {
+    result: Option<ResultSummary>,
+    answer: Value,
+}
+
+/// Enough of a commit's result to tell it from any other.
+#[derive(PartialEq)]
+struct ResultSummary {
+    shards: Shards,
+    metadata: Metadata,
+    sha256: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JoinGroupRequest {
+    topic: String,
+    start: Option<String>,
+    order: Option<String>,
+    max_idle_ms: Option<u64>,
+    context: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MoveGroupRequest {
+    #[serde(default)]
+    force: bool,
+    #[serde(default)]
+    every_region: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupReadRequest {
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+pub struct CommitRequest {
+    batch: u64,
+    shards: Option<String>,
+    topic: Option<String>,
+    key: Option<String>,
+    context: Option<String>,
+    #[serde(flatten)]
+    repeated: Repeated,
+}
+
+pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
+    let _permit = caller.reader_permit()?;
+    let names = caller.client().await?.groups().await?;
+    Ok(Json(json!({ "groups": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
+}
+
+pub async fn describe(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<GroupStatus>, Problem> {
+    let Path(name) = name.map_err(Problem::bad_request)?;
+    let _permit = caller.reader_permit()?;
+    Ok(Json(caller.client().await?.describe_group(&name).await?))
+}
+
+pub async fn delete(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<Value>, Problem> {
+    let Path(name) = name.map_err(Problem::bad_request)?;
+    let _permit = caller.reader_permit()?;
+    caller.client().await?.delete_group(&name).await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn move_here(
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<MoveGroupRequest>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), Query(parameters)) = (name.map_err(Problem::bad_request)?, parameters?);
+    let to = match (parameters.force, parameters.every_region) {
+        (false, false) => GroupMove::Here,
+        (true, false) => GroupMove::HereByForce,
+        (false, true) => GroupMove::EveryRegion,
+        (true, true) => return Err(Problem::bad_request("give force or every_region, and not both")),
+    };
+    let _permit = caller.reader_permit()?;
+    caller.client().await?.move_group(&name, to).await?;
+    Ok(Json(json!({})))
+}
+
+fn standing_by(member: &Member) -> Option<String> {
+    member.standby().map(|why| why.to_string())
+}
+
+pub async fn join(
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<JoinGroupRequest>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), Query(parameters)) = (name.map_err(Problem::bad_request)?, parameters?);
+    let max_idle = match parameters.max_idle_ms.unwrap_or(DEFAULT_MAX_IDLE_MS) {
+        ms @ 1..=MAX_MAX_IDLE_MS => Duration::from_millis(ms),
+        _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
+    };
+    let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
+    let order = parameters.order.map(|order| order.parse()).transpose()?;
+    // The member outlives this connection, so an eviction from the pool must end the member instead.
+    let (abort, eviction) = AbortHandle::new_pair();
+    let holder = Holder { abort, ..caller.holder.clone() };
+    let _permit = caller.state.readers.try_acquire(&holder, 1).ok_or_else(Problem::crowded)?;
+    let mut evicted = Abortable::new(pending::<()>(), eviction);
+    let join = async {
+        let session = caller.session(parameters.context.as_deref()).await?;
+        let topic = session.client().topic(&parameters.topic).await?;
+        let options = GroupOptions { start, order, ..GroupOptions::default() };
+        Ok::<_, Problem>((session.join_group(&name, &topic, options).await?, session))
+    };
+    let (member, session) = tokio::select! {
+        joined = join => joined?,
+        _ = &mut evicted => return Err(Problem::crowded()),
+    };
+    let (id, standing_by) = (member.id().to_string(), standing_by(&member));
+    let hosted = Arc::new(Mutex::new(Hosted {
+        member,
+        session,
+        used_at: Instant::now(),
+        batch: 0,
+        committed: None,
+        _permit,
+    }));
+    let (key, state) = ((caller.authorization().fingerprint, name, id.clone()), caller.state);
+    state.members.0.lock().insert(key.clone(), hosted.clone());
+    let hosted = Arc::downgrade(&hosted);
+    tokio::spawn(async move {
+        let is_in_use =
+            |hosted: Arc<Mutex<Hosted>>| hosted.try_lock().map_or(true, |it| it.used_at.elapsed() < max_idle);
+        while hosted.upgrade().is_some_and(is_in_use) && state.host.is_valid(&key.0) {
+            if timeout(GROUP_IDLE_CHECK_INTERVAL, &mut evicted).await.is_ok() {
+                break;
+            }
+        }
+        state.members.0.lock().remove(&key);
+    });
+    Ok(Json(json!({ "member": id, "standing_by": standing_by })))
+}
+
+/// Every read starts from the stored place, so an answer that is lost skips nothing.
+pub async fn read(
+    caller: HttpCaller,
+    name: GroupPath<(String, String)>,
+    parameters: GroupQuery<GroupReadRequest>,
+) -> Result<impl IntoResponse, Problem> {
+    let limit = parameters?.limit.unwrap_or(DEFAULT_BATCH_ENTRIES);
+    if !(1..=MAX_BATCH_ENTRIES).contains(&limit) {
+        return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_BATCH_ENTRIES}")));
+    }
+    let (mut hosted, client) = (find(&caller, name).await?, caller.client().await?);
+    (hosted.batch, hosted.committed) = (hosted.batch + 1, None);
+    hosted.member.rewind();
+    let entries = match timeout(GROUP_READ_TIMEOUT, hosted.member.next_batch(limit)).await {
+        Ok(Some(Err(error))) if !error.is_retryable() => return Err(error.into()),
+        Ok(Some(Ok(entries))) => entries,
+        _ => Vec::new(),
+    };
+    let memory =
+        read::reserve_json(&caller, entries.iter().map(|entry| entry.bytes() + ENTRY_OVERHEAD_BYTES).sum())
+            .await?;
+    for entry in &entries {
+        client.learn_names(entry.shards()).await.ok();
+    }
+    let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
+    let context = hosted.session.context().to_string();
+    let standing_by = standing_by(&hosted.member);
+    let json =
+        json!({ "batch": hosted.batch, "entries": entries, "context": context, "standing_by": standing_by })
+            .to_string()
+            .into_bytes();
+    hosted.used_at = Instant::now();
+    Ok(([(CONTENT_TYPE, "application/json")], read::page_body(json, memory)))
+}
+
+/// With `shards` or `topic`, the body is a result that goes in the same atomic append.
+pub async fn commit(
+    caller: HttpCaller,
+    name: GroupPath<(String, String)>,
+    parameters: GroupQuery<CommitRequest>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, Problem> {
+    let Query(CommitRequest { batch, shards, topic, key, context, repeated }) = parameters?;
+    let [entry_headers] = repeated.sort(["header"], "batch, shards, topic, key, context")?;
+    let metadata = parse_metadata(key, &entry_headers, &headers)?;
+    let shards = match (shards, topic) {
+        (None, None) => None,
+        (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization().grants.append).await?),
+    };
+    let (data, _permit) = append::read_body(&caller, body).await?;
+    if shards.is_none() && !(data.is_empty() && metadata.is_empty()) {
+        return Err(Problem::bad_request("a result needs shards or a topic"));
+    }
+    let entry = WithMetadata(&data, &metadata);
+    let result = shards.map(|sets| ResultSummary {
+        shards: choose_shards(sets, &entry),
+        metadata: metadata.clone(),
+        sha256: digest(&SHA256, &data).as_ref().into(),
+    });
+    // Any wait for the context is over before the member is locked.
+    let seen = caller.session(context.as_deref()).await?.context();
+    let mut hosted = find(&caller, name).await?;
+    if batch != hosted.batch {
+        return Err(Problem::new(
+            StatusCode::CONFLICT,
+            "stale_batch",
+            "only a member's last read can be committed",
+        ));
+    } else if let Some(committed) = &hosted.committed {
+        let message = "the batch was committed with another result, and this one was not appended";
+        let is_repeat = committed.result == result;
+        return is_repeat
+            .then(|| Json(committed.answer.clone()))
+            .ok_or_else(|| Problem::new(StatusCode::CONFLICT, "already_committed", message));
+    }
+    hosted.session.follow(&seen).await?;
+    let outcome = match &result {
+        Some(ResultSummary { shards, .. }) => {
+            hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
+        }
+        None => hosted.member.commit().await.map(|()| json!({})),
+    };
+    hosted.used_at = Instant::now();
+    let mut answer = outcome?;
+    answer["context"] = hosted.session.context().to_string().into();
+    hosted.committed = Some(Committed { result, answer: answer.clone() });
+    Ok(Json(answer))
+}
+
+pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {
+    let Path((group, id)) = name.map_err(Problem::bad_request)?;
+    let hosted = caller.state.members.0.lock().remove(&(caller.authorization().fingerprint, group, id));
+    hosted.ok_or_else(unknown_member)?.lock().await.member.leave().await;
+    Ok(Json(json!({})))
+}
+
+async fn find(
+    caller: &HttpCaller,
+    name: GroupPath<(String, String)>,
+) -> Result<OwnedMutexGuard<Hosted>, Problem> {
+    let Path((group, id)) = name.map_err(Problem::bad_request)?;
+    let hosted = caller.state.members.0.lock().get(&(caller.authorization().fingerprint, group, id)).cloned();
+    let mut hosted = hosted.ok_or_else(unknown_member)?.lock_owned().await;
+    hosted.used_at = Instant::now();
+    Ok(hosted)
+}
+
+fn unknown_member() -> Problem {
+    let message = "this node has no such member; it left, was idle for too long, gave way to another token's, or joined at \
+                   another node, so join again";
+    Problem::new(StatusCode::NOT_FOUND, "unknown_member", message)
+}
+
+impl From<GroupError> for Problem {
+    fn from(error: GroupError) -> Self {
+        let (status, code) = match error {
+            GroupError::Topic(error) => return error.into(),
+            GroupError::Read(error) => return error.into(),
+            GroupError::Append(error) => return Self::from(error).of_append(false),
+            GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
+            GroupError::Exists | GroupError::NothingToCommit | GroupError::BadName => {
+                (StatusCode::BAD_REQUEST, "bad_request")
+            }
+            GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
+            GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            GroupError::Active => (StatusCode::CONFLICT, "group_active"),
+            GroupError::DamagedIn { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
+            GroupError::Deleted => (StatusCode::GONE, "deleted"),
+            GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
+            GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
+            GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),
+            GroupError::Elsewhere { .. } => (StatusCode::CONFLICT, "group_elsewhere"),
+            GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            GroupError::Expired => (StatusCode::GONE, "expired"),
+            GroupError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
+        };
+        Self::new(status, code, error)
+    }
+}

@@ -1,0 +1,21 @@
+//! What the HTTP port needs of its node, beyond what any gateway does.
+
+use std::path::Path;
+
+use futures::future::BoxFuture;
+use sennit::{GroupError, GroupStatus, Report};
+use sennit_gateway::Host;
+
+pub trait HttpHost: Host {
+    /// None if the node's server has stopped.
+    fn report(&self) -> BoxFuture<'_, Option<Report>>;
+
+    /// Whether the node has begun to hand over its lanes.
+    fn is_leaving(&self) -> bool;
+
+    /// The page that Prometheus scrapes.
+    fn render_metrics(&self, report: Report, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String;
+
+    /// Under `sennit dev`, the socket that takes requests for faults.
+    fn dev_socket(&self) -> Option<&Path>;
+}

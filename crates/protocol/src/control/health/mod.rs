@@ -1,0 +1,5 @@
+//! Which nodes can be given work. It is judged from heartbeats alone, and is all that placement knows of a node.
+
+pub(crate) mod failure_detector;
+pub(crate) mod slow;
+pub(crate) mod view;

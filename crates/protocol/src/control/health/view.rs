@@ -1,0 +1,92 @@
+//! The nodes that can be given work, at one moment. Planning and balancing both begin from this.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{Lane, NodeId};
+
+use super::failure_detector::FailureDetector;
+use crate::config::Tuning;
+use crate::context::NodeContext;
+use crate::messages::{BucketAccess, Heartbeat, ReplicaStatus};
+use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
+
+pub(crate) struct ClusterView<'a> {
+    pub ctx: &'a NodeContext,
+    pub detector: &'a FailureDetector,
+    /// Those that are running, and that hear the controller.
+    pub alive: BTreeMap<NodeId, Member>,
+    /// Those of them that have no mark against them.
+    pub fit: BTreeSet<NodeId>,
+}
+
+impl ClusterView<'_> {
+    pub fn heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.detector.alive(self.ctx, node)
+    }
+
+    pub fn is_running(&self, member: Member) -> bool {
+        self.alive.get(&member.node) == Some(&member)
+    }
+
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
+    }
+
+    /// Whether it cannot use the bucket, though most nodes can. If the bucket itself is down, no lane moves.
+    pub fn lacks_bucket(&self, node: NodeId) -> bool {
+        let access = |node| self.heartbeat(node).map(|it| it.health.bucket);
+        let working = self.alive.keys().filter(|it| access(**it) == Some(BucketAccess::Working));
+        access(node) == Some(BucketAccess::Lacking) && 2 * working.count() > self.alive.len()
+    }
+
+    pub fn is_disk_full(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_full)
+    }
+
+    pub fn is_disk_slow(&self, node: NodeId) -> bool {
+        let limit_ms = self.ctx.tuning.failure_timeout.as_millis() as u64 / 4;
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
+    }
+
+    pub fn is_writing_state(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_writing_state)
+    }
+
+    /// Whether its acks may be late only because they queue behind a large record of its own.
+    pub fn is_sending_large_record(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|it| it.health.is_sending_large_record) && !self.is_disk_slow(node)
+    }
+
+    /// The member's status, if it is of the lane's present generation.
+    pub fn status(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&ReplicaStatus> {
+        self.detector.status(node, lane).filter(|status| status.tip.generation == placement.generation())
+    }
+
+    pub fn is_whole(&self, lane: Lane, placement: &Placement, node: NodeId) -> bool {
+        self.status(lane, placement, node).is_some_and(|status| status.whole)
+    }
+
+    pub fn is_full(&self, placement: &Placement) -> bool {
+        placement.replica_set.members.len() == usize::from(self.ctx.tuning.replicas)
+    }
+
+    /// Whether the lane is not in the middle of a move or a repair.
+    pub fn is_stable(&self, lane: Lane, placement: &Placement) -> bool {
+        self.is_full(placement) && placement.nodes().all(|node| self.is_whole(lane, placement, node))
+    }
+
+    /// Whether a head could account for the generation with the nodes that are running.
+    pub fn can_account_for(&self, map: &ClusterMap, replica_set: &ReplicaSet) -> bool {
+        replica_set.members.iter().any(|member| self.is_running(*member))
+            || replica_set.nodes().all(|node| {
+                self.alive.contains_key(&node) || map.is_forgotten(node) || map.excluded.contains_key(&node)
+            })
+    }
+}
+
+/// The fewest members that a generation may have. A region of one node has nothing to copy to.
+///
+/// Forgotten nodes count, so that forgetting one never lets a lane acknowledge on fewer disks than before.
+pub(crate) fn min_members(tuning: &Tuning, map: &ClusterMap) -> usize {
+    usize::from(tuning.min_replicas).min(map.nodes.len().max(1))
+}

@@ -1,0 +1,238 @@
+//! Spreading lanes over nodes: by zone first, and then by measured load.
+//!
+//! See journal/64.
+
+use sennit_wire::{Lane, NodeId, Time};
+
+use super::load::{Loads, Traffic, Utilisation};
+use crate::control::health::view::{ClusterView, min_members};
+use crate::state::{ClusterMap, Member, Placement};
+use crate::timeouts::{LANE_MOVE_COOLDOWN, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE, MOVE_SEARCH_INTERVAL};
+
+/// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
+/// Where lanes are many, none weighs so much, and half of an average seat is enough.
+const MIN_GAIN: f64 = 0.04;
+
+/// A node is overloaded above this many times the mean, and underused as far below it.
+const MAX_IMBALANCE: f64 = 1.1;
+
+pub(crate) struct Balance {
+    pub loads: Loads,
+    move_at: Time,
+    /// Since when some move has been worthwhile.
+    uneven_since: Option<Time>,
+}
+
+impl Balance {
+    pub fn new(now: Time) -> Self {
+        Self { loads: Loads::new(now), move_at: now + 3 * LOAD_SAMPLE_INTERVAL, uneven_since: None }
+    }
+
+    /// Places every lane for the first time, once all of the region's nodes are there.
+    pub fn place_all(&self, view: &ClusterView, map: &mut ClusterMap) {
+        let nodes: Vec<_> = view.alive.values().copied().collect();
+        if nodes.len() < map.present_nodes().count().max(min_members(&view.ctx.tuning, map)) {
+            return;
+        }
+        for lane in view.ctx.layout.all_lanes() {
+            // Low shards tend to be the hot ones, so heads and followers are both dealt out in turn.
+            let wanted = usize::from(view.ctx.tuning.replicas).min(nodes.len());
+            let head = usize::from(lane.0) % nodes.len();
+            // The stride varies, so that a node has many partners to share its work when it fails.
+            let strides = ((nodes.len() - 1) / (wanted - 1).max(1)).max(1);
+            let stride = strides - usize::from(lane.0) / nodes.len() % strides;
+            let mut members = vec![nodes[head]];
+            while members.len() < wanted {
+                let from = head + members.len() * stride;
+                let others = (from..from + nodes.len())
+                    .map(|it| nodes[it % nodes.len()])
+                    .filter(|it| !members.contains(it));
+                members.extend(others.min_by_key(|it| map.zone_clashes(it.node, &members)));
+            }
+            let mut placement = Placement::first(map.base(), members, map.present_nodes());
+            // Every node has just said that it has nothing of the lane, so none need be asked again.
+            if nodes.iter().all(|member| view.detector.status(member.node, lane).is_none()) {
+                placement.earlier.clear();
+            }
+            map.lanes.push(placement);
+        }
+    }
+
+    /// The best node to add to a lane. If `desperate`, one that is running will do.
+    pub fn recruit(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        lane: Lane,
+        members: &[Member],
+        desperate: bool,
+    ) -> Option<Member> {
+        let utilisation = self.loads.utilisation(map);
+        let is_willing = |node| view.detector.alive(view.ctx, node).is_some_and(|it| !it.health.leaving);
+        let candidates = view.alive.values().filter(|it| {
+            members.iter().all(|member| member.node != it.node)
+                && (view.fit.contains(&it.node) || (desperate && is_willing(it.node)))
+        });
+        let was_member = |node| map.placement(lane).is_some_and(|placement| placement.has_node(node));
+        let rank = |it: &&Member| {
+            let (is_fit, clashes) = (view.fit.contains(&it.node), map.zone_clashes(it.node, members));
+            (!is_fit, !was_member(it.node), clashes, utilisation.of(it.node) as u64)
+        };
+        candidates.min_by_key(rank).copied()
+    }
+
+    /// Gives the seats to these members. Those that stay keep theirs, with its duties, unless one must be the head.
+    pub fn seat(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        lane: Lane,
+        placement: &Placement,
+        members: &mut [Member],
+    ) {
+        if members.first() != Some(&placement.head()) {
+            // The best head is one that stayed, that is no learner, and that is least busy.
+            let utilisation = self.loads.utilisation(map);
+            let rank = |it: &Member| {
+                let is_whole = view.detector.status(it.node, lane).is_some_and(|status| status.whole);
+                (
+                    !placement.includes(*it),
+                    !view.fit.contains(&it.node),
+                    !is_whole,
+                    utilisation.of(it.node) as u64,
+                )
+            };
+            members.sort_by_key(rank);
+        }
+        for (seat, node) in placement.nodes().enumerate().take(members.len()).skip(1) {
+            if let Some(place) = members.iter().skip(1).position(|member| member.node == node) {
+                members.swap(seat, place + 1);
+            }
+        }
+    }
+
+    /// Makes every move that is worthwhile, if all is quiet.
+    pub fn improve(&mut self, view: &ClusterView, map: &mut ClusterMap) {
+        let is_steady =
+            |it: &Placement| it.is_active() && it.replica_set.members.iter().all(|it| view.is_running(*it));
+        if view.ctx.now < self.move_at || !map.lanes.iter().all(is_steady) {
+            return;
+        }
+        self.move_at = view.ctx.now + MOVE_SEARCH_INTERVAL;
+        let mut planned = map.clone();
+        // A lane that has been moved is not settled, so each moves at most once.
+        let mut moved = Vec::new();
+        while let Some((lane, nodes)) =
+            self.move_for_zones(view, &planned).or_else(|| self.move_for_load(view, &planned))
+        {
+            let members = nodes.iter().map(|node| view.alive[node]).collect();
+            planned.lanes[usize::from(lane.0)].reconfigure(map.base(), members);
+            moved.push(lane.0);
+        }
+        let now = view.ctx.now;
+        self.uneven_since = self.uneven_since.or(Some(now)).filter(|_| !moved.is_empty());
+        if self.uneven_since.take_if(|since| now - *since >= MIN_IMBALANCE_AGE).is_some() {
+            reached!("a lane was moved for balance");
+            tracing::info!(lanes = ?moved, "moving lanes for balance");
+            (*map, self.move_at) = (planned, now + LANE_MOVE_COOLDOWN);
+        }
+    }
+
+    /// Takes a follower out of a zone that has another member.
+    fn move_for_zones(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+        let utilisation = self.loads.utilisation(map);
+        let mut stable = map.placements().filter(|(lane, it)| view.is_stable(*lane, it));
+        stable.find_map(|(lane, placement)| {
+            placement.nodes().skip(1).find_map(|from| {
+                let others = placement.without(from);
+                let outsiders = view.fit.iter().copied().filter(|it| !placement.has_node(*it));
+                let to = outsiders
+                    .min_by_key(|it| (map.zone_clashes(*it, &others), utilisation.of(*it) as u64))?;
+                let nodes = placement.nodes().map(|node| if node == from { to } else { node });
+                (map.zone_clashes(to, &others) < map.zone_clashes(from, &others))
+                    .then(|| (lane, nodes.collect()))
+            })
+        })
+    }
+
+    fn move_for_load(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+        let mut search = MoveSearch::new(view, map, &self.loads);
+        for (lane, placement) in map.placements().filter(|(lane, it)| view.is_stable(*lane, it)) {
+            search.try_lane(lane, placement);
+        }
+        search.best
+    }
+}
+
+/// Which one move would do most for an overloaded node, or for an underused one.
+pub(crate) struct MoveSearch<'a> {
+    view: &'a ClusterView<'a>,
+    map: &'a ClusterMap,
+    loads: &'a Loads,
+    utilisation: Utilisation,
+    mean: f64,
+    gain_to_beat: f64,
+    /// A lane, and its new replica set.
+    pub best: Option<(Lane, Vec<NodeId>)>,
+}
+
+impl<'a> MoveSearch<'a> {
+    pub fn new(view: &'a ClusterView<'a>, map: &'a ClusterMap, loads: &'a Loads) -> Self {
+        let utilisation = loads.utilisation(map);
+        let mean = utilisation.mean(view);
+        let following: f64 = map.placements().map(|(lane, _)| loads.work(lane, 1).size()).sum();
+        let gain_to_beat = (MIN_GAIN * mean).min(following / map.lanes.len() as f64 / 2.0);
+        Self { view, map, loads, utilisation, mean, gain_to_beat, best: None }
+    }
+
+    /// Tries each swap of two seats, and each member's replacement by the least busy outsider. A new member is never
+    /// made the head, since it would have to fetch the lane's keys first.
+    pub fn try_lane(&mut self, lane: Lane, placement: &Placement) {
+        let present: Vec<_> = placement.nodes().collect();
+        for (place, &node) in present.iter().enumerate() {
+            let taker = self.taker(placement, node);
+            for other in (0..present.len()).filter(|other| *other != place) {
+                let mut nodes = present.clone();
+                nodes.swap(place, other);
+                self.consider(lane, &present, node, nodes.clone());
+                if let Some(taker) = taker.filter(|_| other != 0) {
+                    nodes[other] = taker;
+                    self.consider(lane, &present, node, nodes);
+                }
+            }
+            if let Some(taker) = taker.filter(|_| place != 0 || present.len() == 1) {
+                let mut nodes = present.clone();
+                nodes[place] = taker;
+                self.consider(lane, &present, node, nodes);
+            }
+        }
+    }
+
+    fn taker(&self, placement: &Placement, from: NodeId) -> Option<NodeId> {
+        let others = placement.without(from);
+        let can_follow = |node: &NodeId| {
+            !placement.has_node(*node)
+                && self.map.zone_clashes(*node, &others) <= self.map.zone_clashes(from, &others)
+        };
+        self.view.fit.iter().copied().filter(can_follow).min_by_key(|node| self.utilisation.of(*node) as u64)
+    }
+
+    /// The gain is by how much `relieved` was busier than any node that the move touches will be.
+    fn consider(&mut self, lane: Lane, present: &[NodeId], relieved: NodeId, nodes: Vec<NodeId>) {
+        let seat = |nodes: &[NodeId], node| nodes.iter().position(|it| *it == node);
+        let work =
+            |place: Option<usize>| place.map_or(Traffic::default(), |place| self.loads.work(lane, place));
+        let touched =
+            || present.iter().chain(&nodes).copied().filter(|it| seat(present, *it) != seat(&nodes, *it));
+        let after = |node| self.utilisation.after(node, work(seat(present, node)), work(seat(&nodes, node)));
+        let high = self.utilisation.of(relieved);
+        let low = touched().map(|node| self.utilisation.of(node)).fold(high, f64::min);
+        let gain = high - touched().map(after).fold(0.0, f64::max);
+        if (high > MAX_IMBALANCE * self.mean || low * MAX_IMBALANCE < self.mean)
+            && gain > self.gain_to_beat
+            && touched().all(|node| node == relieved || self.view.fit.contains(&node))
+        {
+            (self.gain_to_beat, self.best) = (gain, Some((lane, nodes)));
+        }
+    }
+}

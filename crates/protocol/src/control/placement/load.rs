@@ -1,0 +1,164 @@
+//! How much work each seat of each lane is, and so how busy each node is.
+//!
+//! A *seat* is a place in a lane's replica set. Each has its own duties in replication, shipping and
+//! serving readers, so its work is measured and not assumed. The figure stays with the seat when
+//! another node takes it.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Lane, NodeId, Time};
+
+use crate::control::health::view::ClusterView;
+use crate::state::{ClusterMap, Member};
+use crate::timeouts::{HANDICAP_DECAY_INTERVAL, HANDICAP_STEP_INTERVAL, LOAD_SAMPLE_INTERVAL};
+
+/// How much of a seat's figure is its latest sample.
+const RESPONSIVENESS: f64 = 0.3;
+
+/// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
+const IDLE_BYTES_PER_S: f64 = 100_000.0;
+
+/// Each time that a node is found late, its work counts this many times more, so the balancer gives it less.
+const HANDICAP_FACTOR: f64 = 1.4;
+const MAX_HANDICAP_STEPS: i32 = 4;
+
+pub(crate) struct Loads {
+    seats: BTreeMap<(Lane, usize), Seat>,
+    sampled_at: Time,
+    handicaps: BTreeMap<NodeId, Handicap>,
+}
+
+struct Handicap {
+    steps: i32,
+    changed_at: Time,
+}
+
+#[derive(Default)]
+struct Seat {
+    /// Who had it at the last sample, and what it had received and sent by then.
+    counted: Option<(Member, u64, u64)>,
+    work: Option<Traffic>,
+}
+
+/// Bytes a second, each way. A node can be short of either, so they are not simply added.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traffic {
+    received: f64,
+    sent: f64,
+}
+
+impl Traffic {
+    fn plus(self, times: f64, other: Self) -> Self {
+        Self { received: self.received + times * other.received, sent: self.sent + times * other.sent }
+    }
+
+    pub fn size(self) -> f64 {
+        (self.received * self.received + self.sent * self.sent).sqrt()
+    }
+}
+
+/// Each node's work, and how many times it counts.
+pub(crate) struct Utilisation {
+    totals: BTreeMap<NodeId, Traffic>,
+    weights: BTreeMap<NodeId, f64>,
+}
+
+impl Utilisation {
+    pub fn of(&self, node: NodeId) -> f64 {
+        self.after(node, Traffic::default(), Traffic::default())
+    }
+
+    /// What it would be if the node gave up some work, and took other work.
+    pub fn after(&self, node: NodeId, given: Traffic, taken: Traffic) -> f64 {
+        let work = self.totals.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken);
+        work.size() * self.weights.get(&node).unwrap_or(&1.0)
+    }
+
+    pub fn mean(&self, view: &ClusterView) -> f64 {
+        view.fit.iter().map(|node| self.of(*node)).sum::<f64>() / view.fit.len().max(1) as f64
+    }
+}
+
+impl Loads {
+    pub fn new(now: Time) -> Self {
+        Self { seats: BTreeMap::new(), sampled_at: now, handicaps: BTreeMap::new() }
+    }
+
+    pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) {
+        let elapsed = view.ctx.now - self.sampled_at;
+        if elapsed < LOAD_SAMPLE_INTERVAL {
+            return;
+        }
+        self.sampled_at = view.ctx.now;
+        self.handicaps.retain(|_, it| {
+            if self.sampled_at - it.changed_at >= HANDICAP_DECAY_INTERVAL {
+                *it = Handicap { steps: it.steps - 1, changed_at: self.sampled_at };
+            }
+            it.steps > 0
+        });
+        let mut samples = Vec::new();
+        for (lane, placement) in map.placements() {
+            for (place, &member) in placement.replica_set.members.iter().enumerate() {
+                let status = view.status(lane, placement, member.node).filter(|_| view.is_running(member));
+                let counted = status.map(|status| (member, status.received_bytes, status.sent_bytes));
+                let before =
+                    std::mem::replace(&mut self.seats.entry((lane, place)).or_default().counted, counted);
+                if let Some((before, now)) = before.zip(counted).filter(|(before, _)| before.0 == member) {
+                    let rate = |now: u64, before| now.saturating_sub(before) as f64 / elapsed.as_secs_f64();
+                    samples.push((
+                        (lane, place),
+                        Traffic { received: rate(now.1, before.1), sent: rate(now.2, before.2) },
+                    ));
+                }
+            }
+        }
+        // A lull says nothing of where the load will be, and must not undo the moves made for it.
+        if samples.iter().any(|(_, work)| work.received >= IDLE_BYTES_PER_S) {
+            for (seat, sample) in samples {
+                let work = &mut self.seats.entry(seat).or_default().work;
+                // A new leader has no figures, and the failure that elected it leaves it lanes to place.
+                *work = Some(work.map_or(sample, |work| work.plus(RESPONSIVENESS, sample.plus(-1.0, work))));
+            }
+        }
+    }
+
+    /// Has a late node given less work. Returns false if that has been tried in full, and has not helped.
+    pub fn raise_handicap(&mut self, now: Time, map: &ClusterMap, node: NodeId) -> bool {
+        let steps = match self.handicaps.get(&node) {
+            Some(it) if now - it.changed_at < HANDICAP_STEP_INTERVAL => return true,
+            Some(it) if it.steps == MAX_HANDICAP_STEPS => return false,
+            handicap => handicap.map_or(1, |it| it.steps + 1),
+        };
+        reached!("a late node was given less work");
+        tracing::info!(node = map.name_of(node), steps, "giving a late node less work");
+        self.handicaps.insert(node, Handicap { steps, changed_at: now });
+        // What some nodes shed makes others late. So the steps are limited in all, and the oldest gives way.
+        let max_steps = MAX_HANDICAP_STEPS.max(map.present_nodes().count() as i32 / 2);
+        if self.handicaps.values().map(|it| it.steps).sum::<i32>() > max_steps {
+            let others = self.handicaps.iter_mut().filter(|(other, it)| **other != node && it.steps > 0);
+            others.min_by_key(|(_, it)| it.changed_at).into_iter().for_each(|(_, it)| it.steps -= 1);
+        }
+        true
+    }
+
+    /// The head's place is 0.
+    pub fn work(&self, lane: Lane, place: usize) -> Traffic {
+        let idle = Traffic {
+            received: IDLE_BYTES_PER_S,
+            sent: if place == 0 { 2.0 * IDLE_BYTES_PER_S } else { 0.0 },
+        };
+        idle.plus(1.0, self.seats.get(&(lane, place)).and_then(|seat| seat.work).unwrap_or_default())
+    }
+
+    pub fn utilisation(&self, map: &ClusterMap) -> Utilisation {
+        let mut totals: BTreeMap<_, Traffic> = BTreeMap::new();
+        for (lane, placement) in map.placements() {
+            for (place, node) in placement.nodes().enumerate() {
+                let total = totals.entry(node).or_default();
+                *total = total.plus(1.0, self.work(lane, place));
+            }
+        }
+        let weights = self.handicaps.iter().map(|(node, it)| (*node, HANDICAP_FACTOR.powi(it.steps)));
+        Utilisation { totals, weights: weights.collect() }
+    }
+}

@@ -1,0 +1,803 @@
+//! Making a whole cluster anew from one region's part of a bucket.
+//!
+//! ```text
+//! Backup::find_all ──▶ plan: choose the cut ──▶ copy each stream to every region's new bucket
+//!                                                    └──▶ seed one disk in each region
+//! ```
+//!
+//! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
+//! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
+//! lanes, so it is wholly on one side.
+//!
+//! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
+//! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
+//! Each lane keeps a `RestorePoint` for the anchors of the records that are gone. The source is only read. See journal/112.
+//!
+//! If the bucket has lost an object, its stream can be [taken to end](Backup::end_before) there. The cut then falls
+//! earlier, exactly as if that lane's uploads had stopped. A loss that the region had accepted is passed over instead, and is
+//! an accepted loss in the new cluster too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+
+use sennit_storage::{
+    Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
+    Store, claim, read_cutoffs, read_manifest, upload,
+};
+use sennit_wire::{
+    ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout, Origin,
+    Position, Record, RegionSettings, RegionUuid, STORE_FORMAT, Selection, Shard, Stamp, Stream, StreamState,
+    Tombstone, Trailing, Wire,
+};
+
+use super::LaneManifest;
+use super::restored_totals::RestoredTotals;
+use crate::lane::log::record_time;
+use crate::state::{
+    Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
+    NameOwners, RegionUuids, RestorePoint, Sources, TagLog, Tally,
+};
+
+/// What one region has uploaded.
+#[derive(Clone)]
+pub struct Backup {
+    folder: RegionFolder,
+    /// One for each lane.
+    manifests: Vec<LaneManifest>,
+    /// For each stream that has lost an object, the last record before that.
+    intact_ends: BTreeMap<Stream, StreamState>,
+    /// An operator will take less than a whole consistent point.
+    accepts_loss: bool,
+}
+
+/// A backup, and the point that it is to be restored to.
+pub struct Restore {
+    backup: Backup,
+    /// The newest epoch of each origin that is restored.
+    cut: EpochVector,
+    undone_trims: BTreeSet<Shard>,
+    region_uuids: RegionUuids,
+    /// Both are above any in the backup. They are those of each stream's last record.
+    generation: Generation,
+    epoch: Epoch,
+    seed: u64,
+    wall_ms: u64,
+}
+
+/// A stream that is in every region's new bucket, but for its last record.
+pub struct RestoredStream {
+    totals: Tally,
+    last: Record,
+    archive: Archive,
+    generation_history: GenerationHistory,
+    points: Vec<RestorePoint>,
+    newest: BTreeMap<Shard, Stamp>,
+    /// The time of its newest entry that is not trimmed, or zero.
+    pub newest_entry_ms: u64,
+    /// The shards that a trim from beyond the cut took entries from before they were uploaded, each with its cutoff.
+    pub overtaken: BTreeMap<Shard, Stamp>,
+}
+
+impl Backup {
+    /// Those in the bucket. A region has none unless each of its lanes has a manifest.
+    pub fn find_all(bucket: &dyn Bucket) -> io::Result<Vec<Self>> {
+        Ok(Self::read_all(bucket)?.into_iter().flatten().collect())
+    }
+
+    /// For each region's folder: its backup, or else the first lane that has no manifest there.
+    pub fn read_all(bucket: &dyn Bucket) -> io::Result<Vec<Result<Self, (RegionFolder, Lane)>>> {
+        let folders = bucket.folders()?;
+        let folders = folders.iter().filter_map(|name| RegionFolder::parse(name));
+        folders.map(|folder| Self::read(bucket, folder)).collect()
+    }
+
+    fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Result<Self, (RegionFolder, Lane)>> {
+        let mut manifests = Vec::<LaneManifest>::new();
+        while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
+            let lane = Lane(manifests.len() as u16);
+            let Some(bytes) = read_manifest(bucket, folder, lane)? else { return Ok(Err((folder, lane))) };
+            manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
+        }
+        Ok(Ok(Self { folder, manifests, intact_ends: BTreeMap::new(), accepts_loss: false }))
+    }
+
+    pub fn folder(&self) -> RegionFolder {
+        self.folder
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.manifests[0].cluster
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.manifests[0].layout
+    }
+
+    /// The names of the cluster's regions, in their order.
+    pub fn regions(&self) -> &[String] {
+        self.manifests.iter().map(|it| &it.regions).max_by_key(|names| names.len()).expect("it has a lane")
+    }
+
+    pub fn is_retired(&self, region: Origin) -> bool {
+        self.manifests.iter().any(|manifest| manifest.retired.contains(&region))
+    }
+
+    /// The time of its newest record.
+    pub fn newest_ms(&self) -> u64 {
+        self.streams().map(|stream| self.uploaded_end(stream).wall_ms).max().unwrap_or(0)
+    }
+
+    /// How many entries were appended in the region that made it, with any that are trimmed.
+    pub fn own_entries(&self) -> u64 {
+        let own = self.streams().filter(|stream| stream.origin == self.folder.region);
+        own.map(|stream| self.uploaded_end(stream).entries).sum()
+    }
+
+    fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        (0..self.regions().len() as u8).map(Origin)
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = Stream> {
+        self.layout().all_lanes().flat_map(|lane| self.origins().map(move |origin| Stream { lane, origin }))
+    }
+
+    fn manifest(&self, lane: Lane) -> &LaneManifest {
+        &self.manifests[usize::from(lane.0)]
+    }
+
+    fn archive(&self, stream: Stream) -> Archive {
+        self.manifest(stream.lane).archives.get(&stream.origin).cloned().unwrap_or_default()
+    }
+
+    /// The last record that retention dropped.
+    fn trimmed(&self, stream: Stream) -> StreamState {
+        let trims = &self.manifest(stream.lane).retention.trims;
+        trims.get(&stream.origin).map(|point| point.trim.through).unwrap_or_default()
+    }
+
+    /// The last record that was uploaded or trimmed.
+    fn uploaded_end(&self, stream: Stream) -> StreamState {
+        std::cmp::max_by_key(self.trimmed(stream), self.archive(stream).end(), |end| end.position.index)
+    }
+
+    /// The last record that can be restored.
+    fn end(&self, stream: Stream) -> StreamState {
+        self.intact_ends.get(&stream).copied().unwrap_or_else(|| self.uploaded_end(stream))
+    }
+
+    /// Reads all of the stream's objects, and returns what is lost of them, oldest first.
+    pub fn find_losses(&self, bucket: &dyn Bucket, stream: Stream) -> io::Result<Vec<Lost>> {
+        let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
+        let (mut next, last) = (self.trimmed(stream).position.index + 1, self.archive(stream).index());
+        let (archive, mut losses) = (self.archive(stream), Vec::<Lost>::new());
+        while next <= last {
+            let mut verified = reader.verify(bucket, next..=last)?;
+            // The bytes may have been damaged only on their way here.
+            if verified.lost.iter().any(|lost| !lost.has_stand_in) {
+                verified = reader.verify(bucket, next..=last)?;
+            }
+            next = verified.next;
+            let unaccepted = verified.lost.iter().filter(|lost| !lost.has_stand_in).flat_map(|lost| {
+                archive.accepted().gaps(lost.records.clone()).map(|records| Lost { records, ..lost.clone() })
+            });
+            for lost in unaccepted {
+                match losses.last_mut().filter(|before| before.records.end() + 1 == *lost.records.start()) {
+                    Some(before) => before.records = *before.records.start()..=*lost.records.end(),
+                    None => losses.push(lost),
+                }
+            }
+        }
+        Ok(losses)
+    }
+
+    /// Leaves each stream's first loss, and all that follows it, out of the backup. A stream's losses must ascend.
+    /// It also accepts that a shard may be [overtaken](RestoredStream::overtaken).
+    pub fn end_before(&mut self, bucket: &dyn Bucket, losses: &[Lost]) -> io::Result<()> {
+        self.accepts_loss = true;
+        for &Lost { stream, ref records, .. } in losses {
+            if !self.intact_ends.contains_key(&stream) {
+                let (reader, trimmed) =
+                    (ArchiveReader::new(self.folder, stream, self.archive(stream)), self.trimmed(stream));
+                let accepted = self.archive(stream).accepted().range_at(records.start() - 1);
+                let last = accepted.as_ref().unwrap_or(records).start() - 1;
+                let block = if last > trimmed.position.index {
+                    reader.records_from(bucket, last)?
+                } else {
+                    Vec::new()
+                };
+                self.intact_ends
+                    .insert(stream, block.first().map_or(trimmed, |record| *record.stream_state()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `each` the stream's records after its trim, until that returns false. With each go the records just before it
+    /// whose loss is accepted, if any. A record with no entries follows those that end the stream.
+    fn scan(
+        &self,
+        bucket: &dyn Bucket,
+        stream: Stream,
+        mut each: impl FnMut(Record, Option<RangeInclusive<u64>>) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let (archive, mut skipped) = (self.archive(stream), None::<RangeInclusive<u64>>);
+        let reader = ArchiveReader::new(self.folder, stream, archive.clone());
+        let mut next = self.trimmed(stream).position.index + 1;
+        let end = self.end(stream).position.index;
+        while next <= end {
+            let records = match (reader.records_from(bucket, next), archive.accepted().range_at(next)) {
+                (Err(error), Some(accepted)) => {
+                    let Some(lost) = Lost::in_error(&error) else { return Err(error) };
+                    let last = *lost.records.end().min(accepted.end());
+                    skipped = Some(skipped.map_or(next, |it| *it.start())..=last);
+                    next = last + 1;
+                    continue;
+                }
+                (records, _) => records?,
+            };
+            let lacking = || io::Error::other(format!("the backup lacks record {next} of {stream:?}"));
+            next = records.last().ok_or_else(lacking)?.index() + 1;
+            for record in records.into_iter().take_while(|it| it.index() <= end) {
+                if !each(record, skipped.take())? {
+                    return Ok(());
+                }
+            }
+        }
+        if skipped.is_some() {
+            let mut stream_state = self.end(stream);
+            stream_state.position.index += 1;
+            let header = Header {
+                stream,
+                stream_state,
+                previous: stream_state.position.generation,
+                ..Header::default()
+            };
+            each(Record::build(header, &[], &mut ChunksBuilder::default()), skipped)?;
+        }
+        Ok(())
+    }
+
+    /// Follows the region's admissions for as long as it has all that they admit. Each is closed under links.
+    fn cut(&self, bucket: &dyn Bucket) -> io::Result<EpochVector> {
+        let (region, mut closed) = (self.folder.region, EpochVector::default());
+        for origin in self.origins() {
+            let lanes = self.layout().all_lanes().map(|lane| self.end(Stream { lane, origin }).closed);
+            closed[origin] = lanes.min().unwrap_or_default();
+        }
+        // An admission links only to what came before its epoch, so that epoch need not be closed.
+        let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.deps);
+        let stream = Stream { lane: self.layout().epoch_lane(), origin: region };
+        let StreamState { clock, deps, .. } = self.trimmed(stream);
+        if deps != EpochVector::default() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
+            return Err(io::Error::other(
+                "retention has overtaken the uploads, so the backup has no consistent point",
+            ));
+        }
+        let (mut cut, mut local) = (deps, closed[region]);
+        let mut closed_before = self.trimmed(stream).closed;
+        self.scan(bucket, stream, |record, skipped| {
+            // The next header depends on no less than any admission that is lost.
+            let StreamState { clock, deps, closed, .. } = *record.stream_state();
+            if skipped.is_some() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
+                local = local.min(closed_before);
+                return Ok(false);
+            }
+            skipped.iter().for_each(|_| cut.merge(&deps));
+            closed_before = closed;
+            for admission in admissions_in(&record) {
+                if !is_whole(&admission) {
+                    local = local.min(Epoch(admission.epoch.0 - 1));
+                    return Ok(false);
+                }
+                cut.merge(&admission.deps);
+            }
+            Ok(true)
+        })?;
+        assert!(local <= closed[region], "O5: the cut has an epoch that some lane has not closed");
+        cut[region] = local;
+        Ok(cut)
+    }
+
+    /// O5: a trim from beyond the cut is left out, since it may rest on a snapshot that is not restored. Returns the
+    /// shards that get entries back. A manifest has all of its lane's trims, so none is undone unreported,
+    /// whichever files of earlier cutoffs the bucket has lost.
+    fn undo_trims_after(&mut self, bucket: &dyn Bucket, through: Epoch) -> io::Result<BTreeSet<Shard>> {
+        let mut undone = BTreeSet::new();
+        for (lane, LaneManifest { retention, .. }) in (0..).map(Lane).zip(&mut self.manifests) {
+            if std::mem::take(&mut retention.explicit_epoch) <= through {
+                continue;
+            }
+            let all = retention.explicit_cutoffs();
+            retention.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
+            if let Some(bytes) = read_cutoffs(bucket, self.folder, lane, through)? {
+                retention.raise_explicit_cutoffs(
+                    ExplicitCutoffs::from_versioned_bytes(bytes).map_err(io::Error::other)?,
+                );
+            }
+            for (origin, shards) in all {
+                let is_undone =
+                    |(shard, stamp): &(Shard, Stamp)| retention.cutoffs[&origin].of(*shard) < *stamp;
+                undone.extend(shards.into_iter().filter(is_undone).map(|(shard, _)| shard));
+            }
+        }
+        Ok(undone)
+    }
+
+    /// `seed` must be random.
+    pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
+        let cut = self.cut(bucket)?;
+        let undone_trims = self.undo_trims_after(bucket, cut[self.folder.region])?;
+        let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
+        self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
+        for origin in self.origins().filter(|origin| !region_uuids.is_known(*origin)).collect::<Vec<_>>() {
+            region_uuids.0[origin] = RegionUuid(random.u64(1..));
+        }
+        let ends = || self.streams().map(|stream| self.uploaded_end(stream));
+        let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();
+        let generation =
+            Generation(ControllerEpoch::of(newest).next(random.u16(..)).base(random.u32(..)).0 + 1);
+        // A cutoff can be newer than all that was uploaded, and must not take new entries.
+        let cutoffs = self.manifests.iter().flat_map(|manifest| manifest.retention.cutoffs.values());
+        let cutoffs = cutoffs.flat_map(|it| {
+            it.topics.values().copied().chain(it.shards.iter().map(|row| row.1)).chain([it.default])
+        });
+        let highest = ends().map(|end| end.clock).chain(cutoffs).max().unwrap_or_default();
+        let epoch = Epoch(highest.epoch().0 + 2);
+        Ok(Restore {
+            cut,
+            undone_trims,
+            backup: self,
+            region_uuids,
+            generation,
+            epoch,
+            seed: random.u64(..),
+            wall_ms,
+        })
+    }
+}
+
+impl Restore {
+    pub fn backup(&self) -> &Backup {
+        &self.backup
+    }
+
+    /// The newest epoch of each origin that is restored.
+    pub fn cut(&self) -> EpochVector {
+        self.cut
+    }
+
+    /// The shards that the source region had trimmed further than the restored ones will have.
+    pub fn undone_trims(&self) -> &BTreeSet<Shard> {
+        &self.undone_trims
+    }
+
+    /// Makes a bucket that of a region of the new cluster, unless a restore with another `id` has taken it.
+    pub fn claim(&self, region: Origin, bucket: &dyn Bucket, id: u64) -> io::Result<()> {
+        claim(bucket, self.folder_of(region), id, self.seed)
+    }
+
+    /// Where a region of the new cluster keeps its objects.
+    pub fn folder_of(&self, region: Origin) -> RegionFolder {
+        RegionFolder { region, region_uuid: self.region_uuids.0[region] }
+    }
+
+    /// Copies a stream to each region's new bucket. `progress` is told of each record that is copied.
+    pub fn copy(
+        &self,
+        stream: Stream,
+        source: &dyn Bucket,
+        targets: &[(Origin, &dyn Bucket)],
+        progress: impl Fn(u64),
+    ) -> io::Result<RestoredStream> {
+        let salt = u64::from(stream.lane.0) << 8 | u64::from(stream.origin.0);
+        let (random, last) = (fastrand::Rng::with_seed(self.seed ^ salt), self.backup.trimmed(stream));
+        let (archive, generation_history, newest, waiting) = Default::default();
+        let first = last.position.index + 1;
+        let mut copier = Copier {
+            restore: self,
+            targets,
+            random,
+            last,
+            archive,
+            generation_history,
+            newest,
+            newest_entry_ms: 0,
+            totals: RestoredTotals::default(),
+            first,
+            waiting,
+            waiting_bytes: 0,
+        };
+        let (cut, mut is_cut, mut next) = (self.cut[stream.origin], false, first);
+        let (cutoffs, mut overtaken) =
+            (self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin), BTreeMap::new());
+        let mut point = RestorePoint { cut, kept: last.position, ..RestorePoint::default() };
+        self.backup.scan(source, stream, |record, skipped| {
+            if let Some(skipped) = skipped {
+                if copier.last.closed >= cut {
+                    return Ok(false);
+                }
+                next = skipped.end() + 1;
+                let old = self.backup.archive(stream);
+                let end = ArchiveReader::new(self.backup.folder, stream, old.clone())
+                    .bound_of_lost(source, next - 1)?;
+                copier.skip(skipped, &old, end.unwrap_or(*record.stream_state()))?;
+            }
+            // A bundle may begin in the object before, and have tombstones for entries that that one has.
+            let record = record.tail_from(next).expect("a scan goes forward");
+            is_cut |= record.stream_state().newest_entry > cut
+                || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
+            if is_cut {
+                follow_old_log(&mut point, &record);
+            } else {
+                point.kept = record.position();
+            }
+            if is_cut && copier.last.closed >= cut {
+                return Ok(false);
+            }
+            for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
+                if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
+                    if !self.backup.accepts_loss {
+                        return Err(overtaken_error(shard));
+                    }
+                    overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
+                }
+            }
+            progress(record.index() + 1 - next);
+            next = record.index() + 1;
+            let record = if is_cut {
+                self.cut_down(&record, &copier.last, &mut copier.totals.left_out)
+            } else {
+                record
+            };
+            copier.add(record)?;
+            Ok(true)
+        })?;
+        progress((self.backup.end(stream).position.index + 1).saturating_sub(next));
+        copier.finish(stream, self.points_with(stream, point), overtaken)
+    }
+
+    /// The stream's earlier restore points, and then this one.
+    fn points_with(&self, stream: Stream, mut point: RestorePoint) -> Vec<RestorePoint> {
+        point.end = point.end.max(point.kept);
+        let lanes = self.backup.layout().all_lanes();
+        let ends = lanes.map(|lane| self.backup.uploaded_end(Stream { lane, ..stream }).position);
+        point.controller_epochs = ends.map(|end| end.generation.controller_epoch()).collect();
+        let earlier = self.backup.manifest(stream.lane).restore_points.get(&stream.origin);
+        let (cut, points) = (point.cut, earlier.into_iter().flatten().cloned().chain([point]));
+        points.map(|it| RestorePoint { cut: it.cut.min(cut), ..it }).collect()
+    }
+
+    /// How many records [`Self::copy`] will report, for all streams together.
+    pub fn record_count(&self) -> u64 {
+        let count =
+            |stream| self.backup.end(stream).position.index - self.backup.trimmed(stream).position.index;
+        self.backup.streams().map(count).sum()
+    }
+
+    /// A record to follow `before`, with what this one has inside the cut.
+    fn cut_down(&self, record: &Record, before: &StreamState, left_out: &mut BTreeMap<Shard, u64>) -> Record {
+        reached!("a restore wrote a record again without what lay beyond the cut");
+        let (stream, layout) =
+            (record.header().stream, self.backup.layout().of(record.header().stream.origin));
+        let (cut, mut chunks) = (self.cut[stream.origin], ChunksBuilder::default());
+        let StreamState { clock, closed, wall_ms, peak, .. } = *record.stream_state();
+        let mut stream_state = StreamState { clock, closed, wall_ms, peak, ..*before };
+        let mut totals = BTreeMap::new();
+        for chunk in record.chunks() {
+            let left_out = left_out.entry(chunk.shard).or_default();
+            for mut entry in chunk.entries().map_while(Result::ok) {
+                // O16: some of the entries that a gap stands for may be inside the cut.
+                if entry.gap().is_some_and(|gap| gap.after.epoch() <= cut) {
+                    entry.stamp = entry.stamp.min(Stamp::end_of(cut));
+                }
+                let epoch = entry.stamp.epoch();
+                if chunk.shard == Shard::ADMISSIONS && epoch.0 <= cut.0 + 1 {
+                    stream_state.deps.merge(&admission_of(&entry).deps);
+                } else if chunk.shard != Shard::ADMISSIONS && epoch <= cut {
+                    stream_state.entries += u64::from(is_counted(layout, chunk.shard, &entry));
+                    stream_state.newest_entry = stream_state.newest_entry.max(epoch);
+                } else {
+                    *left_out += u64::from(chunk.total.is_some());
+                    continue;
+                }
+                chunks.copy(chunk.shard, entry, record.bytes());
+            }
+            totals.extend(chunk.total.map(|total| (chunk.shard, total.saturating_sub(*left_out))));
+        }
+        let open_reservations = record.header().open_reservations.clone();
+        Record::build_with_totals(
+            Header { open_reservations, ..self.header_after(stream, before, stream_state) },
+            &[],
+            &mut chunks,
+            |shard, _, _| totals.get(&shard).copied(),
+        )
+    }
+
+    fn header_after(&self, stream: Stream, before: &StreamState, stream_state: StreamState) -> Header {
+        let Position { generation: previous, index } = before.position;
+        let stream_state = StreamState {
+            position: Position { generation: self.generation, index: index + 1 },
+            ..stream_state
+        };
+        Header { stream, stream_state, previous, committed: index, ..Header::default() }
+    }
+
+    /// What a region's last record admits: everything. So no region reads an earlier admission of another's, whose
+    /// sources may lie beyond the cut.
+    fn last_admission(&self, region: Origin) -> Option<Admission> {
+        let mut deps = EpochVector::default();
+        self.backup
+            .origins()
+            .filter(|it| *it != region)
+            .for_each(|origin| deps[origin] = Epoch(self.epoch.0 - 1));
+        (deps != EpochVector::default()).then_some(Admission { epoch: self.epoch, deps })
+    }
+
+    fn last_record(&self, stream: Stream, before: &StreamState) -> Record {
+        let (clock, mut chunks) =
+            (Stamp::new(self.epoch, 0, stream.lane, stream.origin), ChunksBuilder::default());
+        let deps = self.last_admission(stream.origin).map(|admission| admission.deps);
+        if let Some(deps) = deps {
+            chunks.add(Shard::ADMISSIONS, clock, None, (deps, Trailing(Sources::default())).to_bytes());
+        }
+        let (closed, deps) = (Epoch(self.epoch.0 - 1), deps.unwrap_or_default());
+        let (wall_ms, peak) = record_time(before, self.wall_ms);
+        let stream_state = StreamState { clock, closed, deps, wall_ms, peak, ..*before };
+        Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
+    }
+
+    /// Nothing is known of writers' numbers, keys or tags, so a key or a guard from before the restore is refused as too old.
+    fn state(&self, local: Stream, streams: &BTreeMap<Stream, RestoredStream>) -> LaneState {
+        let (manifest, restored) = (self.backup.manifest(local.lane), &streams[&local]);
+        let in_lane =
+            streams.iter().filter(|(stream, it)| stream.lane == local.lane && it.archive.index() > 0);
+        let mut newest = restored.newest.clone();
+        for (shard, stamp) in
+            manifest.retention.trims.get(&local.origin).into_iter().flat_map(|it| it.trim.shards())
+        {
+            newest.entry(shard).or_insert(stamp);
+        }
+        let mut retention = manifest.retention.clone();
+        let overtaken =
+            streams.iter().filter(|(stream, it)| stream.lane == local.lane && !it.overtaken.is_empty());
+        retention.raise_explicit_cutoffs(
+            overtaken
+                .map(|(stream, it)| (stream.origin, it.overtaken.clone().into_iter().collect()))
+                .collect(),
+        );
+        let mut state = LaneState {
+            generation_history: restored.generation_history.clone(),
+            region_uuid: self.region_uuids.0[local.origin],
+            keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
+            retention,
+            tags: TagLog::having_forgotten(newest),
+            name_owners: NameOwners::restored(manifest.name_owners.as_ref()),
+            catalogue: manifest.catalogue.as_logged_by_all(local.origin, self.backup.regions().len() as u8),
+            archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
+            restore_points: (streams.iter().filter(|(stream, _)| stream.lane == local.lane))
+                .map(|(stream, it)| (stream.origin, it.points.clone()))
+                .collect(),
+            ..LaneState::default()
+        };
+        for (stream, restored) in streams.iter().filter(|(stream, _)| stream.lane == local.lane) {
+            state.totals.apply(stream.origin, restored.totals.clone());
+        }
+        self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));
+        state
+    }
+
+    /// What the region that made the backup begins with: its retention, and the new bucket.
+    pub fn settings(&self, bucket: &str) -> RegionSettings {
+        let old = &self.backup.manifest(self.backup.layout().epoch_lane()).settings;
+        RegionSettings { revision: old.revision + 1, bucket: Some(bucket.into()), ..old.clone() }
+    }
+
+    /// Writes each lane's state and last records to an empty disk. One such disk founds a region, and its other nodes
+    /// start empty. `streams` must have all that were [copied](Self::copy).
+    pub fn seed(
+        &self,
+        disk: &dyn Disk,
+        identity: Identity,
+        streams: &BTreeMap<Stream, RestoredStream>,
+        settings: &RegionSettings,
+    ) -> io::Result<()> {
+        let (region, layout) = (identity.origin, self.backup.layout());
+        let (mut store, recovered) = Store::open(disk, identity, Options::default(), self.seed, self.wall_ms)
+            .map_err(io::Error::other)?;
+        if recovered.hard_state.is_some() || layout.all_lanes().any(|lane| store.last(lane).index > 0) {
+            return Err(io::Error::other("the data folder is not empty"));
+        }
+        store.checkpoint(Vec::new());
+        // A restored cluster is a new one, with no older program to stay readable for.
+        if store.version() < STORE_FORMAT {
+            store.raise_version(STORE_FORMAT);
+        }
+        let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
+        store.set_hard_state(HardState::of_restored_region(
+            ControllerEpoch::of(self.generation),
+            self.region_uuids,
+            retired,
+        ));
+        for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
+            let mut state = self.state(local, streams);
+            if local.lane == layout.epoch_lane() {
+                state.settings = settings.clone();
+                // T9: the backup does not say what another region's retention was, and it may have been longer.
+                if region != self.backup.folder.region {
+                    (state.settings.retain_age_ms, state.settings.retain_bytes) = (None, None);
+                }
+            }
+            let state = state.to_versioned_bytes(STORE_FORMAT);
+            store.install(local.lane, *streams[&local].last.stream_state(), state);
+        }
+        streams.values().for_each(|restored| store.add(restored.last.clone()));
+        while store.durable() < store.written() {
+            let job = store.poll_job().ok_or_else(|| io::Error::from(io::ErrorKind::StorageFull))?;
+            store.handle_done(job.run(disk, &mut Scratch::default())).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+impl RestoredStream {
+    /// The records whose loss the old cluster had accepted.
+    pub fn accepted_losses(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.archive.accepted().iter()
+    }
+
+    /// How many entries it has had, with any that were trimmed.
+    pub fn entries(&self) -> u64 {
+        self.last.stream_state().entries
+    }
+}
+
+/// Builds one stream's new archive. It is the same in every region, since the objects are.
+struct Copier<'a> {
+    restore: &'a Restore,
+    targets: &'a [(Origin, &'a dyn Bucket)],
+    random: fastrand::Rng,
+    last: StreamState,
+    archive: Archive,
+    generation_history: GenerationHistory,
+    newest: BTreeMap<Shard, Stamp>,
+    newest_entry_ms: u64,
+    totals: RestoredTotals,
+    /// The next object's first record, and all that it has so far.
+    first: u64,
+    waiting: Vec<Record>,
+    waiting_bytes: u64,
+}
+
+impl Copier<'_> {
+    fn add(&mut self, record: Record) -> io::Result<()> {
+        self.follow(&record);
+        self.waiting_bytes += record.bytes().len() as u64;
+        self.waiting.push(record);
+        if self.waiting_bytes >= MAX_OBJECT_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    /// Leaves room for lost records. Any shard of the old archive may have had entries there, up to `end`.
+    fn skip(&mut self, lost: RangeInclusive<u64>, old: &Archive, end: StreamState) -> io::Result<()> {
+        self.flush()?;
+        self.totals.skip_to(end.clock);
+        self.last.position.index += lost.end() + 1 - lost.start();
+        let newest = || old.newest_entries().map(|(shard, stamp)| (shard, stamp.min(end.clock)));
+        self.archive.skip(self.first..=self.last.position.index, end, newest());
+        for (shard, stamp) in newest().filter(|(shard, _)| !shard.is_reserved()) {
+            self.newest.entry(shard).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        }
+        self.first = self.last.position.index + 1;
+        Ok(())
+    }
+
+    fn follow(&mut self, record: &Record) {
+        let mut before = self.last.position;
+        while before.generation != record.position().generation {
+            let index = before.index + 1;
+            let next =
+                Position { generation: record.generation_at(index).unwrap_or(before.generation), index };
+            if next.generation.controller_epoch() != before.generation.controller_epoch() {
+                self.generation_history.add_fork(next);
+            }
+            self.generation_history.extend(next);
+            before = next;
+        }
+        for chunk in record.chunks().filter(|chunk| !chunk.shard.is_reserved()) {
+            self.newest
+                .entry(chunk.shard)
+                .and_modify(|it| *it = chunk.newest.max(*it))
+                .or_insert(chunk.newest);
+            let times = chunk.entries().flatten().map(|entry| entry.time_ms);
+            self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
+        }
+        self.totals.follow(record);
+        self.last = *record.stream_state();
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let (records, id, mut object) = (std::mem::take(&mut self.waiting), self.random.u64(..), None);
+        for (region, bucket) in self.targets.iter().filter(|_| !records.is_empty()) {
+            let (folder, stream) = (self.restore.folder_of(*region), records[0].header().stream);
+            let reader = ArchiveReader::new(folder, stream, self.archive.clone());
+            let uploaded = upload(*bucket, &reader, id, self.first, &records)?;
+            assert!(
+                object.replace(uploaded.clone()).is_none_or(|it| it == uploaded),
+                "the same records make the same object"
+            );
+        }
+        object.into_iter().for_each(|object| self.archive.push(object));
+        (self.first, self.waiting_bytes) = (self.last.position.index + 1, 0);
+        Ok(())
+    }
+
+    fn finish(
+        mut self,
+        stream: Stream,
+        points: Vec<RestorePoint>,
+        overtaken: BTreeMap<Shard, Stamp>,
+    ) -> io::Result<RestoredStream> {
+        self.flush()?;
+        let last = self.restore.last_record(stream, &self.last);
+        self.follow(&last);
+        let Self { archive, generation_history, newest, newest_entry_ms, totals, restore, .. } = self;
+        let (manifest, origin) = (restore.backup.manifest(stream.lane), stream.origin);
+        let old = (manifest.totals.through(origin), manifest.totals.list(origin, Shard(0)));
+        let trim = manifest.retention.trims.get(&origin);
+        let is_trimmed =
+            |shard| trim.is_some_and(|it| it.trim.dropped_above(&Selection::Only(vec![shard]), Stamp::ZERO));
+        let totals = totals.finish(Stamp::end_of(restore.cut[origin]), old, is_trimmed);
+        Ok(RestoredStream {
+            totals,
+            last,
+            archive,
+            generation_history,
+            points,
+            newest,
+            newest_entry_ms,
+            overtaken,
+        })
+    }
+}
+
+/// O5: the restored cluster would have neither those entries nor, perhaps, the snapshot that they were trimmed behind.
+fn overtaken_error(shard: Shard) -> io::Error {
+    io::Error::other(format!(
+        "shard {shard} lacks entries that were trimmed after the backup's last consistent point. If the old cluster \
+         still runs, restore once `sennit status` says that its bucket has everything. Otherwise restore from \
+         another region's bucket, or add --accept-loss to go on without those entries"
+    ))
+}
+
+/// Notes who wrote a record that does not keep its position, or each of those in such a bundle.
+fn follow_old_log(point: &mut RestorePoint, record: &Record) {
+    point.generation_history.extend(point.end.max(point.kept));
+    if record.header().previous != record.position().generation {
+        for index in record.first_index().max(point.kept.index + 1)..=record.index() {
+            let opening = record.generation_at(index).map(|generation| Position { generation, index });
+            opening.into_iter().for_each(|it| point.generation_history.extend(it));
+        }
+    }
+    point.end = record.position();
+}
+
+/// Oldest first.
+fn admissions_in(record: &Record) -> impl Iterator<Item = Admission> {
+    let chunks = record.chunks().filter(|chunk| chunk.shard == Shard::ADMISSIONS);
+    chunks.flat_map(|chunk| chunk.entries()).flatten().map(|entry| admission_of(&entry))
+}
+
+fn admission_of(entry: &ChunkEntry) -> Admission {
+    let (deps, _): (EpochVector, Trailing<Sources>) =
+        Wire::from_bytes(entry.admission().0).expect("an admission holds links");
+    Admission { epoch: entry.stamp.epoch(), deps }
+}
+
+/// An atomic entry is counted once: under its first shard in its coordinator's lane, or else under its first shard.
+fn is_counted(layout: Layout, shard: Shard, entry: &ChunkEntry) -> bool {
+    let Some(shards) = entry.atomic.as_ref().map(|spread| &spread.shards) else {
+        return !shard.is_reserved();
+    };
+    let in_coordinator = shards.iter().find(|it| layout.lane_of(**it) == entry.stamp.lane());
+    in_coordinator.or(shards.first()) == Some(&shard)
+}

@@ -1,0 +1,241 @@
+//! O6: finding out that the bucket has lost something, before any reader or restore needs it.
+//!
+//! | What is read                         | By whom            | How often                          |
+//! |--------------------------------------|--------------------|------------------------------------|
+//! | The names of a stream's objects      | Its lane's head    | When it takes over, or finds a new marker |
+//! | Whether its latest object is there   | Its lane's head    | With each survey. If not, the names again |
+//! | A stream's oldest object             | Its lane's head    | Each minute                        |
+//! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
+//! | The objects after a lost one         | Whoever found that | At once                            |
+//! | Every object, round and round        | Its lane's head    | At a steady pace                   |
+//! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_storage::{BucketOutcome, Marker, Standing, Ticket};
+use sennit_wire::{Index, Stream, Time};
+
+use crate::context::{NodeContext, RangeMap};
+use crate::lane::replica::Replica;
+use crate::timeouts::{
+    BUCKET_SCRUB_BLOCK_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
+    OLDEST_OBJECT_INTERVAL,
+};
+
+/// For all of a node's streams together. Its disk is scrubbed as fast.
+const SCRUB_BYTES_PER_MS: u64 = 4096;
+
+#[derive(Default)]
+pub(super) struct Scrubber {
+    streams: BTreeMap<Stream, StreamScrub>,
+}
+
+#[derive(Default)]
+struct StreamScrub {
+    running: Option<(Ticket, Check)>,
+    /// The records from this one on may well be lost, and are looked for before any others.
+    suspect: Option<Index>,
+    /// The marker has been missing, and there has been a suspect ever since.
+    may_be_emptied: bool,
+    /// The marker of the bucket whose objects this node has listed as the head.
+    listed: Marker,
+    /// The records that had no object then, or that an earlier head had found to be lost, and that have yet to be looked for. The oldest are last.
+    unlisted: Vec<RangeInclusive<Index>>,
+    oldest_at: Time,
+    /// After the bucket has failed.
+    retry_at: Time,
+    lost: Cursor,
+    all: Cursor,
+    /// When this head began the present round at the oldest object, and when it began the last that it finished.
+    round_began: Option<Time>,
+    whole_round_began: Option<Time>,
+}
+
+/// Where a check that goes round and round goes on, and when.
+#[derive(Default)]
+struct Cursor {
+    next: Option<Index>,
+    at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Check {
+    Suspect,
+    Listing(Marker),
+    Unlisted,
+    Oldest,
+    Lost,
+    All,
+}
+
+impl Scrubber {
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], is_head: impl Fn(Stream) -> bool) {
+        for stream in super::streams(ctx) {
+            let archived = ctx.store.trim(stream).index() + 1..=ctx.store.archived(stream);
+            // A node that holds nothing of a lane does not hear what it deletes or replaces.
+            if archived.is_empty() || (ctx.is_outside(stream.lane) && ctx.store.first_held(stream).is_none())
+            {
+                ctx.store.forget_bucket_losses(stream);
+                self.streams.remove(&stream);
+            } else {
+                let committed = committed_losses(replicas, stream);
+                self.streams.entry(stream).or_default().tick(
+                    ctx,
+                    stream,
+                    archived,
+                    committed,
+                    is_head(stream),
+                );
+            }
+        }
+    }
+
+    /// Whether the bucket that this node sees may have none of the objects that it should.
+    pub fn may_be_emptied(&self) -> bool {
+        self.streams.values().any(|scrub| scrub.may_be_emptied)
+    }
+
+    /// Whether this head knows of every object that is missing from the stream, and has looked for what its lane knew to
+    /// be lost. That is how a bucket that was copied or filled in part is found out.
+    pub fn has_listed(&self, ctx: &NodeContext, stream: Stream) -> bool {
+        let is_done = |scrub: &StreamScrub| {
+            scrub.listed.is_present() && scrub.listed == ctx.store.marker() && scrub.unlisted.is_empty()
+        };
+        ctx.store.archived(stream) <= ctx.store.trim(stream).index()
+            || self.streams.get(&stream).is_some_and(is_done)
+    }
+
+    /// This head has read every object of the stream since then. It cannot know of a later loss.
+    pub fn scrubbed_since(&self, ctx: &NodeContext, stream: Stream) -> Option<Time> {
+        match self.streams.get(&stream) {
+            Some(scrub) => scrub.whole_round_began.filter(|_| self.has_listed(ctx, stream)),
+            None => Some(ctx.now),
+        }
+    }
+
+    pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+        // Whatever took the latest object may have taken others.
+        if let BucketOutcome::Surveyed(Standing::Accounted { lacking: Some((stream, first)), .. }) = outcome
+            && ctx.store.lost_in_bucket(*stream).all(|lost| !lost.contains(first))
+            && self.has_listed(ctx, *stream)
+            && let Some(scrub) = self.streams.get_mut(stream)
+        {
+            scrub.listed = Marker::Unknown;
+            scrub.suspect.get_or_insert(*first);
+        }
+        let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
+        for scrub in self.streams.values_mut() {
+            if let Some((_, check)) = scrub.running.take_if(|(awaited, _)| *awaited == ticket) {
+                scrub.handle_outcome(ctx.now, check, outcome, sharing);
+            }
+        }
+    }
+}
+
+/// What the stream's lane has committed to be lost.
+pub(super) fn committed_losses(replicas: &[Replica], stream: Stream) -> &[(Index, Index)] {
+    let state = &replicas[usize::from(stream.lane.0)].log().state;
+    state.lost_in_bucket.get(&stream.origin).map_or(&[], Vec::as_slice)
+}
+
+impl StreamScrub {
+    fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        stream: Stream,
+        archived: RangeInclusive<Index>,
+        committed: &[(Index, Index)],
+        is_head: bool,
+    ) {
+        if ctx.store.marker().is_missing() {
+            (self.may_be_emptied, self.suspect, self.running) = (true, Some(0), None);
+        }
+        if ctx.store.marker().is_missing() || !is_head {
+            (self.listed, self.unlisted) = Default::default();
+        }
+        self.unlisted
+            .retain(|records| records.end() >= archived.start() && records.start() <= archived.end());
+        self.all.next = self.all.next.filter(|_| is_head);
+        if self.running.is_some() || ctx.now < self.retry_at || !ctx.store.marker().is_present() {
+            return;
+        }
+        if is_head && self.listed != ctx.store.marker() {
+            (self.round_began, self.whole_round_began) = (None, None);
+            self.unlisted = committed.iter().map(|(first, last)| *first..=*last).collect();
+            return self.running =
+                Some((ctx.store.find_unlisted(stream), Check::Listing(ctx.store.marker())));
+        }
+        let (check, records) = if let Some(suspect) = self.suspect {
+            (Check::Suspect, suspect..=*archived.end())
+        } else if let Some(records) = self.unlisted.last() {
+            (Check::Unlisted, records.clone())
+        } else if ctx.now >= self.oldest_at && is_head {
+            (Check::Oldest, 0..=*archived.start())
+        } else if let Some(records) = self.next_lost(ctx, stream, is_head) {
+            (Check::Lost, records)
+        } else if ctx.now >= self.all.at && is_head {
+            // A lane may move more often than a scrub goes round, so each head begins somewhere else.
+            let next = self.all.next.unwrap_or_else(|| ctx.random.u64(archived.clone()));
+            let first = if archived.contains(&next) { next } else { *archived.start() };
+            if next > *archived.end() {
+                self.whole_round_began = self.round_began.take().or(self.whole_round_began);
+            }
+            if first == *archived.start() {
+                self.round_began.get_or_insert(ctx.now);
+            }
+            (Check::All, first..=*archived.end())
+        } else {
+            return;
+        };
+        let records = *records.start().max(archived.start())..=*records.end();
+        self.running = Some((ctx.store.verify_archive(stream, records), check));
+    }
+
+    /// A head replaces only what it has itself found to be lost, so it looks for what other nodes miss.
+    fn next_lost(&self, ctx: &NodeContext, stream: Stream, is_head: bool) -> Option<RangeInclusive<Index>> {
+        if ctx.now < self.lost.at {
+            return None;
+        }
+        let others = RangeMap::holdings(ctx, stream).filter(|(node, _)| is_head && *node != ctx.me.node);
+        let reported = others.flat_map(|(_, holding)| holding.lost_in_bucket.iter().copied());
+        let lost = ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner).chain(reported);
+        let lost: Vec<_> = lost.filter(|(_, last)| *last > ctx.store.trim(stream).index()).collect();
+        let from = |next: Index| {
+            lost.iter().filter(|(_, last)| *last >= next).map(|(first, last)| (next.max(*first), *last)).min()
+        };
+        self.lost.next.and_then(from).or_else(|| from(0)).map(|(first, last)| first..=last)
+    }
+
+    /// `sharing` is how many streams this node scrubs.
+    fn handle_outcome(&mut self, now: Time, check: Check, outcome: &BucketOutcome, sharing: u32) {
+        if let (Check::Listing(marker), BucketOutcome::Unlisted(records)) = (check, outcome) {
+            self.unlisted.extend(records.iter().cloned());
+            self.unlisted.sort_by_key(|records| Reverse(*records.start()));
+            return self.listed = marker;
+        }
+        let BucketOutcome::Verified(verified) = outcome else {
+            return self.retry_at = now + BUCKET_SCRUB_RETRY_INTERVAL;
+        };
+        let next = Some(verified.next);
+        self.suspect = next.filter(|_| check != Check::Lost && !verified.lost.is_empty());
+        self.may_be_emptied &= self.suspect.is_some();
+        match check {
+            Check::Suspect | Check::Listing(_) => {}
+            Check::Unlisted => {
+                let rest =
+                    self.unlisted.pop().map(|records| verified.next.max(*records.start())..=*records.end());
+                self.unlisted.extend(rest.filter(|records| !records.is_empty()));
+            }
+            Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL,
+            Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
+            Check::All => {
+                let for_bytes = Duration::from_millis(verified.read_bytes / SCRUB_BYTES_PER_MS);
+                let pause = for_bytes.max(BUCKET_SCRUB_BLOCK_TIME * verified.intact.len() as u32) * sharing;
+                self.all = Cursor { next, at: now + pause.max(BUCKET_SCRUB_INTERVAL) };
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Trimming single shards: on an application's order, or because topics have retentions of their own.
+//!
+//! ```text
+//! a client's trim ─────────────────────────────▶ the lane's head commits higher cutoffs
+//! the epoch lane's head ──each topic's horizon──▶
+//! ```
+//!
+//! Whole records are trimmed only behind the lowest horizon of any topic in the region, on every lane. A reader takes
+//! the admissions that place its remote entries from any one of its lanes, so all lanes must keep them. Beyond that
+//! point cutoffs do retention's work. See journal/114 and 115.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sennit_wire::{
+    Cutoffs, EpochVector, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, ShardStamps,
+    SharedCutoff, Stamp, Stream,
+};
+
+use super::size::place_at;
+use crate::context::NodeContext;
+use crate::lane::log::RecordBuilder;
+use crate::messages::TopicHorizons;
+use crate::state::legacy::SUSPENSION_AGE_MS;
+use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms};
+
+impl TopicHorizons {
+    /// One for each lane, or none if every topic has the cluster's retention.
+    pub fn for_each_lane(ctx: &NodeContext, state: &LaneState) -> Option<Vec<Self>> {
+        let (mut lanes, mut lowest) = (vec![Self::default(); ctx.layout.lanes.into()], None::<OrderPlace>);
+        for (topic, entry, retain) in state.catalogue.own_retentions() {
+            let ages = if let Retain::For(age) = retain {
+                state.retention.topic_ages.get(&age_ms(age))
+            } else {
+                None
+            };
+            // Topics share the samples of an age. Only one that was taken after a topic's change counts for it.
+            let expired = ages.map(|it| it.expired).filter(|it| it.stamp.epoch() >= entry.retain_since);
+            let place = expired.map_or(OrderPlace::default(), |it| place_at(ctx.origin, it.stamp, &it.deps));
+            lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
+            let shards =
+                (0..entry.definition.shards.min(ctx.layout.lanes.into())).map(|number| topic.shard(number));
+            for lane in shards.flat_map(|shard| lanes_of(ctx, shard)).collect::<BTreeSet<_>>() {
+                lanes[usize::from(lane.0)].topics.push((topic, place));
+            }
+        }
+        let lowest = lowest?;
+        Some(lanes.into_iter().map(|lane| Self { lowest, ..lane }).collect())
+    }
+
+    /// Raises the lane's cutoffs to these horizons, and the others' to `default`, as far as is `shipped`.
+    pub fn commit(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        default: &OrderPlace,
+        shipped: &EpochVector,
+    ) {
+        let none = Cutoffs::default();
+        for origin in ctx.cluster.origins() {
+            let limit = |place: &OrderPlace| place[origin].min(Stamp::end_of(shipped[origin]));
+            let before = builder.state.retention.cutoffs.get(&origin).unwrap_or(&none);
+            // A topic that has gone back to the cluster's retention follows the default from now on.
+            let mut topics: BTreeMap<_, _> =
+                before.topics.keys().map(|topic| (*topic, limit(default))).collect();
+            topics.extend(self.topics.iter().map(|(topic, place)| (*topic, limit(place))));
+            topics.retain(|topic, stamp| before.topics.get(topic).is_none_or(|before| before < stamp));
+            if !topics.is_empty() || limit(default) > before.default {
+                reached!("a lane raised its cutoffs for retention");
+                raise(
+                    ctx,
+                    builder,
+                    origin,
+                    Cutoffs { default: limit(default), topics, ..Cutoffs::default() },
+                );
+            }
+        }
+    }
+}
+
+/// The ages that topics are kept for.
+pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
+    let age = |(_, _, retain)| if let Retain::For(age) = retain { Some(age) } else { None };
+    state.catalogue.own_retentions().filter_map(age).collect()
+}
+
+/// Stops counting the ages that no topic has any more.
+pub(super) fn drop_unused_ages(ctx: &NodeContext, builder: &mut RecordBuilder, used: &BTreeSet<Duration>) {
+    let is_age = |ms: &u64| *ms != SUSPENSION_AGE_MS;
+    let counted = builder.state.retention.topic_ages.keys().copied().filter(is_age);
+    for age_ms in counted.filter(|ms| !used.contains(&Duration::from_millis(*ms))).collect::<Vec<_>>() {
+        builder.change(ctx, Change::Retention(Box::new(RetentionChange::TopicAge(age_ms, Ages::default()))));
+    }
+}
+
+/// Carries out a client's trim, unless any of it is mistaken. The answer must wait for the draft's commit.
+pub(crate) fn trim_shards(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    wanted: &[SharedCutoff],
+) -> Result<(), Refusal> {
+    let lane = builder.stream.lane;
+    check_shards(ctx.layout, lane, wanted)?;
+    // A cutoff beyond the end would take entries that have yet to be appended.
+    let end = place_at(ctx.origin, builder.clock.newest(), builder.deps());
+    if !wanted.iter().all(|it| end.covers(&it.place)) {
+        return Err(Refusal::BeyondEnd);
+    }
+    reached!("a lane committed an explicit trim");
+    // O5: the client has brought this lane up to the region's end, so all that came before the trim is in this epoch at most.
+    // It is done even without a bucket, of which this node may have yet to learn.
+    builder.count_as_entry();
+    for origin in ctx.cluster.origins() {
+        assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
+        let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
+        let shards = shards.filter(|(shard, _)| ctx.layout.of(origin).lane_of(*shard) == lane);
+        raise_shards(ctx, builder, origin, shards);
+    }
+    Ok(())
+}
+
+pub(super) fn raise_shards(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    origin: Origin,
+    shards: impl Iterator<Item = (Shard, Stamp)>,
+) {
+    let before = builder.state.retention.cutoffs.get(&origin);
+    let shards: ShardStamps =
+        shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
+    if !shards.is_empty() {
+        reached!("a head began to trim shards");
+        tracing::debug!(lane = %builder.stream.lane, %origin, shards = shards.len(), "trimming shards");
+        raise(ctx, builder, origin, Cutoffs { shards, ..Cutoffs::default() });
+    }
+}
+
+/// The lanes that have some origin's entries of the shard.
+fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
+    ctx.cluster.origins().map(move |origin| ctx.layout.of(origin).lane_of(shard))
+}
+
+/// The shards must be those of one stream. That may be of a region which only the client has heard of yet.
+fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
+    let mut shards: Vec<_> = wanted.iter().flat_map(|it| it.shards.iter().copied()).collect();
+    shards.sort_unstable();
+    shards.iter().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
+    let is_on_lane = |origin| shards.iter().all(|shard| layout.of(origin).lane_of(*shard) == lane);
+    let is_sound = (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(layout);
+    if is_sound { Ok(()) } else { Err(Refusal::Malformed) }
+}
+
+fn raise(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, change: Cutoffs) {
+    let version =
+        |builder: &RecordBuilder| builder.state.retention.cutoffs.get(&origin).map_or(0, |it| it.version);
+    let before = version(builder);
+    builder.change(ctx, Change::Retention(Box::new(RetentionChange::Cutoffs(origin, change))));
+    assert!(version(builder) > before, "T1: cutoffs changed, and their version did not");
+}
+
+/// Where a reader of what is left of the selected shards begins, as far as this node knows.
+pub(crate) fn cutoffs_of(ctx: &NodeContext, stream: Stream, selection: Selection) -> Vec<SharedCutoff> {
+    if ctx.cluster.region(stream.origin).is_none() {
+        return Vec::new();
+    }
+    let cutoffs = ctx.store.cutoffs(stream);
+    let shards = match selection {
+        _ if cutoffs.version == 0 => Vec::new(),
+        Selection::All => ctx.layout.of(stream.origin).shards_of(stream.lane).collect(),
+        Selection::Only(shards) => shards,
+    };
+    SharedCutoff::group(shards.into_iter().map(|shard| {
+        let mut place = OrderPlace::default();
+        place[stream.origin] = cutoffs.of(shard);
+        (shard, place)
+    }))
+}

@@ -1,0 +1,443 @@
+//! Retention: a lane commits one trim point in its log, and every disk follows it.
+//!
+//! ```text
+//! each head ──Usage──▶ the epoch lane's head ──Horizons──▶ each head ──▶ trim scan ──▶ commits the trim
+//! ```
+//!
+//! A horizon is a place in the region's order, so a remote entry is as old as its admission here.
+//! Nothing in it depends on a wall clock, on segments, or on which nodes hold the lane. A trim stops
+//! short of the horizon at the first record that some region may not have. See journal/70.
+//!
+//! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
+
+mod cutoffs;
+mod policy;
+mod service;
+mod size;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
+use sennit_wire::{
+    Epoch, EpochVector, Generation, Index, Lane, Layout, Origin, RegionSettings, Stamp, Stream, StreamState,
+    Time,
+};
+
+pub(crate) use self::cutoffs::cutoffs_of;
+use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages, trim_shards};
+use self::policy::{Policy, is_in_doubt};
+pub(crate) use self::service::Retention;
+use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
+use crate::lane::log::{Log, RecordBuilder, has_uncommitted_trim};
+use crate::messages::{
+    HeadMessage, HeadTime, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
+    TrimScanRequest, Usage,
+};
+use crate::region::epoch::EpochAdvancer;
+use crate::state::{AgeSample, Ages, Change, Horizon, OrderPlace, RetentionChange, TrimPoint, age_ms};
+use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL};
+
+/// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
+const SAMPLES_PER_AGE: u32 = 16;
+
+impl TrimScanRequest {
+    pub fn begin(&self, store: &mut Store, log: &Log) {
+        if !has_uncommitted_trim(store, log, self.origin) {
+            // Only lost records are passed over, so that a trim otherwise says exactly which shards lost entries.
+            let stream = Stream { lane: log.lane, origin: self.origin };
+            let is_lost = |gap: &RangeInclusive<Index>| {
+                self.lost.iter().any(|lost| lost.first <= *gap.start() && *gap.end() <= lost.last)
+            };
+            let gaps_through = store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
+            store.request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
+        }
+    }
+}
+
+/// The head's part: it decides the lane's trims.
+#[derive(Debug)]
+pub(crate) struct Trimmer {
+    lane: Lane,
+    generation: Generation,
+    policy: Policy,
+    /// At the epoch lane: the revision of the region's settings that the size horizon follows from.
+    revision: u64,
+    is_trim_scan_due: bool,
+    reported: Usage,
+    /// At the epoch lane: what each lane last reported, and whether any of it is new.
+    usages: BTreeMap<Lane, Usage>,
+    has_new_usage: bool,
+    size_horizon: SizeHorizon,
+    /// At the epoch lane: the region's horizons by age and by size, as it last told the lanes.
+    sent: (Horizon, OrderPlace),
+    /// At the epoch lane: how far the lanes may go, and how far it last told them.
+    shipped: Option<EpochVector>,
+    sent_shipped: EpochVector,
+    /// At the epoch lane: the ages that topics are kept for.
+    topic_ages: BTreeSet<Duration>,
+    /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
+    aged_at: BTreeMap<Option<Duration>, Time>,
+    /// At the epoch lane: an epoch by which every topic had been logged for every region. It may be uncommitted.
+    topics_logged_by: Option<Epoch>,
+    elsewhere: SizesElsewhere,
+}
+
+impl Trimmer {
+    pub fn new(ctx: &NodeContext, lane: Lane, generation: Generation) -> Self {
+        Self {
+            lane,
+            generation,
+            policy: Policy::default(),
+            shipped: None,
+            sent_shipped: EpochVector::default(),
+            revision: ctx.store.settings().revision,
+            sent: Default::default(),
+            topic_ages: BTreeSet::new(),
+            aged_at: [(None, ctx.now)].into(),
+            is_trim_scan_due: false,
+            reported: Usage::default(),
+            usages: BTreeMap::new(),
+            has_new_usage: false,
+            size_horizon: SizeHorizon::new(ctx.origin),
+            topics_logged_by: None,
+            elsewhere: SizesElsewhere::default(),
+        }
+    }
+
+    /// Only the epoch lane has an `advancer`.
+    pub fn tick(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        builder: &mut RecordBuilder,
+        advancer: Option<&mut EpochAdvancer>,
+    ) {
+        self.follow_settings(ctx);
+        let (has_retention, retain_bytes) =
+            (ctx.store.settings().has_retention(), ctx.store.settings().retain_bytes);
+        let is_epoch_lane = self.lane == ctx.layout.epoch_lane();
+        if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
+            self.topic_ages = topic_ages(&log.state);
+            self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
+            drop_unused_ages(ctx, builder, &self.topic_ages);
+        }
+        if !has_retention && self.topic_ages.is_empty() && !self.policy.has_topics() {
+            return;
+        }
+        if let Some(advancer) = advancer {
+            self.shipped = advancer.shipped_with_topics_known(ctx, log, builder);
+            self.count_ages(ctx, builder);
+            self.send_horizons_if_due(ctx, log);
+        }
+        for origin in ctx.cluster.origins() {
+            if let Some(trim) = ctx.store.take_trim_scan(Stream { lane: self.lane, origin }) {
+                self.handle_trim_scanned(ctx, builder, origin, trim);
+            }
+        }
+        if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
+            return;
+        }
+        let mut sizes = Sizes::default();
+        if retain_bytes.is_some() {
+            self.elsewhere.query(ctx, log, builder.generation);
+            sizes = Sizes::measure(ctx, self.lane, &self.elsewhere);
+        }
+        self.send_usage(ctx, sizes);
+
+        if let Some(expired) = self.policy.in_force(ctx)
+            && let Some(topics) = expired.topics
+        {
+            topics.commit(ctx, builder, &expired.default, &expired.shipped);
+        }
+        self.request_trim_scans(ctx, log);
+        for origin in ctx.cluster.origins() {
+            if let Some(trim) = trim_of_lost_records(ctx, Stream { lane: self.lane, origin }) {
+                self.handle_trim_scanned(ctx, builder, origin, trim);
+            }
+        }
+    }
+
+    /// Forgets the horizons of other settings, so that a longer retention keeps all that has yet to be trimmed.
+    fn follow_settings(&mut self, ctx: &NodeContext) {
+        let revision = ctx.store.settings().revision;
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            (self.sent, self.size_horizon) = (Default::default(), SizeHorizon::new(ctx.origin));
+        }
+    }
+
+    /// How far a stream may be trimmed now: to a stamp, and in the local stream only to admissions within a vector.
+    fn trim_limit(&self, ctx: &NodeContext, origin: Origin) -> (Stamp, Option<EpochVector>) {
+        // A trim that took admissions took the entries that they placed, since no reader can order those without them.
+        let trimmed_deps = ctx.store.trim(ctx.local(self.lane)).through.deps;
+        let mut horizon = place_at(ctx.origin, Stamp::ZERO, &trimmed_deps);
+        let mut stamp = horizon[origin].min(Stamp::end_of(RemoteRegions::shipped(ctx)[origin]));
+        if let Some(expired) = self.policy.in_force(ctx) {
+            horizon.merge(&expired.lowest());
+            stamp = stamp.max(expired.lowest()[origin].min(Stamp::end_of(expired.shipped[origin])));
+        }
+        (stamp, (origin == ctx.origin).then(|| deps_before(origin, &horizon)))
+    }
+
+    fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
+        let (shipped, generation) = (RemoteRegions::shipped(ctx), self.generation);
+        for origin in ctx.cluster.origins() {
+            let (stamp, deps) = self.trim_limit(ctx, origin);
+            if stamp.epoch() == Epoch(0) {
+                continue;
+            }
+            let stream = Stream { lane: self.lane, origin };
+            let lost = ctx.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
+            let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
+            let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
+            assert!(stamp.epoch() <= shipped[origin], "T7: some region has yet to admit {stamp}");
+            let request = Box::new(TrimScanRequest { origin, trimmed, stamp, deps, lost });
+            request.begin(&mut ctx.store, log);
+            if !ctx.store.holds(stream, next..=next) {
+                for node in RangeMap::holders(ctx, stream, next) {
+                    log.send(
+                        ctx,
+                        node,
+                        generation,
+                        ReplicationMessage::Retention(RetentionMessage::TrimScan(request.clone())),
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn handle(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, message: RetentionMessage) {
+        match message {
+            RetentionMessage::Missed(origin, point) => self.handle_missed(ctx, builder, origin, *point),
+            RetentionMessage::MissedCutoffs(origin, missed) => {
+                tracing::info!(lane = %self.lane, %origin, "entries were trimmed before this region could copy them");
+                raise_shards(ctx, builder, origin, missed.shards.into_iter());
+            }
+            RetentionMessage::MissedRestores(origin, points) => {
+                if points.len() > builder.state.restore_points(origin).len() {
+                    builder.change(ctx, Change::RestorePoints(origin, points));
+                }
+            }
+            RetentionMessage::TrimScanned(origin, trim) => {
+                self.handle_trim_scanned(ctx, builder, origin, *trim)
+            }
+            RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
+            RetentionMessage::TrimScan(_) | RetentionMessage::QuerySizes { .. } => {}
+        }
+    }
+
+    fn handle_trim_scanned(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        origin: Origin,
+        trim: Trim,
+    ) {
+        // T9: the scan was asked for earlier, perhaps by another head or under another policy.
+        let (StreamState { clock, newest_entry, deps, .. }, limit) =
+            (trim.through, self.trim_limit(ctx, origin));
+        let stream = Stream { lane: self.lane, origin };
+        let before = ctx.store.trim(stream).through;
+        // Another region's lost records hold nothing to keep if they have no entries.
+        let is_empty = origin != ctx.origin
+            && ctx.ranges.is_sought(stream, trim.index())
+            && newest_entry == before.newest_entry
+            && newest_entry <= before.closed;
+        if (clock.min(Stamp::end_of(newest_entry)) > limit.0 && !is_empty)
+            || limit.1.is_some_and(|it| !it.covers(&deps))
+        {
+            return;
+        }
+        let regions = ctx.cluster.regions.len() as u8;
+        if self.lane == ctx.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
+            return;
+        }
+        self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions });
+    }
+
+    /// A later region trusts those that an epoch lane's trim counts to have every topic. So the first trim that counts a new
+    /// one waits until that has admitted the topics that were logged again for it. Any may be new to the very first trim.
+    fn may_name_false_witness(&mut self, ctx: &NodeContext, builder: &RecordBuilder, regions: u8) -> bool {
+        let (retention, catalogue) = (&builder.state.retention, &builder.state.catalogue);
+        let counted = retention.trims.values().map(|point| point.regions).max();
+        if counted.is_some_and(|counted| counted >= regions) || catalogue.topics.is_empty() {
+            return false;
+        }
+        catalogue.logged_for < regions
+            || RemoteRegions::shipped(ctx)[ctx.origin]
+                < *self.topics_logged_by.get_or_insert(builder.newest_entry())
+    }
+
+    fn commit_trim(&self, ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, point: TrimPoint) {
+        let before = builder.state.retention.trims.get(&origin);
+        if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
+            let StreamState { position, clock, entries, .. } = point.trim.through;
+            reached!("a head began to trim a stream");
+            tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
+            assert!(
+                position.index >= builder.state.retention.trimmed_through(origin),
+                "T6: a trim went back"
+            );
+            // A trim names every shard that has ever lost an entry, and its record counts towards `retain_bytes`.
+            let change = match before {
+                Some(before) => RetentionChange::ExtendTrim(
+                    origin,
+                    TrimPoint { trim: point.trim.since(&before.trim), ..point },
+                ),
+                None => RetentionChange::Trim(origin, point),
+            };
+            builder.change(ctx, Change::Retention(Box::new(change)));
+        }
+    }
+
+    fn count_ages(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let retain_age = builder.state.settings.retain_age();
+        let topic_ages = self.topic_ages.iter().map(|age| (Some(*age), *age));
+        for (topic_age, age) in retain_age.map(|age| (None, age)).into_iter().chain(topic_ages) {
+            let aged_at = self.aged_at.entry(topic_age).or_insert(ctx.now);
+            if ctx.now - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
+                continue;
+            }
+            let (elapsed, state) = (ctx.now - std::mem::replace(aged_at, ctx.now), &builder.state.retention);
+            let before = match topic_age {
+                None => state.ages.clone(),
+                Some(age) => state.topic_ages.get(&age_ms(age)).cloned().unwrap_or_default(),
+            };
+            let change = match (self.aged(ctx, before.clone(), age, elapsed), topic_age) {
+                (ages, _) if ages == before => continue,
+                (ages, None) => RetentionChange::Age(ages),
+                (ages, Some(age)) => RetentionChange::TopicAge(age_ms(age), ages),
+            };
+            builder.change(ctx, Change::Retention(Box::new(change)));
+        }
+    }
+
+    /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
+    fn aged(&self, ctx: &NodeContext, mut ages: Ages, retain_age: Duration, elapsed: Duration) -> Ages {
+        let spacing = retain_age / SAMPLES_PER_AGE;
+        ages.samples
+            .iter_mut()
+            .for_each(|it| it.age_ms = it.age_ms.saturating_add(elapsed.as_millis() as u64));
+        let is_as_old = |sample: &AgeSample, age: Duration| Duration::from_millis(sample.age_ms) >= age;
+        let expired = ages.samples.extract_if(.., |sample| is_as_old(sample, retain_age)).last();
+        ages.expired = expired.map_or(ages.expired, |sample| sample.horizon);
+
+        let closed = |lane| self.usages.get(&lane).map_or(Epoch(0), |usage| usage.closed);
+        let epoch = ctx.layout.all_lanes().map(closed).min().unwrap_or_default();
+        let newest_entry = self.usages.values().map(|usage| usage.newest_entry).max().unwrap_or_default();
+        let (deps, last) =
+            (ctx.tip(self.lane).deps, ages.samples.last().map_or(ages.expired, |it| it.horizon));
+        let has_changed = newest_entry.min(epoch) > last.stamp.epoch() || deps != last.deps;
+        if has_changed && ages.samples.last().is_none_or(|sample| is_as_old(sample, spacing)) {
+            let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), deps };
+            ages.samples.push(AgeSample { horizon, age_ms: 0 });
+        }
+        ages
+    }
+
+    fn send_usage(&mut self, ctx: &mut NodeContext, sizes: Sizes) {
+        let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
+        let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
+        if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
+            let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
+            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
+            self.reported = usage;
+        }
+    }
+
+    pub fn handle_usage(&mut self, layout: Layout, lane: Lane, mut usage: Usage) {
+        if self.lane == layout.epoch_lane() && lane <= self.lane {
+            self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
+            self.usages.insert(lane, usage);
+            self.has_new_usage = true;
+        }
+    }
+
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
+        self.size_horizon.handle_answer(ctx, ticket, answer);
+        self.has_new_usage = true;
+    }
+
+    fn send_horizons_if_due(&mut self, ctx: &mut NodeContext, log: &Log) {
+        let RegionSettings { retain_bytes, .. } = log.state.settings;
+        let Some(shipped) = self.shipped.filter(|_| !is_in_doubt(ctx, &log.state)) else {
+            self.policy = Policy::default();
+            return;
+        };
+        if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
+            self.size_horizon.advance(ctx, bytes);
+        }
+        let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
+        let mut default = place_at(ctx.origin, age.stamp, &age.deps);
+        default.merge(&size);
+        let is_freed =
+            |(origin, stamp): (Origin, Stamp)| self.sent_shipped[origin] < stamp.epoch().min(shipped[origin]);
+        let is_due = match self.topic_ages.is_empty() && !default.iter().any(is_freed) {
+            true => ctx.is_period_start(RETENTION_RESEND_INTERVAL) && self.sent != Default::default(),
+            false => ctx.is_period_start(TRIM_INTERVAL),
+        };
+        if is_due || self.sent != (age, size) {
+            self.send_horizons(ctx, log);
+        }
+    }
+
+    /// At the epoch lane: tells every lane what its committed policy lets go of, unless that is in doubt.
+    pub fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log) {
+        self.follow_settings(ctx);
+        let Some(shipped) = self.shipped.filter(|_| !is_in_doubt(ctx, &log.state)) else { return };
+        let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
+        (self.sent, self.sent_shipped) = ((age, size), shipped);
+        let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
+        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
+        // The epoch lane has no topic's entries, and no reader takes admissions from it.
+        self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
+        let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
+        for lane in (0..ctx.layout.lanes).map(Lane) {
+            let asked = self.usages.get(&lane).map(|usage| usage.sent).unwrap_or_default();
+            let horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
+            ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(horizons)));
+        }
+    }
+
+    pub fn handle_horizons(&mut self, ctx: &NodeContext, horizons: Horizons) {
+        self.is_trim_scan_due |= self.policy.hear(ctx, self.generation, horizons);
+    }
+
+    /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
+    /// own trim. What it has admitted is on its own replicas, and no source's word takes that.
+    fn handle_missed(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        origin: Origin,
+        point: TrimPoint,
+    ) {
+        let (copied, missed) = (ctx.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
+        if origin != ctx.origin
+            && copied.position.index < missed.position.index
+            && copied.closed >= builder.deps()[origin]
+        {
+            reached!("a copy began after its source's trim");
+            tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
+            self.commit_trim(ctx, builder, origin, point);
+            if self.lane == ctx.layout.epoch_lane() {
+                // Topics may have gone too. Retention waits until the others admit an epoch of ours, so give them one.
+                builder.count_as_entry();
+            }
+        }
+    }
+}
+
+/// Lost records cannot be scanned. But a trim says the same of a stream in any region, so another's will do once it is due here.
+fn trim_of_lost_records(ctx: &NodeContext, stream: Stream) -> Option<Trim> {
+    let (sought, present) = (ctx.ranges.sought.get(&stream)?, ctx.store.trim(stream));
+    let (trim, lost) = (sought.trim.as_ref()?, sought.records.range_at(present.index() + 1)?);
+    // T7: some region may have yet to get the records that follow the last entry.
+    if trim.index() <= *lost.end() || trim.through.closed < RemoteRegions::shipped(ctx)[stream.origin] {
+        return Some(trim.clone());
+    }
+    let archive = ctx.store.archive(stream).filter(|archive| archive.index() == *lost.end())?;
+    Some(archive.trim_all(present.clone()))
+}

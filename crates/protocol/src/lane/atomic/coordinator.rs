@@ -1,0 +1,557 @@
+//! The lane that decides an atomic append. It holds no reservation, so it can always give up.
+//!
+//! See journal/67.
+
+use std::collections::{BTreeMap, hash_map};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use sennit_wire::{Anchor, Body, CommitHeader, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use smallvec::SmallVec;
+
+use super::guards::{TagQueue, Verdict, Waiter};
+use super::{Backoff, Outbox};
+use crate::context::NodeContext;
+use crate::lane::log::{PendingAppend, RecordBuilder, ReplyTo};
+use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
+use crate::state::{AtomicEntry, Attempt, Decision, DedupStatus, LoggedAt};
+use crate::timeouts::{ATTEMPT_TIMEOUT, CLIENT_SILENCE_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
+
+/// At 25 ms each, this lets one lane decide 160,000 a second.
+pub const MAX_UNDER_WAY: usize = 4096;
+const MAX_BYTES: usize = 16 << 20;
+
+/// How many retries of one append may wait for its receipt.
+const MAX_WAITING_RETRIES: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Coordinator {
+    next_number: u64,
+    undecided: FxHashMap<Attempt, Box<Undecided>>,
+    /// Their callers, so that one who asks again begins no second attempt.
+    reply_tos: FxHashSet<ReplyTo>,
+    /// The payloads of the undecided and the unfinished.
+    bytes: usize,
+    /// The lane's decisions that some reservation has yet to hear, as of the builder's draft.
+    unfinished: FxHashMap<Attempt, Box<Unfinished>>,
+    /// The same by their entries' stamps. Under overload, clients repeat thousands of appends at once.
+    attempts_by_stamp: FxHashMap<Stamp, Attempt>,
+    /// When each lane last answered.
+    heard: FxHashMap<Lane, Time>,
+    /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
+    suspects: BTreeMap<Lane, Backoff>,
+}
+
+#[derive(Debug)]
+struct Undecided {
+    pending: PendingAppend,
+    /// Each participant in ascending order, and its reservation once that is known.
+    reservations: SmallVec<[(Lane, Option<Stamp>); 2]>,
+    backoff: Backoff,
+}
+
+#[derive(Debug)]
+struct Unfinished {
+    decision: Decision,
+    logged: LoggedAt,
+    awaited: SmallVec<[Lane; 2]>,
+    reply_tos: SmallVec<[ReplyTo; 1]>,
+    backoff: Backoff,
+}
+
+impl Unfinished {
+    /// The outcome for each participant that has yet to finish.
+    fn outcomes(&self, attempt: Attempt) -> impl Iterator<Item = (Lane, AtomicMessage)> {
+        let Decision { entry, reservations } = &self.decision;
+        let commit = move |reservation| {
+            AtomicMessage::ToParticipant(ToParticipant::Commit { attempt, reservation, entry: entry.clone() })
+        };
+        reservations
+            .iter()
+            .filter(|(lane, _)| self.awaited.contains(lane))
+            .map(move |&(lane, reservation)| (lane, commit(reservation)))
+    }
+
+    /// Sends the outcomes again, if the decision is committed.
+    fn announce(&self, ctx: &NodeContext, builder: &RecordBuilder, outbox: &mut Outbox, attempt: Attempt) {
+        if builder.has_committed(ctx, self.logged) {
+            self.outcomes(attempt).for_each(|(lane, step)| outbox.add(lane, &step));
+        }
+    }
+}
+
+fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
+    let Body::Atomic { shards, data, .. } = &pending.append.body else {
+        unreachable!("only atomic appends are decided")
+    };
+    (shards, data)
+}
+
+/// For each other lane among these, a record that has all of this lane's finished appends. A participant names one as it
+/// finishes, and the record that logs the finish [follows](crate::state::Change::Follows) it, so a later head knows it too.
+fn anchors(ctx: &NodeContext, builder: &RecordBuilder, lanes: impl Iterator<Item = Lane>) -> Vec<Anchor> {
+    let others = lanes.filter(|lane| *lane != builder.stream.lane);
+    let mut anchors = Vec::from_iter(
+        others.filter_map(|lane| Some(Anchor { lane, position: *ctx.remembered.commits.get(&lane)? })),
+    );
+    anchors.sort_unstable();
+    anchors.dedup();
+    anchors
+}
+
+impl Coordinator {
+    /// Undecided attempts died with the old head. Its decisions are carried through.
+    pub fn inherit(now: Time, builder: &mut RecordBuilder, decisions: FxHashMap<Attempt, Decision>) -> Self {
+        let mut coordinator = Self::default();
+        for (attempt, decision) in decisions {
+            reached!("a new head inherited a decision");
+            coordinator.carry_out(now, builder, attempt, decision, LoggedAt::INHERITED);
+        }
+        coordinator
+    }
+
+    /// Has the participants told of a decision once the draft is committed, and waits for them.
+    fn carry_out(
+        &mut self,
+        now: Time,
+        builder: &mut RecordBuilder,
+        attempt: Attempt,
+        decision: Decision,
+        logged: LoggedAt,
+    ) -> &mut Unfinished {
+        self.bytes += decision.entry.data.len();
+        let earlier = self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
+        assert_eq!(earlier, None, "L1: two decisions have the stamp {}", decision.entry.stamp);
+        assert!(!self.unfinished.contains_key(&attempt), "A1: {attempt:?} was decided twice");
+        let awaited = decision.reservations.iter().map(|(lane, _)| *lane).collect();
+        let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(now));
+        let unfinished = Box::new(Unfinished { decision, logged, awaited, reply_tos, backoff });
+        unfinished.outcomes(attempt).for_each(|(lane, step)| builder.send_on_commit(lane, &step));
+        self.unfinished.entry(attempt).insert_entry(unfinished).into_mut()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.under_way() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
+    }
+
+    /// How many attempts are undecided, or decided and not yet in every lane.
+    pub fn under_way(&self) -> usize {
+        self.undecided.len() + self.unfinished.len()
+    }
+
+    pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.lane_of(*shard)))
+    }
+
+    fn suspects(&self, lane: Lane) -> bool {
+        self.suspects.contains_key(&lane)
+    }
+
+    pub fn begin(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        pending: PendingAppend,
+    ) {
+        if !self.reply_tos.insert(pending.reply_to()) {
+            reached!("a retry found its append under way");
+            return;
+        }
+        let (shards, data) = parts(&pending);
+        assert!(self.has_room(), "B2: a coordinator took more attempts than it has room for");
+        // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
+        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.layout));
+        let here = builder.stream.lane;
+        let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
+        let lanes = shards.iter().map(|shard| ctx.layout.lane_of(*shard));
+        let mut reservations: SmallVec<_> =
+            lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
+        reservations.sort_unstable();
+        reservations.dedup();
+        self.next_number += 1;
+        self.bytes += data.len();
+        let attempt = Attempt { generation: builder.generation, number: self.next_number };
+        let undecided = Box::new(Undecided { pending, reservations, backoff: Backoff::new(ctx.now) });
+        if undecided.reservations.is_empty() {
+            self.decide(ctx, builder, outbox, queue, attempt, undecided);
+        } else {
+            undecided.propose(ctx.layout, outbox, attempt);
+            self.undecided.insert(attempt, undecided);
+        }
+    }
+
+    /// Notes that a participant has answered. Returns whether the lane had been suspected.
+    pub fn record_answer(&mut self, now: Time, lane: Lane) -> bool {
+        self.heard.insert(lane, now);
+        self.suspects.remove(&lane).is_some()
+    }
+
+    pub fn handle(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        from: Lane,
+        step: ToCoordinator,
+    ) {
+        match step {
+            ToCoordinator::Proposed { attempt, reservation } if self.undecided.contains_key(&attempt) => {
+                self.handle_proposed(ctx, builder, outbox, from, attempt, reservation);
+                self.resume(ctx, builder, outbox, queue, attempt);
+            }
+            ToCoordinator::Proposed { attempt, reservation } => match self.unfinished.get(&attempt) {
+                Some(it) if it.decision.reservations.contains(&(from, reservation)) => {
+                    it.announce(ctx, builder, outbox, attempt)
+                }
+                // No one can now decide for this reservation: earlier heads are fenced once this reply's
+                // record is committed, and a later head would not let that record commit.
+                _ => {
+                    reached!("a coordinator cancelled an unknown reservation");
+                    builder.send_on_commit(
+                        from,
+                        &AtomicMessage::ToParticipant(ToParticipant::Abort { attempt, reservation }),
+                    );
+                }
+            },
+            ToCoordinator::Finished { attempt } => self.handle_finished(ctx, builder, from, attempt),
+            ToCoordinator::Alive => {}
+            ToCoordinator::DiskFull { attempt } => {
+                self.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull)
+            }
+            ToCoordinator::GuardFailed { attempt, refusal } => {
+                self.refuse(ctx, builder, outbox, attempt, refusal)
+            }
+        }
+    }
+
+    /// Ends the attempt, unless it is already decided.
+    pub fn refuse(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        attempt: Attempt,
+        refusal: Refusal,
+    ) {
+        let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        assert!(!self.unfinished.contains_key(&attempt), "A4: {attempt:?} was aborted after its decision");
+        if refusal == Refusal::DiskFull {
+            reached!("an attempt met a full disk");
+        }
+        undecided.abort(outbox, attempt);
+        let pending = &undecided.pending;
+        self.release(pending);
+        match pending.lookup(builder) {
+            DedupStatus::Duplicate(receipt) => self.answer_retry(ctx, builder, pending, receipt),
+            DedupStatus::KeyReused(stamp) => pending.refuse(ctx, builder, Refusal::KeyReused(stamp)),
+            _ => pending.refuse(ctx, builder, refusal),
+        }
+    }
+
+    fn handle_proposed(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        outbox: &mut Outbox,
+        from: Lane,
+        attempt: Attempt,
+        reservation: Stamp,
+    ) {
+        // The participant will repeat it, and by then this lane will have asked for the epoch.
+        let Some(undecided) =
+            self.undecided.get_mut(&attempt).filter(|_| reservation.epoch() <= builder.clock.epoch())
+        else {
+            return;
+        };
+        let was_next = undecided.next_to_lock(ctx.layout) == Some(from);
+        undecided
+            .reservations
+            .iter_mut()
+            .filter(|(lane, _)| *lane == from)
+            .for_each(|(_, known)| *known = Some(reservation));
+        if was_next && let Some(lane) = undecided.next_to_lock(ctx.layout) {
+            undecided.backoff = Backoff::new(ctx.now);
+            undecided.propose_to(ctx.layout, outbox, attempt, lane);
+        }
+    }
+
+    /// Decides the attempt if it has all of its reservations, and is not waiting for a tag.
+    pub fn resume(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        attempt: Attempt,
+    ) {
+        if let hash_map::Entry::Occupied(undecided) = self.undecided.entry(attempt)
+            && undecided.get().silent().next().is_none()
+            && !queue.contains(builder.stream.lane, attempt)
+        {
+            let undecided = undecided.remove();
+            self.decide(ctx, builder, outbox, queue, attempt, undecided);
+        }
+    }
+
+    fn decide(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        attempt: Attempt,
+        undecided: Box<Undecided>,
+    ) {
+        let here = builder.stream.lane;
+        assert_eq!(attempt.generation, builder.generation, "A1: the generation that decides an attempt");
+        assert_eq!(undecided.silent().next(), None, "A2: {attempt:?} lacks a reservation");
+        let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
+        let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
+        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.layout, here)) {
+            None => (Ok(()), Vec::new()),
+            Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
+                Verdict::Clear => {
+                    assert!(!builder.tag_locks().blocks(&tagging), "A6: {attempt:?} passed a locked tag");
+                    (Ok(()), tagging.tags)
+                }
+                Verdict::Refused(refusal) => (Err(refusal), Vec::new()),
+                Verdict::Blocked => {
+                    queue.push(Waiter { coordinator: here, attempt, tagging, shards: None, since: ctx.now });
+                    self.undecided.insert(attempt, undecided);
+                    return;
+                }
+            },
+        };
+        let pending = &undecided.pending;
+        let (shards, data) = parts(pending);
+        self.release(pending);
+        // Another attempt, another entry under the same key, or a fence may have come since this attempt began.
+        let verdict = match pending.lookup(builder) {
+            DedupStatus::New => pending.check_rights(ctx, builder),
+            DedupStatus::KeyReused(stamp) => Err(Refusal::KeyReused(stamp)),
+            DedupStatus::Duplicate(receipt) => {
+                reached!("an attempt lost to another of the same append");
+                undecided.abort(outbox, attempt);
+                return self.answer_retry(ctx, builder, pending, receipt);
+            }
+            DedupStatus::OutOfOrder => unreachable!("only a batch waits for an earlier one"),
+            DedupStatus::KeysUnavailable => unreachable!("a head that had all of its keys never loses one"),
+        };
+        if let Err(refusal) = verdict.and(guards) {
+            reached!("an attempt lost its writer's fence, its key or a guard while it was under way");
+            undecided.abort(outbox, attempt);
+            return pending.refuse(ctx, builder, refusal);
+        }
+        let reservations: SmallVec<_> = undecided.proposed().collect();
+        let stamp = builder.stamp(
+            ctx.now,
+            reservations.iter().map(|(_, reservation)| *reservation).fold(pending.append.after, Stamp::max),
+            1,
+        );
+        builder.pin_deps();
+        let guarded_since = pending.append.body.tagging().map_or(Stamp::ZERO, |it| it.since());
+        assert!(reservations.iter().all(|(_, it)| *it < stamp), "A2: {stamp} is behind a reservation");
+        assert!(guarded_since < stamp, "A6: {stamp} is behind its own guard");
+        if !is_participant {
+            builder.write_atomic(ctx.layout, stamp, shards, Stamp::ZERO, data);
+            builder.write_tags(ctx, stamp, tags);
+        }
+        let receipt = pending.record_outcome(ctx, builder, stamp, None);
+        ctx.totals.entries += 1;
+        ctx.totals.entry_bytes += data.len() as u64;
+        ctx.totals.atomic_entries += u64::from(shards.len() > 1);
+        if reservations.is_empty() {
+            return builder.on_commit(pending.reply_to().on_commit(receipt));
+        }
+        let decision = Decision {
+            entry: AtomicEntry { stamp, shards: shards.clone(), data: data.clone() },
+            reservations,
+        };
+        // A group's log gets only part of a commit, from which a new head could not finish it.
+        let is_whole = CommitHeader::of(shards, data).is_none();
+        let is_in_place =
+            !is_participant && is_whole && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
+        let logged = builder.agreements.decide(attempt, &decision, is_in_place);
+        let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
+        unfinished.reply_tos.push(pending.reply_to());
+    }
+
+    /// To be called as an attempt stops being undecided.
+    fn release(&mut self, pending: &PendingAppend) {
+        self.bytes -= parts(pending).1.len();
+        let was_under_way = self.reply_tos.remove(&pending.reply_to());
+        assert!(was_under_way, "A1: an attempt at {:?} ended twice", pending.append.id);
+    }
+
+    /// Answers a retry, though not before the entry is in all of its shards.
+    pub fn answer_retry(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        pending: &PendingAppend,
+        receipt: Receipt,
+    ) {
+        let reply_to = pending.reply_to();
+        let attempt =
+            if let Receipt::Stamped(stamp) = receipt { self.attempts_by_stamp.get(&stamp) } else { None };
+        match attempt.and_then(|attempt| self.unfinished.get_mut(attempt)).map(|it| &mut it.reply_tos) {
+            Some(reply_tos) => {
+                reply_tos.truncate(MAX_WAITING_RETRIES - 1);
+                reply_tos.insert(0, reply_to);
+            }
+            None => {
+                let shards = parts(pending).0.iter().filter(|_| matches!(receipt, Receipt::Stamped(_)));
+                let parts = anchors(ctx, builder, shards.map(|shard| ctx.layout.lane_of(*shard)));
+                builder.on_commit(reply_to.on_commit_with_parts(receipt, parts))
+            }
+        }
+    }
+
+    fn handle_finished(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        from: Lane,
+        attempt: Attempt,
+    ) {
+        let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
+        unfinished.get_mut().awaited.retain(|lane| *lane != from);
+        if unfinished.get().awaited.is_empty() {
+            let Unfinished { decision: Decision { entry, reservations }, logged, reply_tos, .. } =
+                &*unfinished.remove();
+            for reply_to in reply_tos {
+                let receipt = Receipt::Stamped(entry.stamp);
+                let parts = anchors(ctx, builder, reservations.iter().map(|(lane, _)| *lane));
+                // A new head's tip may be before the decision that it has inherited.
+                match builder.has_committed(ctx, *logged) {
+                    true => reply_to.respond_with_parts(ctx, receipt, parts),
+                    false => builder.on_commit(reply_to.on_commit_with_parts(receipt, parts)),
+                }
+            }
+            self.bytes -= entry.data.len();
+            let decided = self.attempts_by_stamp.remove(&entry.stamp);
+            assert_eq!(decided, Some(attempt), "A5: the decision that is finished at {}", entry.stamp);
+            builder.agreements.finish(attempt, *logged);
+        }
+    }
+
+    pub fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
+        self.suspects.remove(&lane);
+        // The new head is given the whole timeout.
+        for undecided in
+            self.undecided.values_mut().filter(|it| it.asked(ctx.layout).any(|asked| asked == lane))
+        {
+            undecided.backoff = Backoff::due_now(ctx.now);
+        }
+        for unfinished in self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane)) {
+            unfinished.backoff.reset(ctx.now);
+        }
+    }
+
+    /// Repeats unanswered messages, and returns the appends whose attempts it gave up.
+    pub fn tick(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        outbox: &mut Outbox,
+    ) -> Vec<PendingAppend> {
+        let mut given_up = Vec::new();
+        let is_over = |it: &Undecided| it.is_overdue(ctx, &self.heard) || it.is_abandoned(ctx);
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| is_over(it)) {
+            reached!("an attempt was given up for a silent participant");
+            assert!(
+                !self.unfinished.contains_key(&attempt),
+                "A4: {attempt:?} was aborted after its decision"
+            );
+            undecided.abort(outbox, attempt);
+            if undecided.is_overdue(ctx, &self.heard) {
+                self.suspects
+                    .extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+            }
+            given_up.push(undecided.pending);
+        }
+        given_up.iter().for_each(|pending| self.release(pending));
+        assert_eq!(self.reply_tos.len(), self.undecided.len(), "A1: each caller has one undecided attempt");
+        assert_eq!(self.attempts_by_stamp.len(), self.unfinished.len(), "A5: each decision is kept");
+        assert!(self.bytes == 0 || self.under_way() > 0, "B1: a coordinator has bytes, and no attempt");
+        for (attempt, undecided) in &mut self.undecided {
+            if undecided.backoff.is_due(ctx.now) {
+                undecided.propose(ctx.layout, outbox, *attempt);
+            }
+        }
+        for (attempt, unfinished) in &mut self.unfinished {
+            if unfinished.backoff.is_due(ctx.now) {
+                unfinished.announce(ctx, builder, outbox, *attempt);
+            }
+        }
+        for (lane, backoff) in &mut self.suspects {
+            if backoff.is_due(ctx.now) {
+                outbox.send_to_participant(*lane, ToParticipant::Probe);
+            }
+        }
+        given_up
+    }
+}
+
+impl Undecided {
+    fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
+        let (now, timeout) = (ctx.now, ctx.tuning.scaled(ATTEMPT_TIMEOUT));
+        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < timeout);
+        now - self.backoff.since >= timeout
+            && (now - self.pending.arrived >= ctx.tuning.scaled(SLOW_ATTEMPT_TIMEOUT)
+                || !self.asked(ctx.layout).all(is_answering))
+    }
+
+    /// Promise 7: its client may be dead. Nothing else bounds an attempt's age, since each lane with a tag, and each new
+    /// head, is given the whole timeout.
+    fn is_abandoned(&self, ctx: &NodeContext) -> bool {
+        let heard = ctx.links.last_heard(self.pending.from).unwrap_or(self.pending.arrived);
+        ctx.now - heard >= CLIENT_SILENCE_TIMEOUT
+    }
+
+    fn silent(&self) -> impl Iterator<Item = Lane> {
+        self.reservations.iter().filter(|(_, reservation)| reservation.is_none()).map(|(lane, _)| *lane)
+    }
+
+    fn is_tagged_in(&self, layout: Layout, lane: Lane) -> bool {
+        self.pending.append.body.tagging().is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
+    }
+
+    /// Lanes with tags are asked one at a time, in ascending order, so that no two attempts wait for each other.
+    fn next_to_lock(&self, layout: Layout) -> Option<Lane> {
+        self.silent().find(|lane| self.is_tagged_in(layout, *lane))
+    }
+
+    /// The silent lanes whose turn it is.
+    fn asked(&self, layout: Layout) -> impl Iterator<Item = Lane> {
+        self.silent().filter(move |lane| !self.is_tagged_in(layout, *lane)).chain(self.next_to_lock(layout))
+    }
+
+    fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
+        self.reservations.iter().filter_map(|(lane, reservation)| Some((*lane, (*reservation)?)))
+    }
+
+    fn propose(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt) {
+        self.asked(layout).for_each(|lane| self.propose_to(layout, outbox, attempt, lane));
+    }
+
+    fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
+        let shards = parts(&self.pending).0.iter().copied();
+        let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
+        let tagging = self.pending.append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
+        assert!(
+            tagging.is_none() || self.next_to_lock(layout) == Some(lane),
+            "A7: lane {lane} is out of turn"
+        );
+        outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, tagging }));
+    }
+
+    /// Needs no record: only this head could have decided the attempt, and now it never will.
+    fn abort(&self, outbox: &mut Outbox, attempt: Attempt) {
+        self.proposed().for_each(|(lane, reservation)| {
+            outbox.send_to_participant(lane, ToParticipant::Abort { attempt, reservation })
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! Checking a conditional append: by a participant as it reserves, and by the coordinator as it decides.
+//!
+//! 1. An open reservation writes a tag that the append guards: it waits.
+//! 2. An open reservation guards a tag that the append writes: it waits, even if it has no guard.
+//! 3. The log has a guarded tag above its `since`, or may have had: it is refused.
+//!
+//! Appends wait in order of arrival, so that a stream of guards cannot starve the writer that would
+//! fence them. They cannot deadlock, because each takes its tagged lanes in ascending order.
+//! See journal/93.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
+
+use crate::context::NodeContext;
+use crate::lane::log::RecordBuilder;
+use crate::state::{Attempt, TagLocks};
+use crate::timeouts::TAG_WAIT_TIMEOUT;
+
+pub(crate) enum Verdict {
+    Clear,
+    Blocked,
+    Refused(Refusal),
+}
+
+/// An attempt that rule 1 or rule 2 holds up in this lane.
+#[derive(Debug)]
+pub(crate) struct Waiter {
+    pub coordinator: Lane,
+    pub attempt: Attempt,
+    pub tagging: Box<Tagging>,
+    /// The shards that it is to reserve. None if this lane is to decide it.
+    pub shards: Option<Shards>,
+    pub since: Time,
+}
+
+/// It is not replicated: coordinators propose again to a new head.
+#[derive(Default)]
+pub(crate) struct TagQueue {
+    waiters: Vec<Waiter>,
+    attempts: BTreeSet<(Lane, Attempt)>,
+    /// What the waiters want, which newcomers must respect as if it were held.
+    wanted: TagLocks,
+    is_woken: bool,
+}
+
+impl TagQueue {
+    pub fn judge(&self, now: Time, builder: &RecordBuilder, tagging: &Tagging) -> Verdict {
+        match builder.check_guards(now, tagging) {
+            Err(refusal) => Verdict::Refused(refusal),
+            Ok(()) if builder.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
+            Ok(()) => Verdict::Clear,
+        }
+    }
+
+    pub fn contains(&self, coordinator: Lane, attempt: Attempt) -> bool {
+        self.attempts.contains(&(coordinator, attempt))
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn push(&mut self, waiter: Waiter) {
+        reached!("an append waited for a tag");
+        assert!(self.attempts.insert((waiter.coordinator, waiter.attempt)), "A7: an attempt waits only once");
+        self.wanted.add(&waiter.tagging);
+        self.waiters.push(waiter);
+    }
+
+    /// Some lock may have been released.
+    pub fn wake(&mut self) {
+        self.is_woken = !self.waiters.is_empty();
+    }
+
+    /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
+    pub fn take_woken(&mut self, ctx: &NodeContext) -> Vec<Waiter> {
+        let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
+        waiters.retain(|waiter| ctx.now - waiter.since < ctx.tuning.scaled(TAG_WAIT_TIMEOUT));
+        waiters
+    }
+}
+
+impl fmt::Debug for TagQueue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("TagQueue").field(&self.waiters).field(&self.is_woken).finish()
+    }
+}

@@ -1,0 +1,443 @@
+//! What a head does with an append. It answers a retry from the deduplication table, refuses an invalid append, and
+//! writes any other to the draft. One that cannot be handled yet goes in the [`WaitQueue`].
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Shard, Shares, Stamp, Time,
+    WRITER_WINDOW, batch_entries,
+};
+
+use super::Head;
+use crate::context::NodeContext;
+use crate::diagnostics::QueueSize;
+use crate::lane::log::{OnCommit, PendingAppend};
+use crate::messages::ConnectionId;
+use crate::state::{Change, DedupStatus};
+use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
+
+/// How far back the wait queue looks to tell which kind of append is crowding it.
+const CONGESTION_MEMORY_BYTES: i64 = 1 << 20;
+
+/// Both are [shared](Shares) among principals.
+const MAX_WAITING: usize = 1 << 15;
+
+const MAX_WAITING_BYTES: usize = 32 << 20;
+
+/// The limit for one connection, so that it cannot take the whole queue.
+const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
+
+impl Head {
+    /// Handles a new append. It queues behind any that are waiting for room, to keep them in order.
+    pub(super) fn submit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
+        let Append { id, confirmed, body, .. } = &pending.append;
+        let in_window = id.serial.checked_sub(*confirmed).is_some_and(|lead| lead <= WRITER_WINDOW);
+        if !in_window || body.sequence() != id.sequence {
+            return pending.reply_to().respond(ctx, Receipt::Refused(Refusal::Malformed));
+        }
+        if self.wait_queue.has_blocked_on(BlockedOn::Room) {
+            self.wait_queue.admit(ctx, BlockedOn::Room, pending);
+        } else if let Err((blocked_on, pending)) = self.attempt(ctx, pending) {
+            self.wait_queue.admit(ctx, blocked_on, pending);
+        }
+    }
+
+    /// Begins another attempt, unless the append has waited so long that its client may be dead.
+    pub(super) fn resubmit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
+        if ctx.now - pending.arrived >= APPEND_QUEUE_TIMEOUT {
+            self.drop_overdue(ctx, &pending, false);
+        } else {
+            self.submit(ctx, pending);
+        }
+    }
+
+    /// Tries the queued appends again. Those that wait for room are tried in order, and only while there is some, so
+    /// a long queue costs no CPU.
+    pub(super) fn retry_waiting(&mut self, ctx: &mut NodeContext) {
+        while let Some(QueuedAppend { pending, is_stamp_unknown }) = self.wait_queue.take_overdue(ctx.now) {
+            self.drop_overdue(ctx, &pending, is_stamp_unknown);
+        }
+        for blocked_on in BlockedOn::ALL {
+            for _ in 0..self.wait_queue.begin_turn(blocked_on) {
+                let is_open =
+                    self.has_room(ctx) && (blocked_on != BlockedOn::Agreement || self.coordinator.has_room());
+                let Some(QueuedAppend { pending, is_stamp_unknown }) =
+                    self.wait_queue.take(blocked_on, is_open)
+                else {
+                    break;
+                };
+                if ctx.now - pending.arrived >= APPEND_QUEUE_TIMEOUT {
+                    self.drop_overdue(ctx, &pending, is_stamp_unknown);
+                    continue;
+                }
+                if self.wait_queue.should_signal_congestion(ctx.now, blocked_on, &pending) {
+                    reached!("a head asked a client to send less");
+                    ctx.respond(pending.from, Response::Crowded { lane: self.lane, id: pending.append.id });
+                }
+                if let Err((blocked_on, pending)) = self.attempt(ctx, pending) {
+                    self.wait_queue.put(blocked_on, QueuedAppend { pending, is_stamp_unknown });
+                }
+            }
+        }
+    }
+
+    /// Ends an append that has waited too long. It is refused if its `after` is a stamp that no lane issued, or if no
+    /// region has one of its shards. Otherwise its client is told to retry.
+    fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
+        let append = &pending.append;
+        let forged = is_stamp_unknown || append.after.lane() > ctx.layout.epoch_lane();
+        if forged
+            && !self.builder.clock.can_follow(ctx.now, append.after)
+            && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))
+        {
+            pending.refuse(ctx, &mut self.builder, Refusal::UnknownContext);
+        } else if let Some(shard) = self.missing_shard(ctx, pending) {
+            pending.refuse(ctx, &mut self.builder, Refusal::UnknownShard(shard));
+        } else {
+            reached!("an append waited too long and was dropped");
+            ctx.respond(pending.from, Response::Retry { lane: self.lane });
+        }
+    }
+
+    /// A shard that no region has, if nothing else stands in the way of the append.
+    fn missing_shard(&self, ctx: &NodeContext, pending: &PendingAppend) -> Option<Shard> {
+        let is_due = self.denied_since(ctx, pending.arrived).next().is_some()
+            && self.has_room(ctx)
+            && matches!(pending.lookup(&self.builder), DedupStatus::New)
+            && self.builder.clock.can_follow(ctx.now, pending.append.after);
+        let shard = is_due.then(|| self.validate(ctx, pending))?.ok()?.unknown_shard?;
+        self.denied_since(ctx, pending.arrived).find(|denied| *denied == shard)
+    }
+
+    /// Deduplicates, validates and writes an append. Returns it, with the reason, if it must wait.
+    #[expect(clippy::result_large_err, reason = "the submission is moved, and boxing would allocate")]
+    fn attempt(
+        &mut self,
+        ctx: &mut NodeContext,
+        pending: PendingAppend,
+    ) -> Result<(), (BlockedOn, PendingAppend)> {
+        if !self.has_room(ctx) {
+            return Err((BlockedOn::Room, pending));
+        }
+        let append = &pending.append;
+        self.builder.state.dedup.prepare_for((pending.principal, append.id.writer));
+        // A duplicate is looked for before any refusal.
+        let reused = match pending.lookup(&self.builder) {
+            DedupStatus::New => self.check_producer(ctx, &pending).err(),
+            DedupStatus::KeyReused(stamp) => Some(Refusal::KeyReused(stamp)),
+            DedupStatus::KeysUnavailable => {
+                reached!("a keyed append waited for its head to fetch the lane's keys");
+                return Err((BlockedOn::Lane, pending));
+            }
+            // The batch before it may have been answered, and would then never come. A resend says so.
+            DedupStatus::OutOfOrder
+                if self
+                    .builder
+                    .state
+                    .dedup
+                    .may_have_forgotten_batches((pending.principal, append.id.writer)) =>
+            {
+                reached!("a batch followed one that its lane had forgotten");
+                ctx.respond(pending.from, Response::Retry { lane: self.lane });
+                return Ok(());
+            }
+            DedupStatus::OutOfOrder => return Err((BlockedOn::Clock, pending)),
+            DedupStatus::Duplicate(receipt) => {
+                reached!("a retry was answered from memory");
+                ctx.totals.duplicates += 1;
+                match append.body {
+                    Body::Batch(_) | Body::Run(..) => {
+                        self.builder.on_commit(pending.reply_to().on_commit(receipt))
+                    }
+                    Body::Atomic { .. } => {
+                        self.coordinator.answer_retry(ctx, &mut self.builder, &pending, receipt)
+                    }
+                }
+                return Ok(());
+            }
+        };
+        if !self.builder.clock.can_follow(ctx.now, append.after) {
+            self.query_clock(ctx, append.after);
+            return Err((BlockedOn::Clock, pending));
+        }
+        match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
+            (Err(refusal), _) => pending.refuse(ctx, &mut self.builder, refusal),
+            (Ok(Validated { unknown_shard: Some(shard), .. }), _) => {
+                self.query_shard(ctx, shard);
+                return Err((BlockedOn::Lane, pending));
+            }
+            (Ok(Validated { count, .. }), Body::Batch(batch) | Body::Run(_, batch)) => {
+                self.write_batch(ctx, &pending, count, batch)
+            }
+            (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
+                return Err((BlockedOn::Lane, pending));
+            }
+            (Ok(_), Body::Atomic { .. }) if !self.coordinator.has_room() => {
+                return Err((BlockedOn::Agreement, pending));
+            }
+            (Ok(_), Body::Atomic { .. }) => {
+                self.coordinator.begin(ctx, &mut self.builder, &mut self.outbox, &mut self.tag_queue, pending)
+            }
+        }
+        self.builder.finish_if_full(ctx);
+        Ok(())
+    }
+
+    /// Checks that an idempotent producer's run is its next.
+    fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
+        let Some(run) = pending.produced_run() else { return Ok(()) };
+        let (capacity, now_ms) = (ctx.tuning.remembered as usize, self.builder.producer_time_ms());
+        if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
+            self.builder.change(ctx, Change::SweepProducers { now_ms });
+        }
+        self.builder.state.producers.check(&run, capacity)
+    }
+
+    /// Checks an append against the limits, its writer's fence and the space on disk.
+    fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<Validated, Refusal> {
+        let append = &pending.append;
+        let (layout, require) =
+            (ctx.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
+        let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
+        let bytes = match &append.body {
+            Body::Batch(batch) | Body::Run(_, batch) => {
+                let run = append.body.run();
+                for entry in batch_entries(batch) {
+                    let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
+                    layout.check_entry(shard, data)?;
+                    require(layout.lane_of(shard) == self.lane)?;
+                    require(run.is_none_or(|run| run.shard == shard))?;
+                    // The node may have checked the token's grants against the first entry alone.
+                    require(count == 0 || !shard.holds_snapshots())?;
+                    if known.lacks(shard) {
+                        unknown_shard = Some(shard);
+                    }
+                    count += 1;
+                }
+                require(run.is_none_or(|run| run.entries as usize == count))?;
+                batch.len()
+            }
+            Body::Atomic { shards, key, tagging, data } => {
+                let tagging = tagging.as_deref();
+                layout.check_atomic(shards, data)?;
+                tagging.map_or(Ok(()), |tagging| tagging.check(shards))?;
+                require(layout.coordinator(append.id.writer, *key, tagging, shards) == self.lane)?;
+                require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
+                // An append that is bound to conflict should trouble no other lane.
+                tagging.map_or(Ok(()), |tagging| self.builder.check_guards(ctx.now, tagging))?;
+                require(key.is_none_or(|key| key.since <= append.after))?;
+                unknown_shard = shards.iter().copied().find(|shard| known.lacks(*shard));
+                count = 1;
+                data.len() * shards.len()
+            }
+        };
+        require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
+        require(
+            append.numbering.as_ref().is_none_or(|it| it.is_sound() && append.id.writer.incarnation > 0),
+        )?;
+        pending.check_rights(ctx, &self.builder)?;
+        let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
+            && bytes as u64 <= ctx.store.max_append_bytes();
+        let validated = Validated { count: count as u64, unknown_shard };
+        if fits && !self.pipeline.is_disk_full(ctx) { Ok(validated) } else { Err(Refusal::DiskFull) }
+    }
+
+    /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
+    fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
+        let place = pending.append.body.run().and_then(|run| self.builder.place_of_run(run.shard));
+        let first = self.builder.stamp(ctx.now, pending.append.after, count);
+        assert!(pending.claim.is_none(), "D5: a key went past its coordinator");
+        self.builder.write_batch(first, count, batch);
+        let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
+        if let Some(run) = pending.produced_run() {
+            self.builder
+                .change(ctx, Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms() });
+        }
+        let answer = pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived));
+        self.builder.on_commit(match (answer, place) {
+            (OnCommit::Respond(to, receipt), Some(place)) => {
+                OnCommit::RespondToRun(to, receipt, place.into())
+            }
+            (answer, _) => answer,
+        });
+        ctx.interval.record_batch(count);
+        ctx.totals.entries += count;
+        ctx.totals.entry_bytes += batch.len() as u64;
+    }
+}
+
+/// An append that breaks no rule.
+struct Validated {
+    count: u64,
+    /// Set if the append names a topic's shard that the lane has not heard of. It must then wait for the epoch lane.
+    unknown_shard: Option<Shard>,
+}
+
+/// What an append is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BlockedOn {
+    /// For records to commit.
+    Room,
+    /// For other atomic appends to finish.
+    Agreement,
+    /// For an earlier batch, or for another lane's clock. This is rare.
+    Clock,
+    /// For a silent lane to come back, for this lane's keys to be fetched, or for news of a topic. Thousands may wait
+    /// for this, so they are tried again only when it happens.
+    Lane,
+}
+
+impl BlockedOn {
+    pub const ALL: [Self; 4] = [Self::Clock, Self::Lane, Self::Agreement, Self::Room];
+
+    fn queue_name(self) -> &'static str {
+        match self {
+            Self::Room => "appends_for_room",
+            Self::Agreement => "appends_for_agreement",
+            Self::Clock => "appends_for_clock",
+            Self::Lane => "appends_for_lane",
+        }
+    }
+
+    /// Whether those that wait for this are served in order, as space frees.
+    fn is_for_space(self) -> bool {
+        matches!(self, Self::Room | Self::Agreement)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct QueuedAppend {
+    pub pending: PendingAppend,
+    /// The lane that its `after` names has denied that stamp.
+    pub is_stamp_unknown: bool,
+}
+
+/// The appends that cannot be written yet, with one queue for each reason.
+#[derive(Debug, Default)]
+pub(super) struct WaitQueue {
+    /// One for each [`BlockedOn`].
+    queues: [VecDeque<QueuedAppend>; 4],
+    counts: Shares,
+    bytes: Shares,
+    bytes_each: Shares<ConnectionId>,
+    /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
+    batch_lead_bytes: i64,
+    /// When an append that had waited long for room was last taken.
+    crowded_at: Option<Time>,
+    /// For each queue, whether something has happened that may unblock it.
+    woken: [bool; 4],
+}
+
+impl WaitQueue {
+    pub fn wake(&mut self, blocked_on: BlockedOn) {
+        self.woken[blocked_on as usize] = true;
+    }
+
+    pub fn handle_stamp_unknown(&mut self, stamp: Stamp) {
+        for QueuedAppend { pending, is_stamp_unknown } in &mut self.queues[BlockedOn::Clock as usize] {
+            *is_stamp_unknown |= pending.append.after == stamp;
+        }
+    }
+
+    pub fn sizes(&self) -> Vec<QueueSize> {
+        let size = |blocked_on: BlockedOn| {
+            let queue = &self.queues[blocked_on as usize];
+            let bytes = queue.iter().map(|it| it.pending.bytes() as u64).sum();
+            QueueSize::items(blocked_on.queue_name(), queue.len()).with_bytes(bytes)
+        };
+        BlockedOn::ALL.map(size).into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn has_blocked_on(&self, blocked_on: BlockedOn) -> bool {
+        !self.queues[blocked_on as usize].is_empty()
+    }
+
+    /// Whether the lane has lately been offered more than it can commit.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.has_blocked_on(BlockedOn::Room)
+            || self.crowded_at.is_some_and(|at| now - at < APPEND_QUEUE_TIMEOUT)
+    }
+
+    /// Whether the client of an append that has just been taken should be asked to send fewer like it.
+    /// Atomic appends take three times as long as batches, so they would lose every contest for room.
+    pub fn should_signal_congestion(
+        &mut self,
+        now: Time,
+        blocked_on: BlockedOn,
+        pending: &PendingAppend,
+    ) -> bool {
+        if !blocked_on.is_for_space() || now - pending.arrived < CONGESTION_SIGNAL_DELAY {
+            return false;
+        }
+        let (is_batch, weight) = (pending.append.id.sequence == Sequence::Batches, pending.bytes() as i64);
+        if blocked_on == BlockedOn::Room {
+            self.crowded_at = Some(now);
+            let lead = self.batch_lead_bytes + if is_batch { weight } else { -weight };
+            self.batch_lead_bytes = lead.clamp(0, CONGESTION_MEMORY_BYTES);
+        }
+        is_batch || blocked_on == BlockedOn::Agreement || self.batch_lead_bytes == 0
+    }
+
+    /// Queues a new append, or tells its client to retry if the queue is full.
+    pub fn admit(&mut self, ctx: &mut NodeContext, blocked_on: BlockedOn, pending: PendingAppend) {
+        let own = self.bytes_each.held(pending.from);
+        // Those that wait for another lane leave half of the wait queue to this one's.
+        let weight = if blocked_on == BlockedOn::Lane { 2 } else { 1 };
+        let is_full = !self.counts.admits(pending.principal, MAX_WAITING / weight)
+            || !self.bytes.admits(pending.principal, MAX_WAITING_BYTES / weight);
+        if is_full || own * weight >= MAX_WAITING_BYTES_EACH {
+            reached!("a head had no room for an append");
+            return ctx.respond(pending.from, Response::Retry { lane: pending.append.lane });
+        }
+        self.put(blocked_on, QueuedAppend { pending, is_stamp_unknown: false });
+    }
+
+    pub fn put(&mut self, blocked_on: BlockedOn, waiting: QueuedAppend) {
+        let PendingAppend { from, principal, .. } = waiting.pending;
+        self.counts.add(principal, 1);
+        self.bytes.add(principal, waiting.pending.bytes());
+        self.bytes_each.add(from, waiting.pending.bytes());
+        // Each queue is in order of arrival, which keeps a writer's batches in order.
+        let queue = &mut self.queues[blocked_on as usize];
+        let arrived = waiting.pending.arrived;
+        if queue.back().is_none_or(|last| last.pending.arrived <= arrived) || !blocked_on.is_for_space() {
+            queue.push_back(waiting);
+        } else {
+            queue.insert(queue.partition_point(|other| other.pending.arrived <= arrived), waiting);
+        }
+    }
+
+    /// How many appends of one queue to try now: none if nothing that could unblock them has happened.
+    pub fn begin_turn(&mut self, blocked_on: BlockedOn) -> usize {
+        if !blocked_on.is_for_space() && !std::mem::take(&mut self.woken[blocked_on as usize]) {
+            0
+        } else {
+            self.queues[blocked_on as usize].len()
+        }
+    }
+
+    /// Removes the first append of a queue if `is_open`. Otherwise the queue stays woken, to be tried in a later
+    /// round.
+    pub fn take(&mut self, blocked_on: BlockedOn, is_open: bool) -> Option<QueuedAppend> {
+        self.woken[blocked_on as usize] |= !is_open;
+        let waiting = self.queues[blocked_on as usize].pop_front_if(|_| is_open)?;
+        let PendingAppend { from, principal, .. } = waiting.pending;
+        self.counts.remove(principal, 1);
+        self.bytes.remove(principal, waiting.pending.bytes());
+        self.bytes_each.remove(from, waiting.pending.bytes());
+        Some(waiting)
+    }
+
+    pub fn take_overdue(&mut self, now: Time) -> Option<QueuedAppend> {
+        let is_overdue = |first: &QueuedAppend| now - first.pending.arrived >= APPEND_QUEUE_TIMEOUT;
+        let mut reasons = BlockedOn::ALL.into_iter();
+        let blocked_on =
+            reasons.find(|blocked_on| self.queues[*blocked_on as usize].front().is_some_and(is_overdue))?;
+        self.take(blocked_on, true)
+    }
+}

@@ -1,0 +1,42 @@
+//! What a head tells the epoch lane, which opens epochs and admits remote entries by it.
+
+use sennit_wire::{EpochVector, Stream};
+
+use super::Head;
+use crate::context::NodeContext;
+use crate::lane::log::Log;
+use crate::messages::{HeadMessage, LaneProgress};
+
+impl Head {
+    pub(super) fn report_progress(&mut self, ctx: &mut NodeContext, log: &Log, copied: &EpochVector) {
+        let progress = LaneProgress::of(ctx, log, self.pipeline.copied_by_all(copied));
+        assert_eq!(
+            progress.generation,
+            self.generation(),
+            "E2: copies are counted among the present members"
+        );
+        assert!(copied.covers(&progress.copied), "E2: lane {} reports more than its head has", self.lane);
+        if self.reported.as_ref() != Some(&progress) {
+            self.reported = Some(progress.clone());
+            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
+        }
+    }
+}
+
+impl LaneProgress {
+    fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {
+        let mut newest_entries = EpochVector::default();
+        for origin in ctx.cluster.origins() {
+            newest_entries[origin] = ctx.store.tip(Stream { lane: log.lane, origin }).newest_entry;
+        }
+        Self {
+            admissions: log.state.admissions.count,
+            epoch: ctx.tip(log.lane).clock.epoch(),
+            newest_entries,
+            copied,
+            spans: ctx.copy_spans(log.lane),
+            generation: ctx.tip(log.lane).position.generation,
+            index: ctx.tip(log.lane).position.index,
+        }
+    }
+}

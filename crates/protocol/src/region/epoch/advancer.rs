@@ -1,0 +1,211 @@
+//! The epoch lane's head opens an epoch when there are entries to close or to admit.
+//!
+//! It is not a sequencer. It sees no entry, and hears from each lane about once an epoch whatever
+//! the load.
+
+use sennit_storage::{Answer, Ticket};
+use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time, TopicId, TopicRetention};
+
+use super::catalogue;
+use super::copy_spans::agreed;
+use super::cut::{RemoteAdmissions, max_consistent_cut};
+use super::provenance::{Provenance, sources};
+use super::remote_topics::RemoteTopics;
+use crate::context::NodeContext;
+use crate::lane::log::{Log, RecordBuilder};
+use crate::messages::{HeadTime, LaneProgress};
+use crate::state::{Admission, KEPT_ADMISSIONS, Sources};
+use crate::timeouts::EMPTY_ADMISSION_INTERVAL;
+
+#[derive(Debug)]
+pub(crate) struct EpochAdvancer {
+    lanes: Vec<LaneProgress>,
+    remotes: Vec<RemoteAdmissions>,
+    remote_topics: RemoteTopics,
+    provenance: Provenance,
+    /// No epoch is opened before this.
+    earliest: Time,
+    admitted_at: Time,
+    /// Something has been heard since it last looked.
+    is_dirty: bool,
+    /// A client waits for the next epoch.
+    is_epoch_wanted: bool,
+    /// Whether this head has logged the rival counts of shards.
+    has_logged_counts: bool,
+}
+
+impl EpochAdvancer {
+    pub fn new(ctx: &NodeContext) -> Self {
+        Self {
+            lanes: ctx.layout.all_lanes().map(|_| LaneProgress::default()).collect(),
+            remotes: ctx.remote_origins().map(RemoteAdmissions::new).collect(),
+            remote_topics: RemoteTopics::default(),
+            provenance: Provenance::default(),
+            earliest: ctx.now,
+            admitted_at: ctx.now,
+            is_dirty: false,
+            is_epoch_wanted: false,
+            has_logged_counts: false,
+        }
+    }
+
+    /// Returns whether the lane has only repeated itself while behind, and so has missed an epoch.
+    pub fn handle_progress(&mut self, ctx: &NodeContext, lane: Lane, progress: &LaneProgress) -> bool {
+        let Some(known) = self.lanes.get_mut(usize::from(lane.0)) else { return false };
+        let stood_still = known.epoch >= progress.epoch;
+        known.merge(progress);
+        self.is_dirty = true;
+        stood_still && progress.epoch < ctx.tip(ctx.layout.epoch_lane()).clock.epoch()
+    }
+
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, origin: Origin, ticket: Ticket, answer: Answer) {
+        self.provenance.handle_answer(ctx, ticket, &answer);
+        if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
+            remote.handle_answer(ctx, ticket, answer);
+        }
+        self.is_dirty = true;
+    }
+
+    pub fn handle_catalogued(&mut self, region: Origin, asked: HeadTime, newest_definition: Epoch) {
+        self.remote_topics.handle_answer(region, asked, newest_definition);
+    }
+
+    pub fn handle_retentions(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        answer_to: (Origin, HeadTime),
+        topics: Vec<(TopicId, TopicRetention)>,
+    ) {
+        self.remote_topics.handle_retentions(ctx, builder, answer_to, topics);
+    }
+
+    /// See [`RemoteTopics::shipped`].
+    pub fn shipped_with_topics_known(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        builder: &mut RecordBuilder,
+    ) -> Option<EpochVector> {
+        self.remote_topics.shipped(ctx, log, builder, &self.remotes)
+    }
+
+    pub fn want_epoch(&mut self) {
+        (self.is_epoch_wanted, self.is_dirty) = (true, true);
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.is_dirty { self.earliest } else { Time::NEVER }
+    }
+
+    /// Returns whether it opened an epoch.
+    pub fn advance(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) -> bool {
+        if !self.is_dirty || ctx.now < self.earliest {
+            return false;
+        }
+        self.is_dirty = false;
+        let (present, admitted) = (builder.clock.epoch(), *builder.deps());
+        assert_eq!(builder.stream.lane, ctx.layout.epoch_lane(), "E1: the lane that opens epochs");
+        for remote in &mut self.remotes {
+            remote.record_admitted(&admitted);
+            remote.read_on(ctx, &admitted);
+            for claim in std::mem::take(&mut remote.claims) {
+                super::names::merge(ctx, builder, remote.origin(), claim);
+            }
+            for definition in std::mem::take(&mut remote.definitions) {
+                catalogue::merge(ctx, builder, remote.origin(), definition);
+                self.remote_topics.logged_at = Some(builder.prove_leadership());
+            }
+        }
+        if !self.has_logged_counts {
+            self.has_logged_counts = true;
+            catalogue::log_former_counts(ctx, builder);
+        }
+        catalogue::log_for_new_regions(ctx, builder);
+        let mut newest_entries = EpochVector::default();
+        self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
+        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));
+        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
+
+        let mut admissible = copied;
+        let mut vouched = EpochVector::default();
+        for remote in &self.remotes {
+            let limit = self.provenance.limit(ctx, remote);
+            admissible[remote.origin()] = admissible[remote.origin()].min(limit);
+            vouched.merge(&remote.deps_through(limit));
+        }
+        for origin in ctx.remote_origins() {
+            admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
+        }
+        let deps = max_consistent_cut(&self.remotes, ctx.origin, &admitted, &admissible);
+        // Admitting epochs without entries would have two idle regions answer each other for ever.
+        let brings_entries =
+            deps.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
+        let count = builder.state.admissions.count();
+        let has_entries = newest_entries[ctx.origin] >= present;
+        let is_due =
+            has_entries && deps != admitted && ctx.now - self.admitted_at >= EMPTY_ADMISSION_INTERVAL;
+        let admits = (brings_entries || is_due)
+            && !ctx.is_rolled_back()
+            && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
+        if admits {
+            self.admitted_at = ctx.now;
+            let epoch = Epoch(deps.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
+            assert!(deps.covers(&admitted), "E1: {deps:?} takes back some of {admitted:?}");
+            assert!(deps.iter().all(|(_, it)| it < epoch), "E1: {epoch:?} is not above {deps:?}");
+            assert!(!ctx.is_rolled_back(), "C7: a region that has lost entries admitted more");
+            for remote in self.remotes.iter().filter(|it| deps[it.origin()] > admitted[it.origin()]) {
+                let (origin, newest) = (remote.origin(), deps[remote.origin()]);
+                let mut causes = remote.deps_through(newest);
+                causes[ctx.origin] = Epoch(0);
+                assert!(newest <= copied[origin], "E2: some replica lacks {newest:?} of {origin}");
+                assert!(deps.covers(&causes), "E3: {newest:?} of {origin} depends on {causes:?}");
+                assert!(newest <= admissible[origin], "E4: {newest:?} of {origin} may be of another history");
+            }
+            builder.enter(ctx, epoch, &[Admission { epoch, deps }], sources(ctx, &deps));
+            let oldest_kept = builder.state.admissions.count().saturating_sub(KEPT_ADMISSIONS);
+            assert!(self.lanes.iter().all(|it| it.admissions >= oldest_kept), "E5: a lane was left behind");
+        } else if has_entries || self.is_epoch_wanted {
+            builder.enter(ctx, Epoch(present.0 + 1), &[], Sources::default());
+        } else {
+            return false;
+        }
+        self.is_epoch_wanted = false;
+        self.earliest = ctx.now + ctx.tuning.epoch;
+        true
+    }
+
+    /// What holds up the entries of `origin`, if some lane has any that are not admitted. It is only for the log.
+    pub fn why_not_admitted(
+        &self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        origin: Origin,
+    ) -> Option<String> {
+        let (deps, lanes) = (builder.deps(), || (0..).map(Lane).zip(&self.lanes));
+        let newest =
+            lanes().map(|(_, it)| it.newest_entries[origin]).max().filter(|it| *it > deps[origin])?;
+        if ctx.is_rolled_back() {
+            return Some("this region has lost entries that another holds".into());
+        }
+        let (slowest, admissions) = lanes().map(|(lane, it)| (lane, it.admissions)).min_by_key(|it| it.1)?;
+        if builder.state.admissions.count() >= admissions + KEPT_ADMISSIONS {
+            return Some(format!("lane {slowest} has yet to log the last {KEPT_ADMISSIONS} admissions"));
+        }
+        let copies = || lanes().map(|(lane, it)| (lane, it.copied_by_members(&ctx.map, lane)[origin]));
+        let (slowest, copied) = copies().min_by_key(|it| it.1)?;
+        if copied < newest {
+            let count = copies().filter(|it| it.1 < newest).count();
+            return Some(format!(
+                "lane {slowest} has copied through epoch {copied}; lanes short of {newest}: {count}"
+            ));
+        }
+        let causes = self.remotes.iter().find(|it| it.origin() == origin)?.deps_through(copied);
+        Some(match causes.iter().find(|(third, epoch)| *third != ctx.origin && *epoch > deps[*third]) {
+            Some((third, epoch)) => format!("it depends on epoch {epoch} of {}", ctx.region_name(third)),
+            None => {
+                "it is copied, but not known to be of one history, or the other regions are behind".into()
+            }
+        })
+    }
+}

@@ -1,0 +1,219 @@
+//! The catalogue of topics: a log in the epoch lane, folded into that lane's state.
+//!
+//! ```text
+//! create ──▶ east logs "orders, 4" ──ships──▶ far reads it before it admits that epoch, and logs it too
+//! ```
+//!
+//! The log carries definitions between regions, in causal order with the entries. The state keeps them, so
+//! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins,
+//! and so does the longest of the retentions that no later change has replaced.
+//!
+//! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
+//!
+//! A larger count adds shards, but moves no key (K1). Guards see only their own region's entries, so they meet as long
+//! as the region goes on placing keys as it began to.
+
+use sennit_wire::{
+    Cluster, Configs, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal,
+    Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing, TopicRetention,
+    validate_configs,
+};
+
+use crate::context::{NodeContext, RemoteRegions};
+use crate::lane::log::{RecordBuilder, RegionAction};
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit, legacy};
+
+/// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
+pub(crate) fn create_topic(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    principal: Principal,
+    new: &NewTopic,
+    is_disk_full: bool,
+) -> Result<Response, Refusal> {
+    let (topic, definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
+    let known = &builder.state.catalogue.topics;
+    if !known.contains_key(&topic) {
+        let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
+        // Other tokens may have filled it, here or in any region. Only then does an administrator use up a quota.
+        let (is_full, is_admin) = (known.len() >= MAX_TOPICS, principal == Principal::ADMINISTRATOR);
+        let is_counted = if is_admin { is_full } else { principal != Principal::UNLIMITED };
+        if is_full && !is_admin || is_counted && created >= MAX_TOPICS_PER_TOKEN {
+            return Err(Refusal::TooManyTopics);
+        } else if is_disk_full {
+            return Err(Refusal::DiskFull);
+        }
+        reached!("a head began to create a topic");
+        tracing::info!(name = new.name, shards = new.shards, retain = %new.retain, "creating a topic");
+        log(ctx, builder, definition);
+        if is_counted {
+            change(ctx, builder, CatalogueChange::CreatedBy(principal));
+        }
+    } else if new.name.starts_with(GROUP_PREFIX) {
+        // Each member asks for what its topic needs. Whoever came first needed no grant to trim, and must not shorten that.
+        let known = &known[&topic].definition;
+        let retention = known.retention.created_again(definition.retain());
+        if retention != known.retention && known.name == new.name {
+            tracing::info!(name = new.name, retain = %new.retain, "lengthening the retention of a group's log");
+            log(ctx, builder, TopicDefinition { retention, ..known.clone() });
+        }
+    }
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+}
+
+/// Changes a topic's retention, if this is its next revision. A full disk does not stop it, since it may be the cure.
+/// The answer must wait for the draft's commit.
+pub(crate) fn set_retention(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    topic: TopicId,
+    revision: u64,
+    retain: Retain,
+) -> Result<Response, Refusal> {
+    let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    retain.validate_for(known.map_or("", |it| &it.name)).map_err(|_| Refusal::Malformed)?;
+    if let Some(known) = known.filter(|it| it.retention.revision() + 1 == revision) {
+        reached!("a head began to change a topic's retention");
+        tracing::info!(name = known.name, %retain, "changing a topic's retention");
+        let retention = known.retention.changed(ctx.origin, retain);
+        log(ctx, builder, TopicDefinition { retention, ..known.clone() });
+    }
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+}
+
+/// Replaces a topic's configs, if this is their next revision. The answer must wait for the draft's commit.
+pub(crate) fn set_configs(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    topic: TopicId,
+    revision: u64,
+    configs: Configs,
+) -> Result<Response, Refusal> {
+    validate_configs(&configs).map_err(|_| Refusal::Malformed)?;
+    let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    if let Some(mut definition) = known.filter(|it| it.options.configs_revision + 1 == revision).cloned() {
+        tracing::info!(name = definition.name, "changing a topic's configs");
+        (definition.options.configs_revision, definition.options.configs) = (revision, configs);
+        log(ctx, builder, definition);
+    }
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+}
+
+/// Folds in what another region has logged. If that is news, this region logs it too.
+pub(super) fn merge(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    origin: Origin,
+    definition: TopicDefinition,
+) {
+    let id = definition.validate().expect("only valid definitions are logged");
+    let known = builder.state.catalogue.topics.get(&id);
+    let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
+    let mut merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
+    if let Some(topic) = known {
+        merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
+    }
+    if known.is_none_or(|topic| topic.definition != merged) {
+        if let Some(CatalogueEntry { definition: ours, .. }) = known {
+            if ours.shards != merged.shards {
+                reached!("two regions created one topic with different counts");
+            }
+            if ours.shards != merged.shards
+                || merged.retention.has_conflict() && ours.retain() != merged.retain()
+            {
+                tracing::warn!(?ours, theirs = ?definition, ?merged, %origin, "another region's definition of a topic wins");
+            }
+        }
+        log(ctx, builder, merged);
+    }
+    if !is_confirmed {
+        change(ctx, builder, CatalogueChange::Logged(origin, definition));
+    }
+}
+
+/// Logs the rival counts of shards that an older release left out of the log.
+pub(super) fn log_former_counts(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    for (id, definition) in legacy::unlogged_counts(&builder.state.catalogue) {
+        log(ctx, builder, definition);
+        let moduli = builder.state.catalogue.topics[&id].key_moduli.clone();
+        change(ctx, builder, CatalogueChange::KeyModuli(id, moduli));
+    }
+}
+
+/// Folds in another region's setting for a topic, if this one knows the topic.
+pub(super) fn merge_retention(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    topic: TopicId,
+    retention: TopicRetention,
+) {
+    let Some(CatalogueEntry { definition: ours, .. }) = builder.state.catalogue.topics.get(&topic) else {
+        return;
+    };
+    let merged = ours.merged(&TopicDefinition { retention, ..ours.clone() });
+    if merged != *ours {
+        tracing::info!(name = merged.name, retain = %merged.retain(), "taking a topic's retention ahead of another region's log");
+        log(ctx, builder, merged);
+    }
+}
+
+/// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
+pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let Catalogue { topics, logged_for, .. } = &builder.state.catalogue;
+    if !topics.is_empty() && *logged_for < regions(&ctx.cluster) {
+        let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
+        for definition in definitions {
+            builder.write_definition(ctx.now, &definition);
+        }
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
+    }
+}
+
+fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
+    if builder.state.catalogue.topics.is_empty() {
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
+    }
+    let topic = definition.validate().expect("only valid definitions are logged");
+    builder.on_commit_for_region(RegionAction::SendShardCount(topic, definition.shards));
+    let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
+    if let Some(before) = before.filter(|before| *before != definition.retain()) {
+        builder.on_commit_for_region(RegionAction::SendHorizons);
+        if matches!(before, Retain::For(_))
+            || before == Retain::Default && builder.state.settings.has_retention()
+        {
+            builder.on_commit_for_region(RegionAction::OutwaitLeases(Some(topic)));
+        }
+    }
+    builder.write_definition(ctx.now, &definition);
+    change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
+}
+
+fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
+    builder.change(ctx, Change::Catalogue(Box::new(change)));
+}
+
+fn regions(cluster: &Cluster) -> u8 {
+    cluster.regions.len() as u8
+}
+
+impl Catalogue {
+    /// `clock` is the lane's as of this state.
+    pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
+        // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
+        let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
+        let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
+        let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
+            definition: topic.definition.clone(),
+            first_shards: topic.first_shards,
+            key_modulus: topic.key_moduli.get(&ctx.origin).copied().unwrap_or(0),
+            settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
+        };
+        // A lookup is given no other topic, which might not suit its client.
+        let page = self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize);
+        let topics = page.filter(|(id, _)| limit != 1 || **id == from).map(listing).collect();
+        Response::Topics { id, clock, topics }
+    }
+}

@@ -1,0 +1,4 @@
+//! Answering clients from committed records. Nothing here can change a lane.
+
+pub(crate) mod reads;
+pub(crate) mod totals;

@@ -1,0 +1,346 @@
+//! All that a node copies: each lane's remote streams, and its gaps. They share one disk with the
+//! local appends, so this decides whose records are stored next.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use sennit_storage::{Answer, Lsn, Space, Store, Ticket};
+use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream, Time};
+
+use super::backfill::Backfill;
+use super::bundler::Bundler;
+use super::mirror::Mirror;
+use super::receiver::{MirrorReceiver, SourceFault, share_node_credit};
+use super::sender::size;
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
+use crate::diagnostics::QueueSize;
+use crate::keep::history::Repair;
+use crate::lane::log::Log;
+use crate::lane::replica::Replica;
+use crate::messages::{FeedKey, FeedStatus, PART_BYTES, Pacing, Pull};
+use crate::state::RegionUuids;
+
+/// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
+const THRIFTY_COPY_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    /// The lanes that this node is a member of.
+    lanes: BTreeMap<Lane, LaneMirrors>,
+    /// The streams that had no hole when it last left their lane.
+    whole: BTreeSet<Stream>,
+    /// The lanes that it has history to copy of.
+    backfills: BTreeMap<Lane, Backfill>,
+    /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
+    unsynced: VecDeque<(Lsn, u64)>,
+    unsynced_bytes: u64,
+}
+
+struct LaneMirrors {
+    mirrors: BTreeMap<Origin, Mirror>,
+    bundler: Bundler,
+    /// The newest epoch of each origin that is wholly on disk.
+    closed: EpochVector,
+}
+
+impl Mirrors {
+    pub fn follow_map(&mut self, ctx: &mut NodeContext) {
+        for lane in ctx.layout.all_lanes() {
+            if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.me)) {
+                self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane, &mut self.whole));
+            } else if let Some(left) = self.lanes.remove(&lane) {
+                let whole = left.mirrors.into_iter().filter(|(_, mirror)| !mirror.has_hole);
+                self.whole.extend(whole.map(|(origin, _)| Stream { lane, origin }));
+            }
+        }
+    }
+
+    /// The newest epoch of each origin that this node has wholly on disk. A replica reports it as `copied`.
+    pub fn closed(&self, lane: Lane) -> Option<&EpochVector> {
+        self.lanes.get(&lane).map(|mirrors| &mirrors.closed)
+    }
+
+    /// Whether every source has answered its last keep-alive, and has nothing more.
+    pub fn hears_all(&self, now: Time) -> bool {
+        let mut receivers =
+            self.lanes.values().flat_map(|lane| lane.mirrors.values()).flat_map(|mirror| &mirror.receiver);
+        receivers.all(|receiver| receiver.is_up_to_date(now))
+    }
+
+    pub fn is_whole(ctx: &NodeContext, log: &Log) -> bool {
+        let mut streams = ctx.remote_origins().map(|origin| Stream { lane: log.lane, origin });
+        streams.all(|stream| ctx.store.tip(stream).closed >= RangeMap::admitted(ctx, stream))
+            && log.has_all_keys()
+    }
+
+    fn receiver(&mut self, FeedKey { stream, is_backfill }: FeedKey) -> Option<&mut MirrorReceiver> {
+        match is_backfill {
+            true => self.backfills.get_mut(&stream.lane)?.receiver.as_mut(),
+            false => self.lanes.get_mut(&stream.lane)?.mirrors.get_mut(&stream.origin)?.receiver.as_mut(),
+        }
+    }
+
+    pub fn handle_records(
+        &mut self,
+        ctx: &mut NodeContext,
+        region: Option<Origin>,
+        batch: (FeedKey, u64, Index),
+        region_uuids: &RegionUuids,
+        records: Vec<Record>,
+        pacing: Pacing,
+    ) {
+        let (feed, feed_id, index) = batch;
+        // Records name other origins' epochs, so they mean something only if the origins are the same.
+        let origins = records.last().map(|last| last.stream_state().deps).unwrap_or_default();
+        let is_pinned = |origin| ctx.map.region_uuids.is_same(region_uuids, origin);
+        if is_pinned(feed.stream.origin)
+            && origins.iter().all(|(origin, _)| is_pinned(origin))
+            && records.iter().all(|record| record.header().stream == feed.stream)
+            && let Some(receiver) = self.receiver(feed)
+            // Those of an earlier source cannot be held back, since the receiver knows only its present one.
+            && region.is_some_and(|region| region == receiver.source.0 || ctx.may_exchange_with(region))
+        {
+            receiver.handle_pacing(ctx, pacing, size(&records));
+            receiver.handle_records(ctx, feed_id, index, records);
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Time, end: (FeedKey, u64, Index), bytes: u64, serial: u64) {
+        let (feed, feed_id, next) = end;
+        if let Some(receiver) = self.receiver(feed) {
+            receiver.handle_sent(now, feed_id, next, bytes, serial);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: NodeId,
+        feed: FeedKey,
+        feed_id: u64,
+        status: FeedStatus,
+    ) {
+        let stream = feed.stream;
+        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
+        if let Some(mirror) = mirror.filter(|_| !feed.is_backfill) {
+            mirror.probe.handle_status(ctx, stream, (from, feed_id), &status);
+        }
+        if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
+            receiver.handle_status(ctx.now, feed_id, status);
+        }
+    }
+
+    pub fn handle_pull(&mut self, ctx: &NodeContext, pull: &Pull) {
+        let stream = pull.feed.stream;
+        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
+        if let Some(mirror) = mirror.filter(|_| !pull.feed.is_backfill) {
+            mirror.handle_pull(ctx, pull);
+        }
+    }
+
+    pub fn handle_bundled(&mut self, ctx: &mut NodeContext, lane: Lane, ticket: Ticket, answer: Answer) {
+        if let Some(lane) = self.lanes.get_mut(&lane) {
+            lane.bundler.handle_answer(ctx, ticket, answer);
+        }
+    }
+
+    pub fn handle_refill_answer(
+        &mut self,
+        ctx: &mut NodeContext,
+        lane: Lane,
+        ticket: Ticket,
+        answer: Answer,
+    ) {
+        if let Some(backfill) = self.backfills.get_mut(&lane) {
+            backfill.refill.handle_answer(ctx, ticket, answer);
+        }
+    }
+
+    /// Stops waiting for a node whose process is known to be gone.
+    pub fn handle_down(&mut self, node: NodeId) {
+        self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));
+    }
+
+    pub fn handle_traffic(&mut self, now: Time, from: NodeId, serial: u64, records: &[Record]) {
+        self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(now, serial));
+        let (mirrors, bytes) =
+            (self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut()), size(records));
+        mirrors.for_each(|mirror| mirror.detour.handle_traffic(now, from, bytes));
+    }
+
+    /// A link on which a large record is still arriving is neither silent nor blocked. To pull it again would only queue another copy.
+    pub fn handle_part(&mut self, ctx: &NodeContext, from: NodeId) {
+        self.receivers_of(from).for_each(|receiver| receiver.handle_part(ctx));
+        let mirrors = self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut());
+        mirrors.for_each(|mirror| mirror.detour.handle_traffic(ctx.now, from, PART_BYTES as u64));
+    }
+
+    fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
+        self.receivers().filter(move |receiver| receiver.source.1 == node)
+    }
+
+    fn receivers(&mut self) -> impl Iterator<Item = &mut MirrorReceiver> {
+        let mirrors = self
+            .lanes
+            .values_mut()
+            .flat_map(|lane| lane.mirrors.values_mut())
+            .map(|mirror| &mut mirror.receiver);
+        mirrors.chain(self.backfills.values_mut().map(|backfill| &mut backfill.receiver)).flatten()
+    }
+
+    /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
+    /// region's view advances during a catch-up, and history last, but for what this node has requested.
+    pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
+        self.record_synced(&ctx.store);
+        let cap = match ctx.store.space() {
+            Space::Exhausted => 0,
+            _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
+            _ => ctx.tuning.unsynced_copy_bytes + self.fair_share_bytes(ctx),
+        };
+        let before = self.unsynced_bytes;
+        for (lane, backfill) in &mut self.backfills {
+            if self.unsynced_bytes < cap && backfill.has_requested_records() {
+                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+            }
+        }
+        while self.unsynced_bytes < cap
+            && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
+        {
+            self.unsynced_bytes += mirror.store_next(ctx, stream);
+        }
+        for (lane, backfill) in &mut self.backfills {
+            if self.unsynced_bytes <= cap / 4
+                && cap > 0
+                && backfill.receiver.as_ref().is_some_and(MirrorReceiver::is_ready)
+            {
+                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+            }
+        }
+        if self.unsynced_bytes > before {
+            self.unsynced.push_back((ctx.store.written(), self.unsynced_bytes - before));
+        }
+    }
+
+    /// When local records queue for the disk, each other region's may too. An overloaded disk then holds
+    /// appends back, where otherwise remote entries would fall ever further behind.
+    fn fair_share_bytes(&self, ctx: &NodeContext) -> u64 {
+        let local_bytes = ctx.store.unsynced_bytes().saturating_sub(self.unsynced_bytes);
+        local_bytes * ctx.remote_origins().count() as u64
+    }
+
+    fn record_synced(&mut self, store: &Store) {
+        let durable = store.durable();
+        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+            self.unsynced_bytes -= bytes;
+        }
+        assert!(
+            !self.unsynced.is_empty() || self.unsynced_bytes == 0,
+            "B1: copies are unsynced, with no write"
+        );
+        for LaneMirrors { mirrors, closed, .. } in self.lanes.values_mut() {
+            for (origin, mirror) in mirrors {
+                while let Some((lsn, epoch)) = mirror.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+                    assert!(
+                        lsn <= store.durable(),
+                        "M4: {epoch:?} of {origin} was reported before its fsync"
+                    );
+                    assert!(!mirror.has_hole, "H3: a copy of {origin} was reported across a hole");
+                    closed[*origin] = epoch;
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], repairs: &[Repair]) {
+        let map = ctx.map.clone();
+        ctx.scheduler.inbound_backlog_bytes =
+            self.receivers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
+        share_node_credit(self.receivers().collect());
+        let is_split = RemoteRegions::is_split(ctx);
+
+        for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {
+            bundler.tick(ctx, is_split);
+            let replica = &replicas[usize::from(lane.0)];
+            // Before it has caught up, a replica does not know what its region has admitted.
+            if let Some(placement) = map.placement(lane).filter(|_| replica.serves_reads()) {
+                for (&origin, mirror) in mirrors {
+                    mirror.restore_points = replica.log().state.restore_points(origin).len() as u64;
+                    mirror.tick(ctx, Stream { lane, origin }, placement);
+                }
+            }
+        }
+        for (lane, _) in
+            self.backfills.extract_if(.., |lane, _| repairs.iter().all(|it| it.stream.lane != *lane))
+        {
+            ctx.damaged.remove(&lane);
+        }
+        repairs.iter().for_each(|repair| _ = self.backfills.entry(repair.stream.lane).or_default());
+        for (lane, backfill) in &mut self.backfills {
+            let repairs: Vec<_> = repairs.iter().filter(|it| it.stream.lane == *lane).copied().collect();
+            backfill.tick(ctx, &replicas[usize::from(lane.0)], &repairs);
+        }
+    }
+
+    /// Why some of this node's copies of the origin are not growing. It names the first.
+    pub fn stall(&self, ctx: &NodeContext, origin: Origin) -> Option<String> {
+        let stall = |(&lane, it): (&Lane, &LaneMirrors)| {
+            Some((lane, it.mirrors.get(&origin)?.stall(ctx, Stream { lane, origin })?))
+        };
+        let mut stalls = self.lanes.iter().filter_map(stall);
+        let (lane, reason) = stalls.next()?;
+        Some(format!("lane {lane}: {reason}; lanes stalled here: {}", 1 + stalls.count()))
+    }
+
+    pub fn queues(&self) -> [QueueSize; 2] {
+        let mirrors = self.lanes.values().flat_map(|lane| lane.mirrors.values()).map(|it| &it.receiver);
+        let receivers = mirrors.chain(self.backfills.values().map(|it| &it.receiver)).flatten();
+        [
+            QueueSize::bytes("unstored_copies", receivers.map(|it| it.arrived_bytes).sum()),
+            QueueSize::bytes("unsynced_copies", self.unsynced_bytes),
+        ]
+    }
+
+    pub fn reports(&self, store: &Store, lane: Lane) -> Vec<CopyReport> {
+        let report = |(&origin, mirror): (&Origin, &Mirror)| {
+            let receiver = mirror.receiver.as_ref().filter(|receiver| receiver.is_answered());
+            CopyReport {
+                origin,
+                tip: *store.tip(Stream { lane, origin }),
+                offered: receiver.and_then(|receiver| receiver.offered).unwrap_or_default(),
+                source: receiver.map(|receiver| receiver.source.0),
+            }
+        };
+        self.lanes.get(&lane).map_or_else(Vec::new, |lane| lane.mirrors.iter().map(report).collect())
+    }
+}
+
+fn oldest_ready<'a>(
+    lanes: &'a mut BTreeMap<Lane, LaneMirrors>,
+    ctx: &NodeContext,
+) -> Option<(Stream, &'a mut Mirror)> {
+    let mirrors = lanes.iter_mut().flat_map(|(&lane, it)| {
+        it.mirrors.iter_mut().map(move |(&origin, mirror)| (Stream { lane, origin }, mirror))
+    });
+    let ready = mirrors
+        .filter(|(_, mirror)| mirror.receiver.as_ref().is_some_and(|it| it.is_ready() && it.is_trusted(ctx)));
+    // A stream that is level with what is admitted comes before any that is ahead of it.
+    ready.min_by_key(|(stream, _)| {
+        ctx.store.tip(*stream).closed.0.saturating_sub(ctx.tip(stream.lane).deps[stream.origin].0)
+    })
+}
+
+impl LaneMirrors {
+    fn new(ctx: &mut NodeContext, lane: Lane, whole: &mut BTreeSet<Stream>) -> Self {
+        let origins = Vec::from_iter(ctx.remote_origins());
+        let mirror = |origin| {
+            let stream = Stream { lane, origin };
+            let (was_whole, has_released) =
+                (whole.remove(&stream), ctx.ranges.released_suspect.remove(&stream));
+            (origin, Mirror::new(ctx, stream, was_whole && !has_released))
+        };
+        Self {
+            mirrors: origins.into_iter().map(mirror).collect(),
+            bundler: Bundler::new(ctx, lane),
+            closed: EpochVector::default(),
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Host names, sockets, TLS, and the streams of frames that are striped over them.
+//!
+//! Nodes and the SDK share these, so a link between nodes and a client's connection behave alike.
+
+pub mod connection;
+pub mod outbox;
+pub mod receiver;
+mod resolver;
+mod socket;
+mod stream;
+
+pub use self::resolver::Resolver;
+pub use self::socket::Socket;
+pub use self::stream::StripedStream;
