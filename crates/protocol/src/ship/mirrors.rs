@@ -202,7 +202,9 @@ impl Mirrors {
                 self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
             }
         }
+        // On a small disk, one batch could take the half of the reserve that retention needs.
         while self.unsynced_bytes < cap
+            && ctx.store.space() != Space::Exhausted
             && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
         {
             self.unsynced_bytes += mirror.store_next(ctx, stream);

@@ -581,12 +581,29 @@ fn two_new_regions_do_not_take_each_others_word_for_the_old_topics() {
     }
 }
 
+/// BUG-1641.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn copies_leave_retention_the_room_to_free_a_disk() {
+    for seed in 2..=7 {
+        let (mut world, ..) = region_that_copies_nothing_in(seed);
+        world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+        world.run_for(20 * SECOND);
+        assert_eq!(world.replay(EAST, &[0]), [], "seed {seed}");
+    }
+}
+
 /// East's disks are too full to copy anything, and it has had no retention.
 fn region_that_copies_nothing() -> (World, ShardSet, Vec<AppendId>) {
+    region_that_copies_nothing_in(1)
+}
+
+fn region_that_copies_nothing_in(seed: u64) -> (World, ShardSet, Vec<AppendId>) {
     let mut shape = shape(&[3, 3]);
     // Otherwise the first node to fill would leave its lanes, and fill no further.
     shape.tuning.min_replicas = 3;
-    let mut world = World::healthy(shape);
+    let mut world = World::new(shape, seed);
+    world.await_health();
     let session = world.new_session(EAST);
     let orders = create(&mut world, session, "orders", Retain::Default);
     let entries = append(&mut world, session, orders);
