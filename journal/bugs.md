@@ -198,6 +198,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1603](bug-1603-a-retry-duplicated-after-an-overrule.md) | high | fixed | A retry under a dated key was appended again after an overrule |
 | [1604](bug-1604-a-group-worked-in-two-regions.md) | critical | fixed | A group with members in two regions did everything twice |
 | [1605](bug-1605-joined-http-fields-changed-their-meaning.md) | high | fixed | Two `Sennit-Header` lines that a client had joined were stored as one header |
+| [1606](bug-1606-a-result-outlived-its-topic.md) | high | fixed | A commit's result stayed in the group's log, and its header counted against the user's limits |
 | [1607](bug-1607-the-environment-overrode-a-buckets-url.md) | high | fixed | `AWS_ENDPOINT_URL_S3` sent the backup to another server than the bucket's URL named |
 | [1608](bug-1608-a-groups-lag-was-understated.md) | high | fixed | A group's lag was understated, and its alert missed a split |
 | [1609](bug-1609-a-groups-start-was-ignored.md) | high | fixed | `read --group --from` ignored `--from` in silence |
@@ -210,7 +211,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1616](bug-1616-too-few-descriptors-passed-for-a-failed-disk.md) | high | fixed | A node that ran out of file descriptors exited, and blamed its disk |
 | [1620](bug-1620-a-head-that-hung-in-a-checkpoint-kept-its-lanes.md) | high | fixed | A head whose disk hung in a large checkpoint kept its lanes |
 | [1640](bug-1640-a-seek-ran-from-the-disk-into-a-loss.md) | medium | fixed | A seek that ran from the disk into an accepted loss was repeated for ever |
+| [1641](bug-1641-copies-took-the-last-of-a-reserve.md) | medium | fixed | One batch of copies took the last of a small disk's reserve |
 | [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
+| [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | **open** | A damaged atomic entry can keep a node from starting |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
 | [1741](bug-1741-a-change-of-replicas-could-not-roll.md) | medium | fixed | A rolling change of `replicas` never became healthy between two restarts |
 
