@@ -102,7 +102,7 @@ class Programs:
         while self.running():
             with passing_trouble():
                 if not member:
-                    member = client.session().join_group(self.region, work)
+                    member = client.session().join_group(self.region, work, order="per-key")
                     print("ready", flush=True)
                 self.process(member, self.region, results, 0.5)
 
@@ -111,7 +111,8 @@ class Programs:
         homes = [self.connect("work", "results", region=region) for region in REGIONS]
         while self.running():
             client, work, results = self.random.choice(homes)
-            with passing_trouble(), client.session().join_group("roving", work) as member:
+            with passing_trouble(), client.session().join_group("roving", work, order="per-key") as member:
+                client.move_group("roving", every_region=True)
                 for _ in range(20):
                     self.process(member, "roving", results, 0.5)
 

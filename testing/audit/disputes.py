@@ -91,7 +91,7 @@ class Disputes:
         member = None
         while self.running(0.02):
             with passing_trouble(), suppress(sennit.OutcomeUnknown):
-                member = member or client.session().join_group(group, topic)
+                member = member or client.session().join_group(group, topic, order="per-key")
                 owned = member.shards
                 batch = member.batch(0.5, limit=self.random.choice([3, 1000]))
                 is_steady = owned == member.shards
