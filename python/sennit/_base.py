@@ -17,7 +17,6 @@ Shards: TypeAlias = Shard | _native.Topic | Iterable[Shard | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
 Tags: TypeAlias = str | tuple[Shard, str] | Iterable[str | tuple[Shard, str]]
 Guards: TypeAlias = str | Iterable[str]
-GroupOrder: TypeAlias = Literal["causal", "per-key"]
 Headers: TypeAlias = Mapping[str, str]
 Start: TypeAlias = str | _native.Stamp | datetime
 Retain: TypeAlias = str | timedelta
@@ -239,7 +238,7 @@ class GroupStatus:
     name: str
     topic: str
     region: str
-    order: GroupOrder
+    order: Literal["causal", "per-key"]
     home: str | None
     """The region that it works in, or `is_moving` to. None if it runs in every region."""
     is_moving: bool

@@ -9,11 +9,11 @@ from __future__ import annotations
 import asyncio
 import json
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, GroupOrder, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
 from .errors import SennitError
 
@@ -177,7 +177,7 @@ class Session(_base.Session):
         start: Start | None = None,
         follow: bool = True,
         max_idle: float = 300,
-        order: GroupOrder | None = None,
+        order: Literal["causal", "per-key"] | None = None,
     ) -> Member:
         """Joins a consumer group. See `sennit.Session.join_group`."""
         joining = self._native.join_group(name, topic, _base.start_text(start), follow, max_idle, order)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable, Iterable, Iterator
+from typing import Literal
 
 from . import _base
-from ._base import Data, GroupOrder, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
 from ._native import Entry, Snapshot, Stamp, Topic
 from .errors import SennitError
 
@@ -170,7 +171,7 @@ class Session(_base.Session):
         start: Start | None = None,
         follow: bool = True,
         max_idle: float = 300,
-        order: GroupOrder | None = None,
+        order: Literal["causal", "per-key"] | None = None,
     ) -> Member:
         """Joins the consumer group of this name, and creates it if there is none.
 
