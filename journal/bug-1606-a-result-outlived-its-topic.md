@@ -12,6 +12,6 @@ Trimming the log along with the result's topic was the other design. It would ha
 **Two traps.** A coordinator finds a decided entry among its own entries after a failover, and would have sent the header alone to the result's lanes. So such a decision is logged whole,
 among the record's changes, which no client can read. And a reader of both shards gets two copies, of which it must keep the larger.
 
-Results that earlier releases stored stay in the log until that is trimmed.
+Results that earlier releases stored stay in the log until that is trimmed. The first fix hid their header too, so stored entries no longer read back the same.
 
 **The tests.** `the_largest_entry_can_be_a_result_and_none_of_it_stays_in_the_groups_log` and `a_result_is_whole_whenever_its_region_crashes_during_the_commit`.

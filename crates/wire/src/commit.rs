@@ -45,12 +45,17 @@ impl<'a> CommitHeader<'a> {
             let prefix: usize = take_number(&mut metadata).ok()?;
             (name, value) = (value, take_slice(&mut metadata, prefix.saturating_sub(1)).ok()?);
         }
+        let log = Self::log_of(name, value)?;
+        (log.topic().is_some() && shards.contains(&log)).then_some(Self { log, value })
+    }
+
+    /// The log that a header commits to. None for any other header, and for a commit from before release 0.5.
+    pub fn log_of(name: &[u8], value: &[u8]) -> Option<Shard> {
         if name != COMMIT_HEADER.as_bytes() {
             return None;
         }
         let (_, log) = str::from_utf8(value).ok()?.split_once(' ')?.0.split_once('@')?;
-        let log = Shard(u64::from_str_radix(log, 16).ok()?);
-        (log.topic().is_some() && shards.contains(&log)).then_some(Self { log, value })
+        u64::from_str_radix(log, 16).ok().map(Shard)
     }
 
     /// How much of the payload does not count against the limit.
