@@ -212,6 +212,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1620](bug-1620-a-head-that-hung-in-a-checkpoint-kept-its-lanes.md) | high | fixed | A head whose disk hung in a large checkpoint kept its lanes |
 | [1640](bug-1640-a-seek-ran-from-the-disk-into-a-loss.md) | medium | fixed | A seek that ran from the disk into an accepted loss was repeated for ever |
 | [1641](bug-1641-copies-took-the-last-of-a-reserve.md) | medium | fixed | One batch of copies took the last of a small disk's reserve |
+| [1642](bug-1642-a-decision-is-read-from-a-damaged-chunk.md) | high | **open** | A restart reads an atomic append's entry from a damaged chunk |
 | [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
 | [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | **open** | A damaged atomic entry can keep a node from starting |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
