@@ -25,7 +25,7 @@ def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch, addres
     both, own = "seats,_snapshot.hall", "_snapshot.hall"
     replica = cluster.run("token", "add", "replica", "--append", both, "--read", both, "--trim", own)
     untrimming = cluster.run("token", "add", "untrimming", "--append", both, "--read", both)
-    config.write_text(f'http_listen = "127.0.0.1:0"\n{config.read_text()}\n[tuning]\nreplicas = 1\nmin_replicas = 1\n')
+    config.write_text(f'http_listen = "127.0.0.1:0"\nkafka_listen = "127.0.0.1:0"\n{config.read_text()}\n[tuning]\nreplicas = 1\nmin_replicas = 1\n')
     with running("node", "--config", config):
         cluster.run("admin", "found", "--token", (tmp_path / "admin.token").read_text().strip())
         session = cluster.connect(token=token, connect_timeout=60).session()

@@ -33,8 +33,8 @@ impl Site {
         let mut site = Self { folder, address, admin: String::new(), node: None, _lease: lease };
         site.succeed("", &format!("init --dir . --shards 8 east={}", site.address));
         site.admin = site.read("admin.token").trim().into();
-        let extra =
-            "log = 'json'\nhttp_listen = '127.0.0.1:0'\ntuning = { replicas = 1, min_replicas = 1 }\n";
+        let extra = "log = 'json'\nhttp_listen = '127.0.0.1:0'\nkafka_listen = '127.0.0.1:0'\n\
+             tuning = { replicas = 1, min_replicas = 1 }\n";
         let config = extra.to_owned() + &site.read("east-1/node.toml");
         fs::write(site.folder.path().join("east-1/node.toml"), config).unwrap();
         site

@@ -9,6 +9,7 @@ use sennit_protocol::Tuning;
 use sennit_storage::Options;
 use sennit_wire::{Cluster, FileSetting, NodeFile, NodeInfo, Origin, RegionSettings};
 use serde::{Deserialize, Deserializer, Serialize};
+use tracing::warn;
 
 use crate::error::{NodeError, read_text};
 
@@ -29,7 +30,7 @@ pub struct NodeConfig {
     /// On a node without tokens: more host names that HTTP requests may use, such as a load balancer's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub http_hosts: Vec<String>,
-    /// Where it listens for Kafka's clients. By default, its `kafka` address in the cluster file, which it must have.
+    /// Where it listens for Kafka's clients. By default, its `kafka` address in the cluster file. A node that sets `listen` is a broker only if it sets this too.
     pub kafka_listen: Option<String>,
     /// The threads that serve clients and replication. By default 1 to 6, by the number of cores.
     pub threads: Option<usize>,
@@ -206,6 +207,20 @@ impl Settings {
         }
         config.check(&cluster).map_err(|mistake| NodeError::mistake(path, mistake))?;
         Ok(Self { origin, info: info.clone(), config, cluster })
+    }
+
+    /// A node that sets `listen` is not at its listed addresses, so it cannot guess where to serve Kafka's clients. It
+    /// then withdraws its Kafka address, or other brokers would send clients there.
+    pub fn withdraw_unserved_kafka_address(&mut self) {
+        if self.config.listen.is_none() || self.config.kafka_listen.is_some() || self.info.kafka.is_none() {
+            return;
+        }
+        warn!("this node is no Kafka broker, since its config sets `listen` but not `kafka_listen`");
+        self.info.kafka = None;
+        let nodes = &mut self.cluster.regions[usize::from(self.origin.0)].nodes;
+        for node in nodes.iter_mut().filter(|node| node.id == self.info.id) {
+            node.kafka = None;
+        }
     }
 }
 

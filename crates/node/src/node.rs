@@ -57,10 +57,11 @@ impl Node {
     }
 
     pub(crate) fn start_with(
-        settings: Settings,
+        mut settings: Settings,
         insecure: bool,
         wrap_disk: WrapDisk,
     ) -> Result<Self, NodeError> {
+        settings.withdraw_unserved_kafka_address();
         let tls = Tls::load(&settings)?;
         let Settings { config, cluster, origin, info } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;

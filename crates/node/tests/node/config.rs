@@ -6,7 +6,7 @@ use sennit::{Start, Until};
 use sennit_node::provision::{self, Site};
 use sennit_node::{Node, NodeConfig, NodeError};
 
-use crate::fixture::{Fixture, patiently};
+use crate::fixture::{Fixture, eventually, patiently};
 
 fn complaint(fixture: &Fixture, name: &str) -> String {
     Node::start(&fixture.config_file(name), false).err().expect("the node should not start").to_string()
@@ -127,4 +127,21 @@ fn init_never_overwrites_a_cluster_and_writes_nothing_for_a_bad_one() {
     }
     assert!(["", ":1", "a:b", "a:65000"].iter().all(|site| site.parse::<Site>().is_err()));
     assert_eq!("[::1]@rack".parse::<Site>().unwrap().address, "[::1]:7400");
+}
+
+#[tokio::test]
+async fn a_node_that_sets_listen_is_a_kafka_broker_only_if_it_sets_kafka_listen() {
+    let fixture = Fixture::plain(&[("east", 3)]);
+    for (name, is_broker) in [("east-1", false), ("east-2", true)] {
+        let node = fixture.node(name);
+        fixture.configure(name, |config| {
+            config.listen = Some(node.address.clone());
+            config.kafka_listen = if is_broker { node.kafka.clone() } else { None };
+        });
+    }
+    let fixture = fixture.started();
+    let client = fixture.client("east", &fixture.admin).await;
+    let brokers = || Vec::from_iter(client.topology().nodes().iter().map(|node| node.kafka.is_some()));
+    eventually(async || brokers() == [false, true, true]).await;
+    assert!(std::net::TcpStream::connect(fixture.node("east-1").kafka.as_ref().unwrap()).is_err());
 }

@@ -16,7 +16,6 @@ fn start_twin(fixture: &mut Fixture, name: &str, is_relisted: bool) -> Node {
         node.address.clone_from(&address);
     }
     (config.listen, config.http_listen) = (Some(address), Some(fixture.spare_address()));
-    config.kafka_listen = Some(fixture.spare_address());
     (config.data, config.cluster) = (fixture.path("twin-data"), fixture.path("twin-cluster.toml"));
     let file = fixture.path(name).join("twin.toml");
     fs::write(&config.cluster, cluster.to_toml()).and_then(|()| fs::write(&file, config.to_toml())).unwrap();
