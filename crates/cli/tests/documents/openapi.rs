@@ -16,7 +16,7 @@ fn description() -> Value {
 
 #[test]
 fn every_route_is_described() {
-    let (source, description) = (read(&format!("{FOLDER}/mod.rs")), description());
+    let (source, description) = (read(&format!("{FOLDER}/lib.rs")), description());
     let routes: Vec<_> =
         source.split(".route(").skip(1).map(|route| route.split('"').collect::<Vec<_>>()).collect();
     assert!(routes.len() > 10, "the routes have moved");
