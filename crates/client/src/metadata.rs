@@ -1,4 +1,4 @@
-//! An entry's key and headers. They are the front of its payload, and servers read only [a commit's](sennit_wire::CommitHeader).
+//! An entry's key and headers. They are the front of its payload, and servers read only the headers that the SDK adds.
 //!
 //! ```text
 //! payload    length of metadata   [key's length + 1, or 0    key    (length, name, length, value)…]   data

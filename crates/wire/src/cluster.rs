@@ -144,8 +144,7 @@ impl Layout {
         if !(1..=MAX_ATOMIC_SHARDS).contains(&ascending.len()) || !ascending.is_sorted_by(|a, b| a < b) {
             return Err(Refusal::BadShardList);
         }
-        let free = crate::CommitHeader::of(ascending, data).map_or(0, |commit| commit.free_bytes());
-        let charged = &data[free.min(data.len())..];
+        let charged = &data[..crate::commit::charged_bytes(ascending, data)];
         ascending.iter().try_for_each(|shard| self.check_entry(*shard, charged))
     }
 }

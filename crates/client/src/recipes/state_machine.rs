@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
+pub use sennit_wire::UPDATE_HEADER;
 use sennit_wire::{Bookmark, Shard, Stamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,9 +17,6 @@ use crate::{
     ApplicationError, AsEntry, Conditions, Entry, ReadError, Reader, RichEntry, Session, Snapshot,
     SnapshotError, Start, StateError, Topic, Until,
 };
-
-/// The header by which an update finds its own entry, if it is never told the outcome.
-pub const UPDATE_HEADER: &str = "sennit.update";
 
 /// How many of the client's timeouts an update spends on learning an outcome that is unknown.
 const MAX_SETTLING_ATTEMPTS: u32 = 3;
@@ -269,7 +267,7 @@ impl<S> StateMachine<S> {
     }
 
     fn prepare(&self, keys: &[Vec<u8>], mut decided: RichEntry<Vec<u8>>) -> UpdateAttempt {
-        let id = format!("{:016x}", self.session.client().shared().random());
+        let id = format!("@{:016x}", self.session.client().shared().random());
         decided.key.get_or_insert_with(|| keys[0].clone());
         let entry = decided.with_header(UPDATE_HEADER, &id);
         let tag = |conditions, key: &Vec<u8>| {

@@ -518,3 +518,64 @@ fn a_result_is_whole_whenever_its_region_crashes_during_the_commit() {
         assert!(results.is_empty() || results == ["result"], "after {micros} µs: {results:?}");
     }
 }
+
+/// BUG-1760. A larger one could not be put back.
+#[test]
+fn a_result_is_no_larger_than_an_append() {
+    let (mut world, process) = start(1);
+    run(&mut world, &process, async |client| {
+        client.session().append(&orders(&client).await, "order").await.unwrap();
+        let (topic, mut member) = (orders(&client).await, join(&client, Start::Beginning).await);
+        member.next().await.unwrap().unwrap();
+        let data = "x".repeat(client.max_entry_bytes() as usize);
+        let refusal = client.session().append(&topic, &data).await.unwrap_err().to_string();
+        assert!(member.commit_with([&topic], data).await.unwrap_err().to_string().contains(&refusal));
+    });
+}
+
+#[test]
+fn each_order_has_one_whole_result_and_the_log_has_none_while_each_node_fails_in_turn() {
+    let (mut world, clerk) = start(1);
+    let sent = Vec::from_iter((0..3000).map(|number| format!("order {number}")));
+    let texts = sent.clone();
+    run(&mut world, &clerk, async move |client| {
+        let (session, topic) = (client.session(), orders(&client).await);
+        for text in texts {
+            session.append(&topic, text).await.unwrap();
+        }
+    });
+    let worker = world.new_process(EAST);
+    let (client, done) = (worker.client(), std::rc::Rc::new(std::cell::Cell::new(0)));
+    let counted = done.clone();
+    world.spawn(&worker, async move {
+        let mut member = join(&client, Start::Beginning).await;
+        while let Some(order) = member.next().await {
+            // After an error, the order comes again unless its result was committed.
+            if let Ok(order) = order
+                && member.commit_with((0..4).map(Shard), order.data).await.is_ok()
+            {
+                counted.set(counted.get() + 1);
+            }
+        }
+    });
+    for (round, node) in (0..12).zip(world.nodes_of(EAST).into_iter().cycle()) {
+        let before = done.get();
+        let is_working = (0..20_000).any(|_| {
+            world.run_for(ms(1));
+            done.get() > before
+        });
+        assert!(is_working, "nothing was committed before crash {round}");
+        world.run_for(Duration::from_micros(round * 170));
+        world.crash(node);
+        world.run_for(ms(20));
+        world.start(node);
+    }
+    world.run_for(ms(30_000));
+    run(&mut world, &clerk, async move |client| {
+        for shard in (0..4).map(Shard) {
+            assert!(read_all(&client, shard).await.0 == sent, "{shard:?} has other results");
+        }
+        let log = read_all(&client, TopicId::of("_group.billing").unwrap().shard(0)).await.0;
+        assert!(log.iter().all(|text| !text.starts_with("order ")));
+    });
+}

@@ -1025,3 +1025,26 @@ fn open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
     });
     assert!(matches!(trimmed, Ok(Some(_))), "nothing is trimmed: {trimmed:?}");
 }
+
+/// BUG-1760.
+#[test]
+fn an_update_has_the_limits_of_an_append_and_its_entry_can_be_appended_again() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        let (topic, mut machine) = (topic(&session).await, counter(&session).await.unwrap());
+        let entry = |bytes: usize| {
+            let plain = sennit::NewEntry::new("x".repeat(bytes)).key("k");
+            (0..sennit::MAX_HEADERS).fold(plain, |entry, number| entry.header(format!("{number:02}"), "v"))
+        };
+        // The metadata takes 324 bytes of the 1,024.
+        let stamp = machine.update(["k"], |_| Ok::<_, ()>(entry(700))).await.unwrap().unwrap();
+        let refusal = session.append(&topic, entry(701)).await.unwrap_err();
+        let error = machine.update(["k"], |_| Ok::<_, ()>(entry(701))).await.unwrap_err();
+        assert_eq!(error.to_string(), refusal.to_string());
+
+        let mut reader = session.read([&topic], Start::Beginning, Until::End).await.unwrap();
+        let read = reader.next().await.unwrap().unwrap();
+        assert_eq!((read.stamp, read.headers().count()), (stamp, sennit::MAX_HEADERS));
+        assert!(read.header(sennit::UPDATE_HEADER).is_some());
+    });
+}

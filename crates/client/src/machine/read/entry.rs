@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use sennit_wire::{AtomicHeader, CommitHeader, Origin, PerOrigin, Shard, Shards, Stamp};
+use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp, is_hidden_header};
 
 use crate::rich_entry::Decoded;
 use crate::{RichEntry, metadata};
@@ -135,17 +135,17 @@ impl Entry {
             .filter_map(|(name, value)| Some((str::from_utf8(name).ok()?, str::from_utf8(value?).ok()?)))
     }
 
-    /// The last of [`Self::headers`] with this name. It finds [a commit's](crate::COMMIT_HEADER) too.
+    /// The last of [`Self::headers`] with this name. It finds [a commit's](crate::COMMIT_HEADER) and [an update's](crate::UPDATE_HEADER) too.
     pub fn header(&self, name: &str) -> Option<&str> {
         let named = Decoded::new(self.metadata()).headers().filter(|(it, _)| *it == name.as_bytes());
         named.filter_map(|(_, value)| str::from_utf8(value?).ok()).last()
     }
 
-    /// Every header as it was sent. It leaves out a commit's, unless that was stored before release 0.5 and so fits the entry's size.
+    /// Every header as it was sent. It leaves out a commit's or an update's, unless that was stored before release 0.5 and so fits the entry's size.
     pub fn raw_headers(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         Decoded::new(self.metadata())
             .headers()
-            .filter(|(name, value)| value.and_then(|it| CommitHeader::log_of(name, it)).is_none())
+            .filter(|(name, value)| !value.is_some_and(|it| is_hidden_header(name, it)))
     }
 
     /// Whether its data is null, as in a Kafka record that deletes a key. `data` is then empty.
