@@ -14,4 +14,4 @@ Commits now follow the same rule. They had a flat allowance of 160 bytes, which 
 **What was not at fault.** An update is only on its own topic's shards, so no copy outlives it. A snapshot is cut into chunks that fit the limit.
 The newest snapshot does outlive the entries that went into it, which is its purpose.
 
-**The tests.** `an_update_has_the_limits_of_an_append_and_its_entry_can_be_appended_again` and `a_result_is_no_larger_than_an_append`.
+**The tests.** `an_update_has_the_limits_of_an_append_and_its_entry_can_be_appended_again` and `a_result_has_exactly_the_limit_of_an_append`.

@@ -217,6 +217,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | **open** | A damaged atomic entry can keep a node from starting |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
 | [1741](bug-1741-a-change-of-replicas-could-not-roll.md) | medium | fixed | A rolling change of `replicas` never became healthy between two restarts |
+| [1760](bug-1760-an-updates-header-counted-against-its-limits.md) | low | fixed | A state machine's header counted against the user's limits |
 
 <!-- end -->
 

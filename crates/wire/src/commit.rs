@@ -45,11 +45,14 @@ impl<'a> LastHeader<'a> {
             take_varint(&mut metadata).ok()?;
         }
         let mut before = if flags == 0 { 0 } else { length - metadata.len() };
+        let has_key = *metadata.first()? != 0;
         let key = take_field(&mut metadata)?;
         before += sized(key.len(), key.len() + 1);
         loop {
             let (name, value) = (take_field(&mut metadata)?, take_field(&mut metadata)?);
             if metadata.is_empty() {
+                // An entry with neither key nor headers has no metadata at all.
+                let before = if before == 1 && !has_key { 0 } else { before };
                 return Some(Self { name, value, bytes_without: sized(before, before) + payload.len() });
             }
             before += sized(name.len(), name.len()) + sized(value.len(), value.len());

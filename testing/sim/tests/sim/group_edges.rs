@@ -521,13 +521,15 @@ fn a_result_is_whole_whenever_its_region_crashes_during_the_commit() {
 
 /// BUG-1760. A larger one could not be put back.
 #[test]
-fn a_result_is_no_larger_than_an_append() {
+fn a_result_has_exactly_the_limit_of_an_append() {
     let (mut world, process) = start(1);
     run(&mut world, &process, async |client| {
         client.session().append(&orders(&client).await, "order").await.unwrap();
         let (topic, mut member) = (orders(&client).await, join(&client, Start::Beginning).await);
         member.next().await.unwrap().unwrap();
         let data = "x".repeat(client.max_entry_bytes() as usize);
+        member.commit_with([&topic], &data[1..]).await.unwrap();
+        member.next().await.unwrap().unwrap();
         let refusal = client.session().append(&topic, &data).await.unwrap_err().to_string();
         assert!(member.commit_with([&topic], data).await.unwrap_err().to_string().contains(&refusal));
     });
