@@ -208,7 +208,7 @@ impl LogReplay {
             let is_intact = !self.salvaged.contains(&(placed.segment, placed.row.location.offset));
             let record = match is_intact {
                 true => self.catalog.index(placed),
-                false => Record::assemble(placed.record.header().clone(), &placed.record.changes(), &[]),
+                false => placed.record.without_entries(),
             };
             self.catalog.stream(stream).tip.move_to(&record);
             if is_intact && self.inherited.contains(&identify(&record)) {

@@ -212,6 +212,35 @@ impl Record {
         Self::encode_with(header, changes, chunks.size_hint(), |bytes| chunks.finish(now_ms, bytes, total_of))
     }
 
+    /// Like [`Self::build_with_totals`], and overwrites the last four bytes of the changes with a checksum of the chunks'
+    /// shards, stamps and totals. Those can then be trusted even if the entries are damaged.
+    pub fn build_with_outline_sum(
+        header: Header,
+        changes: &[u8],
+        chunks: &mut ChunksBuilder,
+        total_of: impl TotalOf,
+    ) -> Self {
+        let now_ms = header.stream_state.wall_ms;
+        Self::encode_with(header, changes, chunks.size_hint(), |bytes| {
+            let chunks_at = bytes.len();
+            let topics_at = chunks.finish(now_ms, bytes, total_of);
+            let sum = outline_sum(&bytes[chunks_at..]);
+            bytes[chunks_at - sum.len()..chunks_at].copy_from_slice(&sum);
+            topics_at
+        })
+    }
+
+    /// Whether it was [built with such a checksum](Self::build_with_outline_sum), and its chunks still match that.
+    pub fn has_intact_outline(&self) -> bool {
+        self.changes().ends_with(&outline_sum(&self.0.bytes[self.0.chunks_at..]))
+    }
+
+    /// The same record, with each chunk emptied.
+    pub fn without_entries(&self) -> Self {
+        let chunks = Vec::from_iter(self.chunks().map(|it| ChunkParts { entries: &[], ..it.parts() }));
+        Self::assemble(self.header().clone(), &self.changes(), &chunks)
+    }
+
     /// Puts a record together again from chunks that were taken from it, in shard order.
     pub fn assemble(header: Header, changes: &[u8], chunks: &[ChunkParts]) -> Self {
         let size_hint = chunks.iter().map(|chunk| ChunkParts::MAX_HEADER_BYTES + chunk.entries.len()).sum();
@@ -355,6 +384,19 @@ impl Record {
             self.chunks().map(|chunk| (chunk.shard, offset(&chunk))).collect()
         })
     }
+}
+
+fn outline_sum(encoded_chunks: &[u8]) -> [u8; 4] {
+    let (mut sum, mut outline) = (!0_u32, Vec::with_capacity(64));
+    for chunk in chunks(encoded_chunks).map_while(Result::ok) {
+        outline.clear();
+        outline.extend(sum.to_le_bytes());
+        crate::put_varint(&mut outline, chunk.shard.0);
+        crate::put_varint(&mut outline, chunk.total.unwrap_or(0));
+        chunk.newest.put(&mut outline);
+        sum = checksum(&outline);
+    }
+    sum.to_le_bytes()
 }
 
 impl Wire for Record {

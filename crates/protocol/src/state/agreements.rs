@@ -189,6 +189,8 @@ pub(crate) struct AgreementWriter {
     next: LoggedAt,
     changes: Encoder,
     bytes: usize,
+    /// Whether the batch has a decision that only the record's entries complete.
+    needs_entries: bool,
     /// How many open reservations and unfinished decisions each record has.
     open: BTreeMap<LoggedAt, usize>,
     /// Each shard's open reservations, oldest first.
@@ -200,7 +202,7 @@ impl AgreementWriter {
         let count = inherited.reservations.len() + inherited.decisions.len();
         let open = (count > 0).then_some((LoggedAt::INHERITED, count)).into_iter().collect();
         let (next, changes, open_reservations) = (LoggedAt(next_index), Encoder::default(), BTreeMap::new());
-        let mut writer = Self { next, changes, bytes: 0, open, open_reservations };
+        let mut writer = Self { next, changes, bytes: 0, needs_entries: false, open, open_reservations };
         let mut open_reservations: Vec<_> = inherited.open_reservations().collect();
         open_reservations.sort_unstable();
         open_reservations
@@ -212,6 +214,10 @@ impl AgreementWriter {
     /// About how much the batch weighs so far.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn needs_entries(&self) -> bool {
+        self.needs_entries
     }
 
     pub fn open_reservation(
@@ -250,6 +256,7 @@ impl AgreementWriter {
     /// `is_in_place` says that the entry has been written to the same record.
     pub fn decide(&mut self, attempt: Attempt, decision: &Decision, is_in_place: bool) -> LoggedAt {
         if is_in_place {
+            self.needs_entries = true;
             let (stamp, reservations) = (decision.entry.stamp, decision.reservations.clone());
             return self.begin(AgreementChange::DecideInPlace { attempt, stamp, reservations });
         }
@@ -310,6 +317,7 @@ impl AgreementWriter {
     /// To be called once for each record. None if nothing has changed.
     pub fn take_batch(&mut self) -> Option<AgreementBatch> {
         self.next.0 += 1;
+        self.needs_entries = false;
         let LoggedAt(oldest_open) = self.open.keys().next().copied().unwrap_or(self.next);
         (std::mem::take(&mut self.bytes) > 0)
             .then(|| AgreementBatch { oldest_open, changes: self.changes.take_bytes() })

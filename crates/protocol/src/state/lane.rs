@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use sennit_storage::{Archive, RangeSet, Upload};
 use sennit_wire::{
     Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, Receipt, Record,
@@ -144,6 +145,10 @@ pub(crate) enum Change {
     Produced { run: ProducedRun, stamp: Stamp, now_ms: u64 },
     #[wire(tag = 42)]
     SweepProducers { now_ms: u64 },
+    /// The last change of a record that can be applied without its entries. It holds the
+    /// [checksum of what totals need](Record::build_with_outline_sum).
+    #[wire(tag = 61)]
+    OutlineSum(Bytes),
     /// A writer's name is opened for the first time.
     #[wire(tag = 50)]
     NewName(WriterName),
@@ -215,7 +220,7 @@ impl LaneState {
                 }
                 self.settings = *settings;
             }
-            Change::RivalTopic(_) => {}
+            Change::RivalTopic(_) | Change::OutlineSum(_) => {}
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {

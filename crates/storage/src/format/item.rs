@@ -141,7 +141,7 @@ impl ItemHeader {
         }
     }
 
-    /// A staged record whose only damage is inside its chunks, so that its header and its changes can be trusted.
+    /// A staged record whose only damage is in its entries, and whose lane's state can do without those.
     ///
     /// A CRC of a whole depends on each part only by that part's CRC. So if each damaged chunk is made to have the sum
     /// that it carries, the item has its own sum again unless something else is damaged too.
@@ -155,6 +155,10 @@ impl ItemHeader {
             forced[end - 4..end].iter_mut().zip(flips.to_le_bytes()).for_each(|(byte, flip)| *byte ^= flip);
         }
         let is_staged = matches!(self.kind, ItemKind::Staged) && (1..MAX_NUMBER).contains(&record.index());
-        (is_staged && !record.is_bundle() && checksum(&forced) == self.body_sum).then_some(record)
+        (is_staged
+            && !record.is_bundle()
+            && record.has_intact_outline()
+            && checksum(&forced) == self.body_sum)
+            .then_some(record)
     }
 }

@@ -145,7 +145,7 @@ fn a_rebuilt_index_leaves_out_a_record_that_a_damaged_one_superseded() {
 fn records_beyond_damage_are_not_in_the_tail_but_count_after_an_install() {
     let mut rig = Rig::new(Options::default());
     rig.fill(LOCAL, 1..=20);
-    rig.spoil(&record(LOCAL, 8).bytes()[..16]);
+    rig.spoil_entry(8);
     let mut rig = rig.restart();
     assert_eq!((rig.store.last(LANE).index, rig.recovered.lanes[&LANE].commit_seen), (7, 19));
     assert_eq!(rig.read(LOCAL, 1), records(LOCAL, 1..=6));

@@ -48,6 +48,7 @@ mod retirement;
 mod rolling_changes;
 mod runs;
 mod scripts;
+mod salvage;
 mod seeds;
 mod settings;
 mod shard_counts;

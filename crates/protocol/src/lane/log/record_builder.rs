@@ -395,6 +395,7 @@ impl RecordBuilder {
 
     /// Encodes the draft as a record, queues that for the pipeline, and begins the next draft.
     pub fn finish(&mut self, ctx: &NodeContext) {
+        let may_be_salvaged = self.has_entries && !self.agreements.needs_entries();
         let batch = self.agreements.take_batch();
         let is_epoch_lane = self.stream.lane == ctx.layout.epoch_lane();
         if self.has_entries || batch.is_some() || is_epoch_lane {
@@ -437,8 +438,12 @@ impl RecordBuilder {
             (!shard.is_reserved())
                 .then(|| self.state.totals.count(self.stream.origin, shard, newest, entries))
         };
-        let record =
-            Record::build_with_totals(header, &self.changes.take_bytes(), &mut self.chunks, total_of);
+        let record = if may_be_salvaged {
+            Change::OutlineSum(Bytes::from_static(&[0; 4])).encode(&mut self.changes);
+            Record::build_with_outline_sum(header, &self.changes.take_bytes(), &mut self.chunks, total_of)
+        } else {
+            Record::build_with_totals(header, &self.changes.take_bytes(), &mut self.chunks, total_of)
+        };
         self.finished.push_back((record, std::mem::take(&mut self.actions)));
         (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
     }

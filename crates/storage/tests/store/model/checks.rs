@@ -29,13 +29,7 @@ impl World {
             if stream.origin == IDENTITY.origin {
                 let lane = &recovered.lanes[&stream.lane];
                 let state = lane.state.clone().map_or(0, |state| Position::from_bytes(state).unwrap().index);
-                // One whose entries are damaged comes without any.
-                let wanted = &truth.records[state as usize..tip.position.index as usize];
-                assert_eq!(lane.records.len(), wanted.len());
-                for (got, wanted) in lane.records.iter().zip(wanted) {
-                    let bare = sennit_wire::Record::assemble(wanted.header().clone(), &wanted.changes(), &[]);
-                    assert!(got == wanted || *got == bare, "{got:?}");
-                }
+                assert_eq!(lane.records, truth.records[state as usize..tip.position.index as usize]);
                 assert!((tip.position.index..=truth.last()).contains(&lane.commit_seen));
                 self.store.tail(stream.lane).fold(tip.position, |before, record| {
                     assert_eq!(
