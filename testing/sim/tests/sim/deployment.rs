@@ -11,7 +11,7 @@ use sennit::{Start, Until};
 use sennit_sim::{AppendId, CpuCost, Limits, ReaderId, Shape, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time};
 
-use crate::median::assert_median_below;
+use crate::timing::assert_usually_below;
 
 const LANES: u32 = 16;
 const REGIONS: [Origin; 3] = [Origin(0), Origin(1), Origin(2)];
@@ -114,7 +114,7 @@ fn the_model_meets_its_latency_targets_with_no_failover() {
 #[ignore = "long; .ci/run runs it"]
 fn moving_lanes_delays_remote_entries_by_one_round_trip() {
     // It takes 125 ms with no move, and a round trip is 150.
-    assert_median_below(Duration::from_millis(350), "the slowest entries", slowest_remote_entry_in_a_drain);
+    assert_usually_below(Duration::from_millis(350), "the slowest entries", slowest_remote_entry_in_a_drain);
 }
 
 fn slowest_remote_entry_in_a_drain(seed: u64) -> Duration {

@@ -248,7 +248,7 @@ fn a_catch_up_on_full_links_pauses_for_local_delivery() {
         local_delivery_around_a_split_in(world)[1]
     });
     delays.sort();
-    assert!(delays[1] < Duration::from_millis(300) && delays[7] < Duration::from_millis(600), "{delays:?}");
+    assert!(delays[3] < Duration::from_millis(300) && delays[7] < Duration::from_millis(600), "{delays:?}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use sennit_protocol::Channel;
 use sennit_sim::{AppendId, Death, Fate, Limits, Message, Party, ReaderId, Shape, Shipment, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time, Wire};
 
-use crate::median::assert_median_below;
+use crate::timing::assert_usually_below;
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -336,7 +336,7 @@ fn a_busy_streams_entries_go_round_a_node_whose_links_carry_no_bulk() {
     for (sizes, is_split) in [(&[3, 3][..], false), (&[3, 3], true), (&[3, 3, 3], true)] {
         // The split itself lasts 1.5 s.
         let limit = ms(if is_split { 15_000 } else { 5000 });
-        assert_median_below(limit, &format!("the lags of {sizes:?}"), |seed| {
+        assert_usually_below(limit, &format!("the lags of {sizes:?}"), |seed| {
             lag_with_no_bulk(sizes, is_split, seed)
         });
     }
