@@ -63,7 +63,13 @@ pub async fn retire(clients: &[Client], region: Origin, loss: Loss) -> Result<Re
         let reports = reports.into_iter().collect::<Result<Vec<_>, RetireError>>()?;
         match retirement.decide(began.elapsed(), &reports)? {
             Step::Wait => sleep(POLL_INTERVAL).await,
-            Step::StopAppends => order(region, AdminCommand::StopAppends).await?,
+            Step::StopAppends => match order(region, AdminCommand::StopAppends).await {
+                // What is left of a destroyed region may be too few nodes to commit any order.
+                Err(_) if loss == Loss::Accept => {
+                    return Err(RetireError::Running { region: leaving.region_name(region) });
+                }
+                outcome => outcome?,
+            },
             Step::Retire { survivors, outcome } => {
                 // Each is told, even if another cannot be.
                 let orders = survivors.into_iter().map(|it| order(it, AdminCommand::Retire(region)));

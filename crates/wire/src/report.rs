@@ -125,6 +125,8 @@ pub struct DiskReport {
     pub is_failing_reads: bool,
     /// Appends are being refused for want of space.
     pub full: bool,
+    /// It has been full, and has regained too little room to be given lanes again.
+    pub is_cramped: bool,
     /// How long the write in progress has taken so far.
     pub busy_ms: u64,
 }

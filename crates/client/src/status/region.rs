@@ -387,7 +387,7 @@ impl<'a> RegionReports<'a> {
     fn lacks_room_for_replica(&self, lane: Lane, controller: &ControllerReport) -> bool {
         let members = self.route(lane).map_or(&[][..], |route| &route.replicas);
         let mut others = self.serving(controller).filter(|it| !members.contains(&it.node)).peekable();
-        others.peek().is_some() && others.all(|it| it.disk.full)
+        others.peek().is_some() && others.all(|it| it.disk.full || it.disk.is_cramped)
     }
 
     /// Whether full disks leave too few nodes for a full set of copies.

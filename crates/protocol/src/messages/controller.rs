@@ -63,6 +63,8 @@ pub(crate) struct NodeHealth {
     /// How long its present write to disk has taken.
     pub disk_busy_ms: u64,
     pub disk_full: bool,
+    /// Its disk has been full, and has regained so little room that lanes would soon fill it again.
+    pub is_cramped: bool,
     /// A large message to it or from it is slow to arrive, and is making progress.
     pub is_transferring: bool,
     /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.

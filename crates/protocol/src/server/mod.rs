@@ -73,6 +73,8 @@ pub struct Server {
     was_disk_full: bool,
     /// Until then it is reported as full, since a disk that hovers there will refuse appends again.
     full_until: Time,
+    /// Hysteresis: it is set when the disk fills, and cleared only once that has ample room.
+    is_cramped: bool,
     lifecycle: Lifecycle,
     stalls: StallLog,
 }
@@ -182,6 +184,7 @@ impl Server {
             verify_until: now.time,
             was_disk_full: false,
             full_until: Time(0),
+            is_cramped: false,
             lifecycle: Lifecycle::Serving,
             stalls: StallLog::default(),
         };

@@ -81,6 +81,8 @@ impl Server {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
+        let store = &self.ctx.store;
+        self.is_cramped = store.spare_bytes() == 0 || (self.is_cramped && !store.has_ample_room());
         if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
             self.controller.send_heartbeat_by(self.ctx.now);
             self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;

@@ -287,7 +287,10 @@ impl ClusterMap {
         assert_eq!(next.version, version, "C2: the next map's version");
         assert!(next.lanes.len() >= self.lanes.len(), "C2: a map dropped a lane");
         assert!(next.retired.is_superset(&self.retired), "C2: a retired region came back");
-        assert!(next.is_retiring || !self.is_retiring, "C11: a map forgot that its region is being retired");
+        assert!(
+            next.is_retiring || !self.is_retiring || !next.retired.is_empty(),
+            "C11: a map forgot that its region is being retired"
+        );
         assert!(
             self.nodes_in(NodeState::Forgotten).all(|it| next.is_forgotten(it)),
             "C2: a forgotten node came back"

@@ -81,6 +81,12 @@ impl Store {
         if self.writer.is_stuck() { 0 } else { spare_bytes }
     }
 
+    /// Whether it can take as much again as its reserve, or half of its room if that is less.
+    pub fn has_ample_room(&self) -> bool {
+        self.spare_bytes()
+            >= self.options.reserve_on(self.space_tracker.capacity.total_bytes).min(self.room_bytes() / 2)
+    }
+
     /// How large the store could be before it was inside its reserve.
     pub fn room_bytes(&self) -> u64 {
         let disk_bytes = self.used_bytes().saturating_add(self.free_bytes());

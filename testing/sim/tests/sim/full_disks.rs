@@ -190,3 +190,31 @@ fn a_disk_that_hovers_at_full_is_never_called_healthy() {
     }
     world.finish();
 }
+
+/// BUG-1822. Compaction gives a full node a little room, which its lanes would use up at once.
+#[test]
+fn a_full_node_is_not_taken_back_for_a_sliver_of_room() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let reserve_bytes = world.shape().storage.reserve_bytes;
+    for _ in 0..=reserve_bytes / (16 << 10) {
+        let append = world.append_sized(session, &[0], 16 << 10);
+        world.await_append(append).unwrap();
+    }
+    let sliver = Some(reserve_bytes * 5 / 4);
+    keep_full(&mut world, &members[2..], SECOND);
+    for _ in 0..1000 {
+        world.fill_disk(members[2], sliver);
+        world.run_for(STEP);
+        assert!(!world.replicas(EAST, Lane(0)).contains(&members[2]), "it was taken back");
+    }
+    let mut status = world.status();
+    status.excuse_full_disks();
+    assert!(status.healthy, "{status}");
+
+    // A lane that would otherwise refuse appends does use that room.
+    keep_full(&mut world, &members[1..2], SECOND);
+    world.append_in_turn(session, 0, 1);
+    members.iter().for_each(|node| world.fill_disk(*node, None));
+    world.finish();
+}

@@ -178,3 +178,59 @@ fn a_region_that_outlives_the_one_that_it_was_draining_to_serves_again() {
     retire(&mut world, CENTRAL, Loss::Accept, |_, _| {}).unwrap();
     append(&mut world, EAST).unwrap();
 }
+
+/// BUG-1821.
+#[test]
+fn a_region_that_serves_again_goes_on_serving_once_another_is_added() {
+    let mut world = World::with_regions(2, Shape::plain(3), 0);
+    world.run_until("a healthy cluster", |world| world.status().healthy);
+    world.order(EAST, AdminCommand::StopAppends);
+    assert_eq!(append(&mut world, EAST), STOPPED);
+    world.destroy_region(CENTRAL);
+    world.order(EAST, AdminCommand::Retire(CENTRAL));
+    append(&mut world, EAST).unwrap();
+    world.add_region();
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(3 * SECOND);
+    }
+    append(&mut world, EAST).unwrap();
+}
+
+#[test]
+fn a_region_is_drained_while_the_survivors_are_busy() {
+    let mut world = World::healthy(Shape::plain(3));
+    let sessions = [EAST, CENTRAL].map(|it| world.new_session(it));
+    let last = append(&mut world, FAR).unwrap();
+    let outcome = retire(&mut world, FAR, Loss::Refuse, |world, round| {
+        assert!(round < 2500, "the drain chases the survivors' entries");
+        world.append(sessions[round as usize % 2], &[0, 1]);
+    });
+    assert_eq!(outcome, Ok(Retired::Drained));
+    assert_the_survivors_have_what_was_acknowledged(&mut world, &[last]);
+}
+
+/// Far appends nothing, so none of its own entries depends on these.
+#[test]
+fn a_drain_waits_for_the_last_entries_of_a_region_that_was_lost_before() {
+    let (mut world, lost) = (World::healthy(Shape::plain(4)), Origin(3));
+    [EAST, CENTRAL].into_iter().for_each(|it| cut(&mut world, it, lost));
+    let far = Vec::from_iter(world.nodes_of(FAR).into_iter().map(Party::Node));
+    world.drop_messages(move |it| {
+        far.contains(&it.from)
+            && !far.contains(&it.to)
+            && it.shipment().is_some_and(|it| it.stream.origin == lost)
+    });
+    let last = append(&mut world, lost).unwrap();
+    world.run_for(3 * SECOND);
+    assert_eq!([world.replay(FAR, &[0]), world.replay(EAST, &[0])], [vec![last], vec![]]);
+    world.destroy_region(lost);
+    retire(&mut world, lost, Loss::Accept, |_, _| {}).unwrap();
+
+    let failure = retire(&mut world, FAR, Loss::Refuse, |_, _| {});
+    assert!(matches!(failure, Err(RetireError::Undrained { .. })), "{failure:?}");
+    world.clear_filter();
+    assert_eq!(retire(&mut world, FAR, Loss::Refuse, |_, _| {}), Ok(Retired::Drained));
+    assert_the_survivors_have_what_was_acknowledged(&mut world, &[last]);
+}

@@ -43,6 +43,10 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_full)
     }
 
+    pub fn is_cramped(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_cramped)
+    }
+
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
         let limit_ms = self.ctx.tuning.failure_timeout.as_millis() as u64 / 4;
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)

@@ -76,7 +76,13 @@ impl Balance {
         let was_member = |node| map.placement(lane).is_some_and(|placement| placement.has_node(node));
         let rank = |it: &&Member| {
             let (is_fit, clashes) = (view.fit.contains(&it.node), map.zone_clashes(it.node, members));
-            (!is_fit, !was_member(it.node), clashes, utilisation.of(it.node) as u64)
+            (
+                !is_fit,
+                view.is_disk_full(it.node),
+                !was_member(it.node),
+                clashes,
+                utilisation.of(it.node) as u64,
+            )
         };
         candidates.min_by_key(rank).copied()
     }

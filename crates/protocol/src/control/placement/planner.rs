@@ -102,6 +102,8 @@ impl Planner {
             map.retired_by.is_empty() && RemoteRegions::is_home_retired(ctx),
         );
         let overruled = self.apply_commands(ctx, &mut map);
+        // C11: a region that has outlived all the others must not stop again when one is added.
+        map.is_retiring &= ctx.remote_origins().any(|origin| !map.retired.contains(&origin));
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);
         self.update_set_aside(&mut view, &mut map);
@@ -265,6 +267,7 @@ impl Planner {
         map.node_state(node) == Some(NodeState::Serving)
             && view.heartbeat(node).is_some_and(|it| !it.health.leaving)
             && !view.lacks_bucket(node)
+            && !view.is_cramped(node)
             && !self.was_lately_full(view, node)
     }
 
@@ -285,7 +288,10 @@ impl Planner {
     ) -> bool {
         let nodes = || members.iter().map(|it| it.node);
         let with_room = || nodes().filter(|node| !self.was_lately_full(view, *node));
-        let spares = view.fit.iter().filter(|spare| nodes().all(|node| node != **spare));
+        let has_some_room =
+            |node| view.is_cramped(node) && !self.was_lately_full(view, node) && !view.is_leaving(node);
+        let outsiders = view.alive.keys().filter(|other| nodes().all(|node| node != **other));
+        let spares = outsiders.filter(|it| view.fit.contains(it) || has_some_room(**it));
         nodes().any(|node| view.is_disk_full(node))
             && with_room().any(|node| view.detector.status(node, lane).is_some_and(|it| it.whole))
             && with_room().count() + spares.count() >= min_members

@@ -1,0 +1,10 @@
+# BUG-1822: a full node kept leaving and rejoining its lanes
+
+2027-01-08. Severity: medium. Status: **fixed**.
+
+**How it showed.** `a_full_disk_refuses_appends_and_loses_nothing` ran out of time on a busy machine. Its logs showed 24 generations of one lane in 33 s.
+
+**The cause.** Since the fix of BUG-686, a full member leaves its lanes. It then regained a little room, so 3 s later every lane took it back, and filled it again, often within a second. No release has this bug.
+
+**The fix.** Hysteresis. A node that has been full counts as *cramped* until it has a whole reserve to spare beyond its reserve. Only a lane that would otherwise fall below `min_replicas` takes a cramped node.
+The test is `a_full_node_is_not_taken_back_for_a_sliver_of_room`. See journal/260.
