@@ -32,6 +32,9 @@ pub enum Group {
         /// Let each region that has members process every entry, apart from the others
         #[arg(long, conflicts_with = "force")]
         every_region: bool,
+        /// It is a group of Kafka clients
+        #[arg(long, conflicts_with = "every_region")]
+        kafka: bool,
     },
     /// Forget the places of a group that has no live member. The next to join starts it again, at its --from
     Delete { name: String },
@@ -49,6 +52,9 @@ impl Group {
             Self::Describe { name, json: false } => print(&client.describe_group(&name).await?),
             Self::Move { name, every_region: true, .. } => {
                 client.move_group(&name, GroupMove::EveryRegion).await?
+            }
+            Self::Move { name, kafka: true, force, .. } => {
+                sennit_kafka::move_group(&client, &name, force).await?
             }
             Self::Move { name, force: true, .. } => client.move_group(&name, GroupMove::HereByForce).await?,
             Self::Move { name, .. } => client.move_group(&name, GroupMove::Here).await?,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use sennit_wire::{Cluster, Origin};
+use tokio_rustls::TlsConnector;
 
 use crate::discovery::{Discovered, Seed};
 use crate::{ClusterUrl, ConnectError, Tuning};
@@ -16,6 +17,7 @@ pub struct ClientOptions {
     url: Option<ClusterUrl>,
     region: Option<String>,
     token: Option<String>,
+    pub(crate) connector: Option<TlsConnector>,
     pub(crate) dial: BTreeMap<String, String>,
     pub(crate) connect_timeout: Duration,
     /// How long to go on dialling nodes whose hosts say that nothing is listening.
@@ -34,6 +36,7 @@ impl ClientOptions {
             cluster,
             url,
             token: None,
+            connector: None,
             dial: BTreeMap::new(),
             connect_timeout: Duration::from_secs(5),
             refused_timeout: Duration::from_millis(200),
@@ -97,6 +100,12 @@ impl ClientOptions {
     /// the cluster file.
     pub fn region(self, name: impl Into<String>) -> Self {
         Self { region: Some(name.into()), ..self }
+    }
+
+    /// How a node's own client shows the node's certificate.
+    #[doc(hidden)]
+    pub fn connector(self, connector: Option<TlsConnector>) -> Self {
+        Self { connector, ..self }
     }
 
     pub fn token(self, token: impl Into<String>) -> Self {

@@ -8,6 +8,9 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::pool::Pool;
 
+/// Holds the commits of every Kafka group.
+pub const KAFKA_GROUPS_TOPIC: &str = "_kafka.groups";
+
 /// The node that a gateway runs in.
 pub trait Host: Send + Sync {
     /// The cluster file, as the node read it when it started.
@@ -30,6 +33,9 @@ pub trait Host: Send + Sync {
 
     /// For a client of this node's region, which reaches other nodes as this one does.
     fn client_options(&self) -> ClientOptions;
+
+    /// The same, for a client that shows the node's certificate instead of a token. That grants only [`KAFKA_GROUPS_TOPIC`].
+    fn own_client_options(&self) -> ClientOptions;
 
     /// A pool that shows in the node's metrics under this name.
     fn pool(&self, name: &'static str, capacity: usize) -> Arc<Pool>;

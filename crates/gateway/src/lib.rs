@@ -1,7 +1,8 @@
 //! What a node's ports share.
 //!
 //! A *gateway* serves another protocol, such as HTTP or Kafka's, from inside a node. It reaches the log as any program
-//! does, through the SDK and with its caller's token, so it can neither break a promise nor exceed a grant.
+//! does, through the SDK and with its caller's token, so it can neither break a promise nor exceed a grant. The one
+//! exception is [`Host::own_client_options`].
 //!
 //! | A gateway needs | And gets it from |
 //! |---|---|
@@ -19,6 +20,6 @@ mod pool;
 pub use clients::Clients;
 pub use descriptors::{file_limit, has_files_to_spare};
 pub use handshakes::{HandshakeSlot, accept};
-pub use host::{Authorization, Credentials, Fingerprint, Host};
+pub use host::{Authorization, Credentials, Fingerprint, Host, KAFKA_GROUPS_TOPIC};
 pub use pool::{Holder, Permit, Pool, PoolMetrics};
 pub use sennit_transport::Socket;

@@ -15,7 +15,7 @@ use sennit::Pending;
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Request};
-use crate::{admin, list_offsets, metadata, produce, sasl};
+use crate::{admin, group, list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
 const NEWEST: &[(ApiKey, i16)] = &[
@@ -33,6 +33,16 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::CreatePartitions, 3),
     (ApiKey::DescribeConfigs, 4),
     (ApiKey::IncrementalAlterConfigs, 1),
+    (ApiKey::OffsetCommit, 8),
+    (ApiKey::OffsetFetch, 7),
+    (ApiKey::FindCoordinator, 3),
+    (ApiKey::JoinGroup, 7),
+    (ApiKey::Heartbeat, 4),
+    (ApiKey::LeaveGroup, 4),
+    (ApiKey::SyncGroup, 5),
+    (ApiKey::DescribeGroups, 5),
+    (ApiKey::ListGroups, 4),
+    (ApiKey::DeleteGroups, 2),
 ];
 
 /// A request that is waiting for the connection's earlier ones to begin.
@@ -78,6 +88,16 @@ pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival
         | ApiKey::CreatePartitions
         | ApiKey::DescribeConfigs
         | ApiKey::IncrementalAlterConfigs => admin::answer(caller, &request).await,
+        ApiKey::OffsetCommit
+        | ApiKey::OffsetFetch
+        | ApiKey::FindCoordinator
+        | ApiKey::JoinGroup
+        | ApiKey::Heartbeat
+        | ApiKey::LeaveGroup
+        | ApiKey::SyncGroup
+        | ApiKey::DescribeGroups
+        | ApiKey::ListGroups
+        | ApiKey::DeleteGroups => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
     Ok(ready(frame).boxed_local())

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sennit::{Client, ClientOptions, ConnectError};
 use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
+use crate::group::Coordinators;
 use crate::producer_ids::ProducerIds;
 
 const MAX_CONNECTIONS: u64 = 16_384;
@@ -35,6 +36,7 @@ pub struct Broker {
     pub host: Arc<dyn Host>,
     pub options: Options,
     pub clients: Clients,
+    pub groups: Coordinators,
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
     pub decompressed_bytes: Arc<Pool>,
@@ -47,6 +49,7 @@ impl Broker {
         let max_connections = MAX_CONNECTIONS.min(file_limit() / FILES_PER_CONNECTION) as usize;
         Self {
             clients: Clients::new(host.clone(), adjust),
+            groups: Coordinators::new(host.clone()),
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
             decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
@@ -58,7 +61,7 @@ impl Broker {
     }
 }
 
-fn adjust(options: ClientOptions) -> ClientOptions {
+pub fn adjust(options: ClientOptions) -> ClientOptions {
     options.timeout(REQUEST_TIMEOUT).tune(|tuning| {
         tuning.reader_bytes = READER_BYTES;
         // Nobody could tell this client to connect again.

@@ -14,6 +14,7 @@
 //! | `produce` | How does a batch become entries? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `admin` | How are topics created, configured and trimmed? |
+//! | `group` | How do consumers share partitions, and keep their places? |
 //! | `sasl` | Which token does a caller have? |
 //! | `api` | Which requests are understood, and who handles each? |
 //! | `connection` | In what order are a connection's requests handled and answered? |
@@ -28,6 +29,7 @@ mod cursor;
 mod failure;
 mod fetch;
 mod frame;
+mod group;
 mod list_offsets;
 mod metadata;
 mod partition;
@@ -43,6 +45,7 @@ use tracing::debug;
 
 use self::broker::Broker;
 pub use self::broker::Options;
+pub use self::group::move_group;
 
 pub const THREAD_NAME: &str = "kafka";
 
@@ -57,5 +60,5 @@ pub async fn serve(host: Arc<dyn Host>, listener: TcpListener, options: Options)
             }
         }
     });
-    tokio::join!(callers, broker.clients.close_revoked());
+    tokio::join!(callers, broker.clients.close_revoked(), broker.groups.sweep());
 }

@@ -8,6 +8,7 @@ use kafka_protocol::messages::metadata_response::{
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
 use sennit::{Client, NodeId, NodeInfo, Refusal, Shard, Topic, TopicError, Topology};
+use sennit_gateway::KAFKA_GROUPS_TOPIC;
 
 use crate::broker::Caller;
 
@@ -33,7 +34,8 @@ pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -
                 }
             }
         }
-        _ => found = client.topics().await?,
+        _ => found
+            .extend(client.topics().await?.into_iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC)),
     }
     let brokers = Brokers::new(client.topology(), host.me());
     let region = client.region_name(host.origin());
@@ -56,6 +58,13 @@ async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Re
         TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
         _ => ResponseError::LeaderNotAvailable,
     })
+}
+
+/// The broker that is advertised as the shard's leader.
+pub fn leader_of(client: &Client, me: &NodeInfo, shard: Shard) -> MetadataResponseBroker {
+    let brokers = Brokers::new(client.topology(), me);
+    let leader = brokers.describe_partition(shard).leader_id;
+    brokers.up.into_iter().find(|broker| broker.node_id == leader).expect("a leader is up")
 }
 
 struct Brokers {

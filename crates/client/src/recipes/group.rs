@@ -448,6 +448,18 @@ impl Client {
         Err(GroupError::TimedOut)
     }
 
+    /// The round trip of a [`Claim`], for a group that keeps a log of its own. It waits until this region has all that those
+    /// had logged when they got the local entry `mark`, and then for `linger`. With no mark, they must all be retired.
+    pub async fn hear_from(
+        &self,
+        regions: &[Origin],
+        mark: Option<Stamp>,
+        linger: Duration,
+    ) -> Result<(), GroupError> {
+        let hear = HearFromRegions::new(mark.map(|it| it.epoch()), None).only(regions).then_wait(linger);
+        self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
+    }
+
     /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.
     pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
         let state = self.load_group(name, Tolerance::Nothing).await?.into_state(name)?;
@@ -655,9 +667,7 @@ struct Loaded {
 impl Loaded {
     /// Waits until this region has all that those had logged when they got all that is in the log now.
     async fn hear_from(&self, regions: &[Origin], linger: Duration) -> Result<(), GroupError> {
-        let since = self.mark().await?.epoch();
-        let hear = HearFromRegions::new(Some(since), None).only(regions).then_wait(linger);
-        self.session.client().shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
+        self.session.client().hear_from(regions, Some(self.mark().await?), linger).await
     }
 
     /// Appends a record that counts for nothing.

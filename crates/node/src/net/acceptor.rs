@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use super::calling::inquire;
-use crate::security::tls;
+use crate::security::{tls, tokens};
 use crate::shared::Shared;
 use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
 use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
@@ -203,11 +203,20 @@ impl Acceptor {
             }
         };
         let is_node = |node| shared.tls.is_none() || tls::is_node(connection.socket().certificate(), node);
+        let authorize = |token: &Option<String>| {
+            let own = || {
+                let socket = connection.socket();
+                let certificate = socket.certificate()?;
+                let cluster = shared.directory.update(shared.cluster.clone());
+                let mut nodes = cluster.region(shared.origin)?.nodes.iter();
+                nodes.any(|node| tls::is_node(Some(certificate), node.id)).then(tokens::of_nodes)
+            };
+            shared.tokens.authenticate(token.as_deref()).or_else(own).ok_or(Rejection::Unauthenticated)
+        };
         let take_permit = || self.peer_permits.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
         match hello.caller {
             Caller::Client { ref token } => {
-                let authorization =
-                    shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                let authorization = authorize(token)?;
                 check_callee()?;
                 if hello.layout.origin != shared.origin {
                     return Err(Rejection::OtherLayout);
@@ -229,8 +238,7 @@ impl Acceptor {
                 Ok(Verdict::Answer(Greeting::Running(shared.boot_id)))
             }
             Caller::JoiningClient { ref token, ticket } => {
-                let authorization =
-                    shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                let authorization = authorize(token)?;
                 match shared.invitations.find(ticket) {
                     Some(Invitation { invitee: Invitee::Client { fingerprint, holder }, arrivals })
                         if fingerprint == authorization.fingerprint =>

@@ -7,8 +7,8 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::{Mutex, RwLock};
 use ring::digest::{SHA256, digest};
-use sennit_gateway::{Authorization, Fingerprint};
-use sennit_wire::{FileSetting, Grants, NodeFile, Token, checksum};
+use sennit_gateway::{Authorization, Fingerprint, KAFKA_GROUPS_TOPIC};
+use sennit_wire::{FileSetting, Grants, NodeFile, ShardRanges, Token, checksum};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
@@ -74,6 +74,16 @@ impl TokensFile {
     }
 }
 
+/// Stands for the region's nodes. No token has this hash.
+const NODES: Fingerprint = [1; 32];
+
+/// What a client may do that shows a node's certificate instead of a token.
+pub fn of_nodes() -> Authorization {
+    let topic: ShardRanges = KAFKA_GROUPS_TOPIC.parse().expect("the name is valid");
+    let grants = Grants { append: topic.clone(), read: topic.clone(), trim: topic, admin: false };
+    Authorization { fingerprint: NODES, grants }
+}
+
 /// The tokens that a running node honours.
 pub struct Tokens {
     path: Option<PathBuf>,
@@ -102,7 +112,7 @@ impl Tokens {
     }
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
-        !self.are_required() || self.in_force.read().contains(fingerprint)
+        !self.are_required() || *fingerprint == NODES || self.in_force.read().contains(fingerprint)
     }
 
     /// The tokens in force, in a form that nodes can be compared by.

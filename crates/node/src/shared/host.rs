@@ -53,6 +53,10 @@ impl Host for Shared {
         options
     }
 
+    fn own_client_options(&self) -> ClientOptions {
+        self.client_options().connector(self.tls.as_ref().map(|tls| tls.connector.clone()))
+    }
+
     fn pool(&self, name: &'static str, capacity: usize) -> Arc<Pool> {
         Pool::new(capacity, self.metrics.pool(name))
     }

@@ -1,0 +1,117 @@
+//! Which shards of groups this broker coordinates: those whose head it is. Each is loaded when it is first needed.
+//!
+//! Brokers may disagree on that for a moment. The log then fences all but the last to begin.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
+use sennit::{Client, Retain, Shard, TopicError};
+use sennit_gateway::Host;
+use tokio::sync::Mutex;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use tracing::info;
+
+use super::coordinator::{Coordinator, unavailable};
+use super::log::{Log, SNAPSHOT_AFTER};
+use super::stored::EXPIRY;
+use super::{SHARDS, TOPIC, shard_numbered};
+use crate::broker::adjust;
+use crate::metadata::leader_of;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often it loads the shards that no client has asked for, since their snapshots must be renewed too.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+pub struct Coordinators {
+    host: Arc<dyn Host>,
+    /// The node's own, since no caller's token may touch other groups' records.
+    client: Mutex<Option<Client>>,
+    shards: [Mutex<Option<Arc<Coordinator>>>; SHARDS as usize],
+}
+
+impl Coordinators {
+    pub fn new(host: Arc<dyn Host>) -> Self {
+        Self { host, client: Mutex::default(), shards: Default::default() }
+    }
+
+    pub async fn locate(&self, shard: Shard) -> Result<MetadataResponseBroker> {
+        Ok(leader_of(&self.client().await?, self.host.me(), shard))
+    }
+
+    pub async fn get(&self, shard: Shard) -> Result<Arc<Coordinator>, ResponseError> {
+        let mut slot = self.shards[shard.number() as usize].lock().await;
+        if let Some(coordinator) = slot.as_ref().filter(|it| !it.has_resigned()) {
+            return Ok(coordinator.clone());
+        }
+        *slot = None;
+        let client = self.client().await.map_err(unavailable)?;
+        if !leads(&client, &*self.host, shard) {
+            return Err(ResponseError::NotCoordinator);
+        }
+        if !has_topic(&client).await? {
+            // A topic that is kept for ever would stop the bucket from deleting anything.
+            client
+                .create_topic_with(TOPIC, SHARDS, Retain::For(EXPIRY + SNAPSHOT_AFTER))
+                .await
+                .map_err(unavailable)?;
+        }
+        let coordinator = Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?));
+        spawn_local(serve(self.host.clone(), shard, coordinator.clone()));
+        Ok(slot.insert(coordinator).clone())
+    }
+
+    pub async fn all(&self) -> Result<Vec<Arc<Coordinator>>, ResponseError> {
+        let (client, mut all) = (self.client().await.map_err(unavailable)?, Vec::new());
+        if has_topic(&client).await? {
+            for shard in (0..SHARDS).map(shard_numbered).filter(|shard| leads(&client, &*self.host, *shard)) {
+                all.push(self.get(shard).await?);
+            }
+        }
+        Ok(all)
+    }
+
+    pub async fn sweep(&self) {
+        loop {
+            sleep(SWEEP_INTERVAL).await;
+            self.all().await.ok();
+        }
+    }
+
+    async fn client(&self) -> Result<Client> {
+        let mut slot = self.client.lock().await;
+        match slot.as_ref().filter(|client| !client.has_panicked()) {
+            Some(client) => Ok(client.clone()),
+            None => Ok(slot.insert(Client::connect(adjust(self.host.own_client_options())).await?).clone()),
+        }
+    }
+}
+
+async fn serve(host: Arc<dyn Host>, shard: Shard, coordinator: Arc<Coordinator>) {
+    info!(shard = shard.number(), "coordinating Kafka groups");
+    let ticks = async {
+        while leads(coordinator.log.client(), &*host, shard) {
+            coordinator.tick();
+            sleep(TICK_INTERVAL).await;
+        }
+        bail!("their shard has another head")
+    };
+    if let Err(reason) = tokio::try_join!(ticks, coordinator.keep_up()).map(|((), ())| ()) {
+        info!(shard = shard.number(), "no longer coordinating Kafka groups: {reason:#}");
+    }
+    coordinator.resign();
+}
+
+fn leads(client: &Client, host: &dyn Host, shard: Shard) -> bool {
+    leader_of(client, host.me(), shard).node_id.0 == host.me().id.0 as i32
+}
+
+async fn has_topic(client: &Client) -> Result<bool, ResponseError> {
+    match client.topic(TOPIC).await {
+        Err(TopicError::Unknown(_)) => Ok(false),
+        found => found.map(|_| true).map_err(unavailable),
+    }
+}

@@ -1,0 +1,435 @@
+//! One group's members, by Kafka's classic protocol. It does no I/O, and is told the time.
+//!
+//! A rebalance has two rounds. Every member joins, which begins a **generation**. Then one of them, the leader, gives each
+//! an assignment, which is opaque here. None of this is stored, so a new coordinator has all members join again.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse, SyncGroupRequest, SyncGroupResponse};
+use kafka_protocol::protocol::StrBytes;
+use tokio::sync::oneshot::{self, Receiver, Sender};
+
+/// As Kafka's `group.min.session.timeout.ms` and `group.max.session.timeout.ms`.
+const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 6_000..=1_800_000;
+const MAX_MEMBERS: usize = 2048;
+const MAX_PROTOCOLS: usize = 32;
+const MAX_PROTOCOL_TYPE_BYTES: usize = 64;
+/// For a group's subscriptions together. Its assignments come in one request, which bounds them.
+const MAX_METADATA_BYTES: usize = 16 << 20;
+/// What a member or a protocol is reckoned to take, besides its text.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Membership {
+    phase: Phase,
+    generation: i32,
+    protocol_type: String,
+    protocol: String,
+    leader: String,
+    members: BTreeMap<String, Member>,
+    /// Ids that were handed out, and when each lapses unless its member joins (KIP-394).
+    offered: BTreeMap<String, Instant>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Empty,
+    Joining {
+        not_before: Instant,
+        deadline: Instant,
+    },
+    Syncing {
+        deadline: Instant,
+    },
+    Stable,
+}
+
+struct Member {
+    /// A static member's name, which outlasts its process (KIP-345).
+    instance: Option<String>,
+    client_id: String,
+    session_timeout: Duration,
+    rebalance_timeout: Duration,
+    /// With the metadata of each, most preferred first.
+    protocols: Vec<(String, Bytes)>,
+    assignment: Bytes,
+    heard_at: Instant,
+    waiting: Option<Waiting>,
+}
+
+enum Waiting {
+    Join(Sender<JoinGroupResponse>),
+    Sync(Sender<SyncGroupResponse>),
+}
+
+/// Who a request says that it is from.
+#[derive(Clone, Copy)]
+pub struct Identity<'a> {
+    pub id: &'a str,
+    pub instance: Option<&'a str>,
+}
+
+/// What a join needs besides its request.
+pub struct Joiner {
+    pub client_id: String,
+    /// Its id, if it has none yet.
+    pub new_id: String,
+    /// Whether it can be told its id, and then ask again. A join that it repeats then adds no second member.
+    pub can_be_offered_id: bool,
+    /// How long an empty group waits for more members.
+    pub initial_delay: Duration,
+}
+
+impl Membership {
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
+    /// Roughly the memory that it holds, which is zero if it can be dropped.
+    pub fn bytes(&self) -> usize {
+        let members = self.members.values().map(|member| member.metadata_bytes() + member.assignment.len());
+        members.sum::<usize>() + self.offered.len() * OVERHEAD_BYTES
+    }
+
+    pub fn protocol_type(&self) -> &str {
+        &self.protocol_type
+    }
+
+    pub fn join(
+        &mut self,
+        request: &JoinGroupRequest,
+        joiner: Joiner,
+        now: Instant,
+    ) -> Result<Receiver<JoinGroupResponse>, ResponseError> {
+        let mut member = Member::new(request, joiner.client_id, now)?;
+        let instance = request.group_instance_id.as_deref();
+        let (sender, receiver) = oneshot::channel();
+        let (id, old_id) = match request.member_id.as_str() {
+            "" => (joiner.new_id, instance.and_then(|instance| self.id_of(instance))),
+            id if instance.is_none() && self.offered.contains_key(id) => (id.to_owned(), None),
+            id => self.find(Identity { id, instance }).map(|_| (id.to_owned(), Some(id.to_owned())))?,
+        };
+        self.offered.remove(&id);
+        self.check_admissible(&member, &request.protocol_type, old_id.as_deref())?;
+        if request.member_id.is_empty() && instance.is_none() && joiner.can_be_offered_id {
+            self.offered.insert(id.clone(), now + member.session_timeout);
+            sender.send(refused_join(ResponseError::MemberIdRequired).with_member_id(id.into())).ok();
+            return Ok(receiver);
+        }
+
+        let mut keeps_generation = false;
+        if let Some(mut old) = old_id.as_ref().and_then(|id| self.members.remove(id)) {
+            let has_restarted = request.member_id.is_empty();
+            old.refuse(if has_restarted {
+                ResponseError::FencedInstanceId
+            } else {
+                ResponseError::RebalanceInProgress
+            });
+            keeps_generation = match self.phase {
+                Phase::Stable if has_restarted => member.metadata(&self.protocol).is_some(),
+                // The leader joins again when it wants to assign anew.
+                Phase::Stable => id != self.leader && member.protocols == old.protocols,
+                _ => false,
+            };
+            member.assignment = old.assignment;
+        }
+        if keeps_generation {
+            // A leader that has restarted is told its old id, so that it does not assign.
+            sender.send(self.joined(&id)).ok();
+            if old_id.as_ref() == Some(&self.leader) {
+                self.leader = id.clone();
+            }
+            self.members.insert(id, member);
+        } else {
+            member.waiting = Some(Waiting::Join(sender));
+            self.protocol_type = request.protocol_type.to_string();
+            self.members.insert(id, member);
+            let delay = if self.phase == Phase::Empty { joiner.initial_delay } else { Duration::ZERO };
+            self.rebalance(now, delay);
+        }
+        Ok(receiver)
+    }
+
+    pub fn sync(
+        &mut self,
+        request: &SyncGroupRequest,
+        now: Instant,
+    ) -> Result<Receiver<SyncGroupResponse>, ResponseError> {
+        let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+        self.heartbeat(who, request.generation_id, now)?;
+        let (sender, receiver) = oneshot::channel();
+        let member = self.find(who)?;
+        member.refuse(ResponseError::RebalanceInProgress);
+        member.waiting = Some(Waiting::Sync(sender));
+        if self.phase != Phase::Stable && who.id == self.leader {
+            for given in &request.assignments {
+                if let Some(member) = self.members.get_mut(given.member_id.as_str()) {
+                    member.assignment = Bytes::copy_from_slice(&given.assignment);
+                }
+            }
+            self.phase = Phase::Stable;
+        }
+        if self.phase == Phase::Stable {
+            let response = SyncGroupResponse::default()
+                .with_protocol_type(Some(text(&self.protocol_type)))
+                .with_protocol_name(Some(text(&self.protocol)));
+            for member in self.members.values_mut() {
+                if let Some(Waiting::Sync(sender)) = member.waiting.take() {
+                    member.heard_at = now;
+                    sender.send(response.clone().with_assignment(member.assignment.clone())).ok();
+                }
+            }
+        }
+        Ok(receiver)
+    }
+
+    pub fn heartbeat(&mut self, who: Identity, generation: i32, now: Instant) -> Result<(), ResponseError> {
+        self.hear(who, generation, now)?;
+        match self.phase {
+            Phase::Joining { .. } => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    /// A member may commit until the next generation begins. Anyone else gives no generation, and needs an empty group.
+    pub fn admit_commit(
+        &mut self,
+        who: Identity,
+        generation: i32,
+        now: Instant,
+    ) -> Result<(), ResponseError> {
+        if generation < 0 && self.is_empty() {
+            return Ok(());
+        }
+        self.hear(who, generation, now)?;
+        match self.phase {
+            Phase::Syncing { .. } => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    /// An operator may name a static member by its instance alone.
+    pub fn leave(&mut self, who: Identity, now: Instant) -> Result<(), ResponseError> {
+        let id = match who {
+            Identity { id: "", instance: Some(instance) } => self.id_of(instance).unwrap_or_default(),
+            _ => who.id.to_owned(),
+        };
+        self.find(Identity { id: &id, ..who })?.refuse(ResponseError::UnknownMemberId);
+        self.members.remove(&id);
+        self.rebalance(now, Duration::ZERO);
+        Ok(())
+    }
+
+    /// Drops the members that have been silent for too long, or that a round has waited for until its deadline.
+    pub fn tick(&mut self, now: Instant) {
+        self.offered.retain(|_, lapses_at| now < *lapses_at);
+        let is_overdue = matches!(self.phase, Phase::Joining { deadline, .. } | Phase::Syncing { deadline } if deadline <= now);
+        let before = self.members.len();
+        self.members.retain(|_, member| {
+            member.waiting.is_some() || !is_overdue && now < member.heard_at + member.session_timeout
+        });
+        if self.members.len() < before {
+            self.rebalance(now, Duration::ZERO);
+        }
+        self.begin_generation_if_ready(now);
+    }
+
+    pub fn state_name(&self) -> &'static str {
+        match self.phase {
+            Phase::Empty => "Empty",
+            Phase::Joining { .. } => "PreparingRebalance",
+            Phase::Syncing { .. } => "CompletingRebalance",
+            Phase::Stable => "Stable",
+        }
+    }
+
+    pub fn describe(&self) -> DescribedGroup {
+        let describe = |(id, member): (&String, &Member)| {
+            DescribedGroupMember::default()
+                .with_member_id(text(id))
+                .with_group_instance_id(member.instance.as_deref().map(text))
+                .with_client_id(text(&member.client_id))
+                .with_member_metadata(member.metadata(&self.protocol).cloned().unwrap_or_default())
+                .with_member_assignment(member.assignment.clone())
+        };
+        DescribedGroup::default()
+            .with_group_state(self.state_name().into())
+            .with_protocol_type(text(&self.protocol_type))
+            .with_protocol_data(text(&self.protocol))
+            .with_members(self.members.iter().map(describe).collect())
+    }
+
+    fn id_of(&self, instance: &str) -> Option<String> {
+        self.members
+            .iter()
+            .find(|(_, member)| member.instance.as_deref() == Some(instance))
+            .map(|(id, _)| id.clone())
+    }
+
+    fn find(&mut self, who: Identity) -> Result<&mut Member, ResponseError> {
+        if who.instance.and_then(|instance| self.id_of(instance)).is_some_and(|id| id != who.id) {
+            return Err(ResponseError::FencedInstanceId);
+        }
+        self.members.get_mut(who.id).ok_or(ResponseError::UnknownMemberId)
+    }
+
+    fn hear(&mut self, who: Identity, generation: i32, now: Instant) -> Result<(), ResponseError> {
+        let is_current = generation == self.generation;
+        let member = self.find(who)?;
+        if !is_current {
+            return Err(ResponseError::IllegalGeneration);
+        }
+        member.heard_at = now;
+        Ok(())
+    }
+
+    /// Keeps the invariant that some protocol is known to every member.
+    fn check_admissible(
+        &self,
+        new: &Member,
+        protocol_type: &str,
+        replaces: Option<&str>,
+    ) -> Result<(), ResponseError> {
+        let others = || self.members.iter().filter(|(id, _)| Some(id.as_str()) != replaces).map(|(_, it)| it);
+        let is_same_type = others().next().is_none() || protocol_type == self.protocol_type;
+        let is_shared = |(name, _): &(String, _)| others().all(|other| other.metadata(name).is_some());
+        if !is_same_type || !new.protocols.iter().any(is_shared) {
+            return Err(ResponseError::InconsistentGroupProtocol);
+        }
+        let bytes: usize = others().chain([new]).map(Member::metadata_bytes).sum();
+        if others().count() + self.offered.len() >= MAX_MEMBERS || bytes > MAX_METADATA_BYTES {
+            return Err(ResponseError::GroupMaxSizeReached);
+        }
+        Ok(())
+    }
+
+    fn rebalance(&mut self, now: Instant, delay: Duration) {
+        let Some(timeout) = self.members.values().map(|member| member.rebalance_timeout).max() else {
+            self.phase = Phase::Empty;
+            return;
+        };
+        if !matches!(self.phase, Phase::Joining { .. }) {
+            self.phase = Phase::Joining { not_before: now + delay, deadline: now + timeout };
+        }
+        for member in self.members.values_mut().filter(|it| matches!(it.waiting, Some(Waiting::Sync(_)))) {
+            member.refuse(ResponseError::RebalanceInProgress);
+            member.heard_at = now;
+        }
+        self.begin_generation_if_ready(now);
+    }
+
+    fn begin_generation_if_ready(&mut self, now: Instant) {
+        let is_due = matches!(self.phase, Phase::Joining { not_before, .. } if not_before <= now);
+        if !is_due || self.members.values().any(|member| member.waiting.is_none()) {
+            return;
+        }
+        let (id, leader) = (self.members.get_key_value(&self.leader).or(self.members.first_key_value()))
+            .expect("a group with no members is not rebalancing");
+        let is_shared = |name: &&String| self.members.values().all(|member| member.metadata(name).is_some());
+        let protocol = leader.protocols.iter().map(|(name, _)| name).find(is_shared);
+        self.protocol = protocol.expect("members share a protocol").clone();
+        self.phase = Phase::Syncing { deadline: now + leader.rebalance_timeout };
+        self.leader = id.clone();
+        self.generation = self.generation % i32::MAX + 1;
+        let responses: Vec<_> = self.members.keys().map(|id| self.joined(id)).collect();
+        for (member, response) in self.members.values_mut().zip(responses) {
+            (member.heard_at, member.assignment) = (now, Bytes::new());
+            if let Some(Waiting::Join(sender)) = member.waiting.take() {
+                sender.send(response).ok();
+            }
+        }
+    }
+
+    fn joined(&self, id: &str) -> JoinGroupResponse {
+        let describe = |(id, member): (&String, &Member)| {
+            JoinGroupResponseMember::default()
+                .with_member_id(text(id))
+                .with_group_instance_id(member.instance.as_deref().map(text))
+                .with_metadata(member.metadata(&self.protocol).cloned().unwrap_or_default())
+        };
+        JoinGroupResponse::default()
+            .with_generation_id(self.generation)
+            .with_protocol_type(Some(text(&self.protocol_type)))
+            .with_protocol_name(Some(text(&self.protocol)))
+            .with_leader(text(&self.leader))
+            .with_member_id(text(id))
+            .with_members(if id == self.leader {
+                self.members.iter().map(describe).collect()
+            } else {
+                Vec::new()
+            })
+    }
+}
+
+impl Member {
+    /// It copies what it keeps, since a slice would hold on to the whole request.
+    fn new(request: &JoinGroupRequest, client_id: String, now: Instant) -> Result<Self, ResponseError> {
+        if !SESSION_TIMEOUTS_MS.contains(&request.session_timeout_ms) {
+            return Err(ResponseError::InvalidSessionTimeout);
+        }
+        if request.protocols.len() > MAX_PROTOCOLS
+            || !(1..=MAX_PROTOCOL_TYPE_BYTES).contains(&request.protocol_type.len())
+        {
+            return Err(ResponseError::InconsistentGroupProtocol);
+        }
+        let session_timeout = Duration::from_millis(request.session_timeout_ms as u64);
+        let protocols =
+            request.protocols.iter().map(|it| (it.name.to_string(), Bytes::copy_from_slice(&it.metadata)));
+        Ok(Self {
+            instance: request.group_instance_id.as_deref().map(Into::into),
+            client_id,
+            session_timeout,
+            // Version 0 has none.
+            rebalance_timeout: request
+                .rebalance_timeout_ms
+                .try_into()
+                .map_or(session_timeout, Duration::from_millis),
+            protocols: protocols.collect(),
+            assignment: Bytes::new(),
+            heard_at: now,
+            waiting: None,
+        })
+    }
+
+    fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
+    }
+
+    fn metadata_bytes(&self) -> usize {
+        let protocols =
+            self.protocols.iter().map(|(name, metadata)| OVERHEAD_BYTES + name.len() + metadata.len());
+        OVERHEAD_BYTES
+            + self.client_id.len()
+            + self.instance.as_ref().map_or(0, String::len)
+            + protocols.sum::<usize>()
+    }
+
+    /// Answers the request that it is waiting on, if any.
+    fn refuse(&mut self, error: ResponseError) {
+        match self.waiting.take() {
+            Some(Waiting::Join(sender)) => _ = sender.send(refused_join(error)),
+            Some(Waiting::Sync(sender)) => {
+                _ = sender.send(SyncGroupResponse::default().with_error_code(error.code()))
+            }
+            None => {}
+        }
+    }
+}
+
+pub fn refused_join(error: ResponseError) -> JoinGroupResponse {
+    JoinGroupResponse::default().with_error_code(error.code())
+}
+
+pub fn text(text: &str) -> StrBytes {
+    text.to_owned().into()
+}
+
+#[cfg(test)]
+mod tests;

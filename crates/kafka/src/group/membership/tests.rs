@@ -1,0 +1,173 @@
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+
+use super::*;
+
+const SESSION_S: u64 = 10;
+const REBALANCE_S: u64 = 60;
+
+struct Group {
+    members: Membership,
+    now: Instant,
+}
+
+fn who(id: &str) -> Identity<'_> {
+    Identity { id, instance: None }
+}
+
+fn request(id: &str, protocols: &[&str]) -> JoinGroupRequest {
+    let protocols = protocols.iter().map(|name| JoinGroupRequestProtocol::default().with_name(text(name)));
+    JoinGroupRequest::default()
+        .with_member_id(text(id))
+        .with_session_timeout_ms(SESSION_S as i32 * 1000)
+        .with_rebalance_timeout_ms(REBALANCE_S as i32 * 1000)
+        .with_protocol_type("consumer".into())
+        .with_protocols(protocols.collect())
+}
+
+fn joiner(id: &str) -> Joiner {
+    Joiner {
+        client_id: String::new(),
+        new_id: id.into(),
+        can_be_offered_id: false,
+        initial_delay: Duration::ZERO,
+    }
+}
+
+impl Group {
+    /// In generation 2, with the leader `a`, and `b`, whose instance is `host`. Each is assigned its own id.
+    fn stable() -> Self {
+        let mut group = Self::syncing();
+        let mut follower = group.sync("b", 2);
+        assert!(follower.try_recv().is_err());
+        assert_eq!(group.sync("a", 2).try_recv().unwrap().assignment, "a");
+        assert_eq!(follower.try_recv().unwrap().assignment, "b");
+        group
+    }
+
+    fn syncing() -> Self {
+        let mut group = Self { members: Membership::default(), now: Instant::now() };
+        assert_eq!(group.add("a", None).try_recv().unwrap().generation_id, 1);
+        let mut follower = group.add("b", Some("host"));
+        assert!(follower.try_recv().is_err());
+        assert_eq!(group.rejoin("a").try_recv().unwrap().members.len(), 2);
+        assert!(follower.try_recv().unwrap().members.is_empty());
+        group
+    }
+
+    fn add(&mut self, id: &str, instance: Option<&str>) -> Receiver<JoinGroupResponse> {
+        let request = request("", &["range"]).with_group_instance_id(instance.map(text));
+        self.members.join(&request, joiner(id), self.now).unwrap()
+    }
+
+    fn rejoin(&mut self, id: &str) -> Receiver<JoinGroupResponse> {
+        self.members.join(&request(id, &["sticky", "range"]), joiner(""), self.now).unwrap()
+    }
+
+    fn sync(&mut self, id: &str, generation: i32) -> Receiver<SyncGroupResponse> {
+        let assign = |id| {
+            SyncGroupRequestAssignment::default().with_member_id(text(id)).with_assignment(Bytes::from(id))
+        };
+        let request = SyncGroupRequest::default().with_member_id(text(id)).with_generation_id(generation);
+        self.members.sync(&request.with_assignments(["a", "b"].map(assign).into()), self.now).unwrap()
+    }
+
+    fn heartbeat(&mut self, id: &str, generation: i32) -> Result<(), ResponseError> {
+        self.members.heartbeat(who(id), generation, self.now)
+    }
+
+    fn commit(&mut self, id: &str, generation: i32) -> Result<(), ResponseError> {
+        self.members.admit_commit(who(id), generation, self.now)
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.members.tick(self.now);
+    }
+}
+
+#[test]
+fn a_member_commits_until_the_next_generation_begins_and_nobody_else_does() {
+    let mut group = Group::stable();
+    assert_eq!(group.commit("", -1), Err(UnknownMemberId));
+    group.add("c", None);
+    assert_eq!((group.heartbeat("b", 2), group.commit("b", 2)), (Err(RebalanceInProgress), Ok(())));
+    group.rejoin("b");
+    assert_eq!(group.rejoin("a").try_recv().unwrap().protocol_name.as_deref(), Some("range"));
+    assert_eq!(
+        (group.commit("b", 2), group.commit("b", 3)),
+        (Err(IllegalGeneration), Err(RebalanceInProgress))
+    );
+    ["a", "b", "c"].into_iter().for_each(|id| group.members.leave(who(id), group.now).unwrap());
+    assert_eq!((group.commit("b", 3), group.commit("", -1)), (Err(UnknownMemberId), Ok(())));
+}
+
+#[test]
+fn a_silent_member_is_dropped() {
+    let mut group = Group::stable();
+    group.wait(SESSION_S - 1);
+    assert_eq!(group.heartbeat("b", 2), Ok(()));
+    group.wait(1);
+    assert_eq!(
+        (group.heartbeat("a", 2), group.heartbeat("b", 2)),
+        (Err(UnknownMemberId), Err(RebalanceInProgress))
+    );
+    assert_eq!(group.rejoin("b").try_recv().unwrap().leader.as_str(), "b");
+}
+
+#[test]
+fn no_round_waits_for_ever_for_a_member_that_only_sends_heartbeats() {
+    let dawdle = |group: &mut Group| {
+        for _ in 0..REBALANCE_S {
+            assert_ne!(group.heartbeat("a", 2), Err(UnknownMemberId));
+            group.wait(1);
+        }
+    };
+    let mut group = Group::stable();
+    let mut joining = group.rejoin("b");
+    dawdle(&mut group);
+    assert_eq!(joining.try_recv().unwrap().members.len(), 1);
+
+    let mut group = Group::syncing();
+    let mut syncing = group.sync("b", 2);
+    dawdle(&mut group);
+    assert_eq!(syncing.try_recv().unwrap().error_code, RebalanceInProgress.code());
+    group.wait(1);
+    assert_eq!(group.rejoin("b").try_recv().unwrap().generation_id, 3);
+}
+
+#[test]
+fn a_static_member_keeps_its_assignment_and_fences_its_last_process() {
+    let mut group = Group::stable();
+    assert_eq!(group.add("new", Some("host")).try_recv().unwrap().generation_id, 2);
+    assert_eq!(group.sync("new", 2).try_recv().unwrap().assignment, "b");
+    assert_eq!(group.heartbeat("a", 2), Ok(()));
+    let old = Identity { id: "b", instance: Some("host") };
+    assert_eq!(group.members.admit_commit(old, 2, group.now), Err(FencedInstanceId));
+    assert_eq!(group.members.leave(Identity { id: "", ..old }, group.now), Ok(()));
+    assert_eq!(group.heartbeat("new", 2), Err(UnknownMemberId));
+}
+
+#[test]
+fn a_join_that_is_refused_or_only_offered_an_id_disturbs_nobody() {
+    let mut group = Group::stable();
+    for (bad, error) in [
+        (request("", &["sticky"]), InconsistentGroupProtocol),
+        (request("", &[]), InconsistentGroupProtocol),
+        (request("", &["range"]).with_protocol_type("connect".into()), InconsistentGroupProtocol),
+        (request("", &["range"]).with_session_timeout_ms(1), InvalidSessionTimeout),
+        (request("stranger", &["range"]), UnknownMemberId),
+    ] {
+        assert_eq!(group.members.join(&bad, joiner("c"), group.now).err(), Some(error));
+    }
+    let offer = group.members.join(
+        &request("", &["range"]),
+        Joiner { can_be_offered_id: true, ..joiner("c") },
+        group.now,
+    );
+    assert_eq!(offer.unwrap().try_recv().unwrap().error_code, MemberIdRequired.code());
+    assert_eq!(group.heartbeat("a", 2), Ok(()));
+    group.rejoin("c");
+    assert_eq!(group.heartbeat("a", 2), Err(RebalanceInProgress));
+}

@@ -1,0 +1,246 @@
+//! Consumer groups, by Kafka's classic protocol. See journal/255.
+//!
+//! Groups hash to the shards of one topic, and the head of a shard coordinates its groups. It reads and writes that topic as
+//! the node itself, so **it must check each caller's grants**. [`coordinator_of`] does.
+//!
+//! | Module | Its question |
+//! |---|---|
+//! | `membership` | Who is in a group, and when is it rebalanced? |
+//! | `stored`, `log` | What is kept of a group, and how are coordinators fenced? |
+//! | `takeover` | How does a group come to this region? |
+//! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
+//! | `offsets` | What does a commit mean, here and in another region? |
+
+mod coordinator;
+mod coordinators;
+mod log;
+mod membership;
+mod offsets;
+mod stored;
+mod takeover;
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::describe_groups_response::DescribedGroup;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
+use kafka_protocol::messages::list_groups_response::ListedGroup;
+use kafka_protocol::messages::{
+    ApiKey, DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
+    FindCoordinatorRequest, FindCoordinatorResponse, GroupId, HeartbeatRequest, HeartbeatResponse,
+    JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse, ListGroupsRequest,
+    ListGroupsResponse, RequestHeader, SyncGroupRequest, SyncGroupResponse,
+};
+use sennit::{KeyHash, Shard, TopicId};
+pub use sennit_gateway::KAFKA_GROUPS_TOPIC as TOPIC;
+use sennit_wire::{GROUP_PREFIX, ShardRanges};
+
+use self::coordinator::Coordinator;
+pub use self::coordinators::Coordinators;
+use self::membership::{Identity, refused_join};
+pub use self::takeover::move_group;
+use crate::broker::Caller;
+use crate::frame::Request;
+
+/// Stored groups are found by this count, so it cannot change.
+const SHARDS: u32 = 16;
+const MAX_NAME_BYTES: usize = 1024;
+/// In FindCoordinator, the kinds of key.
+const GROUP_KEY: i8 = 0;
+const TRANSACTION_KEY: i8 = 1;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Read,
+    Write,
+}
+
+pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
+    match request.key {
+        ApiKey::FindCoordinator => request.answer(&find_coordinator(caller, request.decode()?).await),
+        ApiKey::JoinGroup => request
+            .answer(&join(caller, &request.header, request.decode()?).await.unwrap_or_else(refused_join)),
+        ApiKey::SyncGroup => {
+            let refused = |error: ResponseError| SyncGroupResponse::default().with_error_code(error.code());
+            request.answer(&sync(caller, request.decode()?).await.unwrap_or_else(refused))
+        }
+        ApiKey::Heartbeat => {
+            let outcome = heartbeat(caller, request.decode()?).await;
+            request.answer(&HeartbeatResponse::default().with_error_code(code_of(&outcome)))
+        }
+        ApiKey::LeaveGroup => {
+            let refused = |error: ResponseError| LeaveGroupResponse::default().with_error_code(error.code());
+            request.answer(&leave(caller, request.decode()?).await.unwrap_or_else(refused))
+        }
+        ApiKey::OffsetCommit => request.answer(&offsets::commit(caller, request.decode()?).await),
+        ApiKey::OffsetFetch => request.answer(&offsets::fetch(caller, request.decode()?).await),
+        ApiKey::DescribeGroups => request.answer(&describe(caller, request.decode()?).await),
+        ApiKey::ListGroups => {
+            let busy = ListGroupsResponse::default()
+                .with_error_code(ResponseError::CoordinatorLoadInProgress.code());
+            request.answer(&list(caller, request.decode()?).await.unwrap_or(busy))
+        }
+        ApiKey::DeleteGroups => request.answer(&delete(caller, request.decode()?).await),
+        key => bail!("a {key:?} request is out of place"),
+    }
+}
+
+async fn coordinator_of(
+    caller: &Caller,
+    group: &str,
+    access: Access,
+) -> Result<Arc<Coordinator>, ResponseError> {
+    authorize(caller, group, access)?;
+    caller.broker.groups.get(shard_of(group)).await
+}
+
+/// A group needs the grants that a native one does. If no grant can spell its name, it needs `all`.
+fn authorize(caller: &Caller, group: &str, access: Access) -> Result<(), ResponseError> {
+    if !(1..=MAX_NAME_BYTES).contains(&group.len()) {
+        return Err(ResponseError::InvalidGroupId);
+    }
+    let (grants, topic) =
+        (&caller.credentials.authorization.grants, TopicId::of(&format!("{GROUP_PREFIX}{group}")).ok());
+    let covers = |granted: &ShardRanges| {
+        granted.is_all() || topic.is_some_and(|topic| granted.contains(topic.shard(0)))
+    };
+    match covers(&grants.read) && (access == Access::Read || covers(&grants.append)) {
+        true => Ok(()),
+        false => Err(ResponseError::GroupAuthorizationFailed),
+    }
+}
+
+fn shard_of(group: &str) -> Shard {
+    shard_numbered(KeyHash::Murmur2.of(group.as_bytes()) % SHARDS)
+}
+
+fn shard_numbered(number: u32) -> Shard {
+    TopicId::of(TOPIC).expect("the name is valid").shard(number)
+}
+
+fn code_of<T>(outcome: &Result<T, ResponseError>) -> i16 {
+    outcome.as_ref().err().map_or(0, ResponseError::code)
+}
+
+async fn find_coordinator(caller: &Caller, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
+    let host = &caller.broker.host;
+    let (error, reason) = match (request.key_type, authorize(caller, &request.key, Access::Read)) {
+        (GROUP_KEY, Ok(())) if host.requires_tokens() && host.tls().is_none() => {
+            (ResponseError::InvalidRequest, "a cluster that has tokens needs TLS too, for groups".into())
+        }
+        (GROUP_KEY, Ok(())) => match caller.broker.groups.locate(shard_of(&request.key)).await {
+            Ok(broker) => {
+                let found =
+                    FindCoordinatorResponse::default().with_node_id(broker.node_id).with_error_message(None);
+                return found.with_host(broker.host).with_port(broker.port);
+            }
+            Err(error) => (ResponseError::CoordinatorNotAvailable, error.to_string()),
+        },
+        (GROUP_KEY, Err(error @ ResponseError::InvalidGroupId)) => {
+            (error, format!("a group's id has 1 to {MAX_NAME_BYTES} bytes"))
+        }
+        (GROUP_KEY, Err(error)) => (error, format!("the token does not grant {GROUP_PREFIX}{}", request.key)),
+        // This is the code at which clients give up at once.
+        (TRANSACTION_KEY, _) => (
+            ResponseError::TransactionalIdAuthorizationFailed,
+            "Sennit does not support Kafka's transactions".into(),
+        ),
+        _ => (ResponseError::InvalidRequest, "Sennit has only classic groups".into()),
+    };
+    let nobody = FindCoordinatorResponse::default().with_node_id((-1).into()).with_port(-1);
+    nobody.with_error_code(error.code()).with_error_message(Some(reason.into()))
+}
+
+async fn join(
+    caller: &Caller,
+    header: &RequestHeader,
+    request: JoinGroupRequest,
+) -> Result<JoinGroupResponse, ResponseError> {
+    let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
+    let can_be_offered_id = header.request_api_version >= 4;
+    coordinator.join(&request, header.client_id.as_deref().unwrap_or_default(), can_be_offered_id).await
+}
+
+async fn sync(caller: &Caller, request: SyncGroupRequest) -> Result<SyncGroupResponse, ResponseError> {
+    let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
+    let answer = coordinator.with_members(&request.group_id, |members, now| members.sync(&request, now))?;
+    answer.await.or(Err(ResponseError::NotCoordinator))
+}
+
+async fn heartbeat(caller: &Caller, request: HeartbeatRequest) -> Result<(), ResponseError> {
+    let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+    let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
+    coordinator
+        .with_members(&request.group_id, |members, now| members.heartbeat(who, request.generation_id, now))
+}
+
+async fn leave(caller: &Caller, request: LeaveGroupRequest) -> Result<LeaveGroupResponse, ResponseError> {
+    let coordinator = coordinator_of(caller, &request.group_id, Access::Write).await?;
+    let leave =
+        |who: Identity| coordinator.with_members(&request.group_id, |members, now| members.leave(who, now));
+    // Before version 3, a request names one member.
+    if request.members.is_empty() {
+        leave(Identity { id: &request.member_id, instance: None })?;
+    }
+    let mut members = Vec::new();
+    for member in request.members {
+        let outcome =
+            leave(Identity { id: &member.member_id, instance: member.group_instance_id.as_deref() });
+        let response =
+            MemberResponse::default().with_member_id(member.member_id).with_error_code(code_of(&outcome));
+        members.push(response.with_group_instance_id(member.group_instance_id));
+    }
+    Ok(LeaveGroupResponse::default().with_members(members))
+}
+
+async fn describe(caller: &Caller, mut request: DescribeGroupsRequest) -> DescribeGroupsResponse {
+    let describe = async |name: &str| {
+        let coordinator = coordinator_of(caller, name, Access::Read).await?;
+        coordinator.catch_up().await?;
+        Ok(coordinator
+            .describe(name)
+            .unwrap_or_else(|| DescribedGroup::default().with_group_state("Dead".into())))
+    };
+    let refused = |error: ResponseError| DescribedGroup::default().with_error_code(error.code());
+    request.groups.sort_unstable();
+    request.groups.dedup();
+    let mut groups = Vec::new();
+    for name in request.groups {
+        groups.push(describe(&name).await.unwrap_or_else(refused).with_group_id(name));
+    }
+    DescribeGroupsResponse::default().with_groups(groups)
+}
+
+/// This broker's groups that the caller may read. Clients ask every broker.
+async fn list(caller: &Caller, request: ListGroupsRequest) -> Result<ListGroupsResponse, ResponseError> {
+    let is_wanted = |group: &DescribedGroup| {
+        let states = &request.states_filter;
+        states.is_empty() || states.iter().any(|state| state.eq_ignore_ascii_case(&group.group_state))
+    };
+    let mut groups = Vec::new();
+    for coordinator in caller.broker.groups.all().await? {
+        coordinator.catch_up().await?;
+        for name in
+            coordinator.log.names().into_iter().filter(|name| authorize(caller, name, Access::Read).is_ok())
+        {
+            if let Some(group) = coordinator.describe(&name).filter(is_wanted) {
+                let listed = ListedGroup::default().with_group_id(GroupId(name.into()));
+                groups
+                    .push(listed.with_protocol_type(group.protocol_type).with_group_state(group.group_state));
+            }
+        }
+    }
+    Ok(ListGroupsResponse::default().with_groups(groups))
+}
+
+async fn delete(caller: &Caller, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+    let mut results = Vec::new();
+    for name in request.groups_names {
+        let outcome = async { coordinator_of(caller, &name, Access::Write).await?.delete(&name).await }.await;
+        results.push(DeletableGroupResult::default().with_group_id(name).with_error_code(code_of(&outcome)));
+    }
+    DeleteGroupsResponse::default().with_results(results)
+}

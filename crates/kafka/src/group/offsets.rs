@@ -1,0 +1,209 @@
+//! OffsetCommit and OffsetFetch. An offset holds only in its region, so each is stored with its bookmark.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::offset_fetch_response::{
+    OffsetFetchResponsePartition, OffsetFetchResponseTopic,
+};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
+};
+use sennit::{Bookmark, Client, ReadError};
+use sennit_wire::Wire;
+
+use super::coordinator::{Coordinator, unavailable};
+use super::membership::{Identity, text};
+use super::stored::{Commit, PartitionName, Version};
+use super::{code_of, coordinator_of};
+use crate::broker::Caller;
+use crate::failure::Failure;
+use crate::partition::Partition;
+
+/// As Kafka's `offset.metadata.max.bytes`.
+const MAX_METADATA_BYTES: usize = 4096;
+const CONCURRENT_LOOKUPS: usize = 32;
+const NO_OFFSET: i64 = -1;
+
+pub async fn commit(caller: &Caller, request: OffsetCommitRequest) -> OffsetCommitResponse {
+    let refusals = store(caller, &request).await;
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().map(|asked| {
+            let refusal = match &refusals {
+                Ok(refusals) => refusals.get(&(topic.name.to_string(), asked.partition_index as u32)),
+                Err(error) => Some(error),
+            };
+            OffsetCommitResponsePartition::default()
+                .with_partition_index(asked.partition_index)
+                .with_error_code(refusal.map_or(0, ResponseError::code))
+        });
+        OffsetCommitResponseTopic::default().with_partitions(partitions.collect()).with_name(topic.name)
+    });
+    OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+/// Returns the partitions that were left out, and why.
+async fn store(
+    caller: &Caller,
+    request: &OffsetCommitRequest,
+) -> Result<BTreeMap<PartitionName, ResponseError>, ResponseError> {
+    let (group, generation) = (request.group_id.as_str(), request.generation_id_or_member_epoch);
+    let who = Identity { id: &request.member_id, instance: request.group_instance_id.as_deref() };
+    check_names(request.topics.iter().map(|topic| &topic.name))?;
+    let coordinator = coordinator_of(caller, group, super::Access::Write).await?;
+    coordinator.with_members(group, |members, now| members.admit_commit(who, generation, now))?;
+
+    let client = caller.client().await.map_err(unavailable)?;
+    let asked =
+        request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
+    let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
+        let name = (topic.to_string(), asked.partition_index as u32);
+        let last = last_commit(&coordinator, group, &name);
+        (name, prepare(&client, topic, asked, last).await)
+    };
+    let mut prepared = stream::iter(asked).map(prepare).buffered(CONCURRENT_LOOKUPS);
+    let (mut commits, mut refusals) = (BTreeMap::new(), BTreeMap::new());
+    while let Some((name, outcome)) = prepared.next().await {
+        match outcome {
+            Ok(commit) => _ = commits.insert(name, commit),
+            Err(error) => _ = refusals.insert(name, error),
+        }
+    }
+    if !commits.is_empty() {
+        coordinator.commit(group, who, generation, commits).await?;
+    }
+    Ok(refusals)
+}
+
+async fn prepare(
+    client: &Client,
+    topic: &str,
+    asked: &OffsetCommitRequestPartition,
+    last: Option<(Version, Commit)>,
+) -> Result<Commit, ResponseError> {
+    let (offset, metadata) =
+        (asked.committed_offset as u64, asked.committed_metadata.as_deref().unwrap_or_default());
+    if metadata.len() > MAX_METADATA_BYTES {
+        return Err(ResponseError::OffsetMetadataTooLarge);
+    }
+    if let Some((version, last)) = last
+        && (version.origin, last.offset) == (client.origin(), offset)
+        && last.bookmark.is_some()
+    {
+        return Ok(Commit { metadata: metadata.into(), ..last });
+    }
+    let shard = Partition::find(client, topic, asked.partition_index).await.map_err(for_groups)?.shard;
+    let bookmark = match client.session().bookmark_at([shard], offset).await {
+        Ok(bookmark) => Some(bookmark.to_bytes()),
+        // Kafka stores any number.
+        Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => None,
+        Err(error) => return Err(for_groups(error.into())),
+    };
+    Ok(Commit { offset, metadata: metadata.into(), bookmark })
+}
+
+pub async fn fetch(caller: &Caller, request: OffsetFetchRequest) -> OffsetFetchResponse {
+    let found = load(caller, &request).await;
+    let response = OffsetFetchResponse::default().with_error_code(code_of(&found));
+    // Version 1 has an error only for each partition.
+    response.with_topics(found.unwrap_or_else(|error| {
+        let topics = request.topics.into_iter().flatten().map(|topic| {
+            let failed = |index: &i32| uncommitted(*index).with_error_code(error.code());
+            let partitions = topic.partition_indexes.iter().map(failed).collect();
+            OffsetFetchResponseTopic::default().with_name(topic.name).with_partitions(partitions)
+        });
+        topics.collect()
+    }))
+}
+
+async fn load(
+    caller: &Caller,
+    request: &OffsetFetchRequest,
+) -> Result<Vec<OffsetFetchResponseTopic>, ResponseError> {
+    let group = request.group_id.as_str();
+    check_names(request.topics.iter().flatten().map(|topic| &topic.name))?;
+    let coordinator = coordinator_of(caller, group, super::Access::Read).await?;
+    let client = caller.client().await.map_err(unavailable)?;
+    coordinator.catch_up().await?;
+    let mut names: Vec<PartitionName> = match &request.topics {
+        Some(topics) => (topics.iter())
+            .flat_map(|topic| {
+                topic.partition_indexes.iter().map(|index| (topic.name.to_string(), *index as u32))
+            })
+            .collect(),
+        None => coordinator.log.read(group, |it| it.commits.keys().cloned().collect()).unwrap_or_default(),
+    };
+    names.sort_unstable();
+    names.dedup();
+    let answer = async |name: &PartitionName| {
+        let answer = uncommitted(name.1 as i32);
+        let Some((version, commit)) = last_commit(&coordinator, group, name) else { return Ok(answer) };
+        let offset = if version.origin == client.origin() {
+            commit.offset
+        } else {
+            translate(&client, name, &commit).await?
+        };
+        Ok(answer.with_committed_offset(offset as i64).with_metadata(Some(commit.metadata.into())))
+    };
+    let mut topics = Vec::new();
+    for names in names.chunk_by(|one, other| one.0 == other.0) {
+        let answers: Vec<_> = stream::iter(names).map(&answer).buffered(CONCURRENT_LOOKUPS).collect().await;
+        let partitions = answers.into_iter().collect::<Result<_, ResponseError>>()?;
+        topics.push(
+            OffsetFetchResponseTopic::default()
+                .with_name(TopicName(text(&names[0].0)))
+                .with_partitions(partitions),
+        );
+    }
+    Ok(topics)
+}
+
+/// The first offset here that another region's commit does not cover. If that cannot be told it is zero, which skips
+/// nothing, and is out of range if records have been dropped.
+async fn translate(
+    client: &Client,
+    (topic, index): &PartitionName,
+    commit: &Commit,
+) -> Result<u64, ResponseError> {
+    let Some(Ok(bookmark)) = commit.bookmark.clone().map(Bookmark::from_bytes) else { return Ok(0) };
+    let shard = Partition::find(client, topic, *index as i32).await.map_err(for_groups)?.shard;
+    match client.session().offset_of_bookmark([shard], &bookmark).await {
+        Err(ReadError::Trimmed { .. }) => Ok(0),
+        outcome => outcome.map_err(|error| for_groups(error.into())),
+    }
+}
+
+fn last_commit(
+    coordinator: &Coordinator,
+    group: &str,
+    partition: &PartitionName,
+) -> Option<(Version, Commit)> {
+    coordinator.log.read(group, |group| group.commits.get(partition).cloned()).flatten()
+}
+
+/// A name is copied for each of its partitions, so it must be short.
+fn check_names<'a>(mut topics: impl Iterator<Item = &'a TopicName>) -> Result<(), ResponseError> {
+    match topics.all(|name| name.len() <= sennit_wire::MAX_TOPIC_NAME_BYTES) {
+        true => Ok(()),
+        false => Err(ResponseError::InvalidTopicException),
+    }
+}
+
+fn uncommitted(index: i32) -> OffsetFetchResponsePartition {
+    OffsetFetchResponsePartition::default().with_partition_index(index).with_committed_offset(NO_OFFSET)
+}
+
+/// Clients give up on a coordinator that answers with a partition's passing errors.
+fn for_groups(failure: Failure) -> ResponseError {
+    match failure.kind {
+        ResponseError::LeaderNotAvailable | ResponseError::NotLeaderOrFollower => {
+            ResponseError::CoordinatorLoadInProgress
+        }
+        kind => kind,
+    }
+}

@@ -1,0 +1,180 @@
+//! What is stored of a group: its region, its commits, and when it was last at work.
+//!
+//! A record holds part of a group's state, and [merging](Stored::merge) is a join. So records may be repeated, and
+//! regions agree whatever order they have them in. A snapshot is just every group's state, written again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit::Origin;
+use sennit::machine::Claim;
+use sennit_wire::Wire;
+
+/// A group is forgotten once it has had no member and no commit for this long.
+pub const EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
+/// What a group or a commit is reckoned to take, besides its text.
+const OVERHEAD_BYTES: usize = 128;
+/// No count gets this far by itself.
+const MAX_COUNT: u64 = 1 << 62;
+
+#[derive(Wire)]
+pub enum Record {
+    /// A broker has become the coordinator of this shard's groups in its region.
+    #[wire(tag = 0)]
+    Coordinator,
+    #[wire(tag = 1)]
+    Group(String, Box<Stored>),
+}
+
+/// A topic's name, and the index of one of its partitions.
+pub type PartitionName = (String, u32);
+
+#[derive(Clone, Debug, PartialEq, Wire)]
+pub struct Stored {
+    pub claim: Claim,
+    pub activity: Activity,
+    /// What has this version or a lower one was deleted.
+    pub deleted: Version,
+    pub commits: BTreeMap<PartitionName, (Version, Commit)>,
+}
+
+/// A Lamport timestamp within a term. Of two writes, the higher wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Version {
+    pub term: u64,
+    pub count: u64,
+    pub origin: Origin,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Activity {
+    pub version: Version,
+    /// Until then, no other region asks for the group. Clocks that differ can only make it move sooner or later.
+    pub busy_until_ms: u64,
+    pub protocol_type: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Wire)]
+pub struct Commit {
+    /// It holds only in the region that committed it.
+    pub offset: u64,
+    pub metadata: String,
+    /// The same place for any region, encoded. None if the partition had no such offset.
+    pub bookmark: Option<Bytes>,
+}
+
+impl Stored {
+    pub fn new(claim: Claim) -> Self {
+        Self { claim, activity: Activity::default(), deleted: Version::default(), commits: BTreeMap::new() }
+    }
+
+    pub fn without_commits(&self) -> Self {
+        Self { activity: self.activity.clone(), deleted: self.deleted, ..Self::new(self.claim) }
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.activity.version <= self.deleted
+    }
+
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.activity.busy_until_ms) > EXPIRY.as_millis() as u64
+    }
+
+    /// Whether one that was read from the log can be used.
+    pub fn is_sound(&self) -> bool {
+        self.claim.is_sound() && self.claim.term < MAX_COUNT && self.activity.version.count < MAX_COUNT
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.claim = self.claim.merged(other.claim);
+        if other.activity > self.activity {
+            self.activity = other.activity;
+        }
+        for (partition, new) in other.commits {
+            if self.commits.get(&partition).is_none_or(|(known, _)| *known < new.0) {
+                self.commits.insert(partition, new);
+            }
+        }
+        self.deleted = self.deleted.max(other.deleted);
+        self.commits.retain(|_, (version, _)| *version > self.deleted);
+    }
+
+    pub fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.commits.iter().map(|(name, (_, commit))| commit.bytes(name)).sum::<usize>()
+    }
+
+    /// Parts that merge into this. Each has one commit, or commits of at most so many bytes.
+    pub fn split(&self, max_bytes: usize) -> Vec<Self> {
+        let (mut parts, mut part, mut bytes) = (Vec::new(), self.without_commits(), 0);
+        for (name, (version, commit)) in &self.commits {
+            if bytes > 0 && bytes + commit.bytes(name) > max_bytes {
+                parts.push(part);
+                (part, bytes) = (self.without_commits(), 0);
+            }
+            bytes += commit.bytes(name);
+            part.commits.insert(name.clone(), (*version, commit.clone()));
+        }
+        parts.push(part);
+        parts
+    }
+}
+
+impl Commit {
+    pub fn bytes(&self, (topic, _): &PartitionName) -> usize {
+        OVERHEAD_BYTES + topic.len() + self.metadata.len() + self.bookmark.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(claim: Claim, count: u64, origin: u8, partitions: &[u32]) -> Stored {
+        let mut stored = Stored::new(claim);
+        let version = Version { term: claim.term, count, origin: Origin(origin) };
+        let commit = Commit { offset: count, metadata: String::new(), bookmark: None };
+        stored.activity.version = version;
+        stored.commits =
+            partitions.iter().map(|it| (("orders".into(), *it), (version, commit.clone()))).collect();
+        stored
+    }
+
+    fn merged(parts: Vec<Stored>) -> Stored {
+        let merge = |mut all: Stored, part| {
+            all.merge(part);
+            all
+        };
+        parts.into_iter().reduce(merge).unwrap()
+    }
+
+    #[test]
+    fn any_order_of_records_gives_the_newest_commits_and_no_deleted_one() {
+        let (first, moved) = (Claim::first(Origin(0)), Claim::first(Origin(0)).request(Origin(1)).settled());
+        let mut deletion = write(first, 2, 0, &[]);
+        deletion.deleted = deletion.activity.version;
+        let mut records = vec![
+            write(first, 1, 0, &[0, 1, 2]),
+            deletion,
+            write(first, 9, 0, &[1, 2]),
+            write(moved, 4, 1, &[2]),
+        ];
+        records.extend(records.clone());
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            random.shuffle(&mut records);
+            let all = merged(records.clone());
+            let offsets: Vec<_> =
+                all.commits.iter().map(|((_, index), (_, it))| (*index, it.offset)).collect();
+            assert_eq!((offsets, all.claim, all.is_deleted()), (vec![(1, 9), (2, 4)], moved, false));
+        }
+    }
+
+    #[test]
+    fn a_large_group_is_split_into_parts_that_add_up_to_it() {
+        let whole = write(Claim::first(Origin(0)), 1, 0, &Vec::from_iter(0..100));
+        let parts = whole.split(1000);
+        assert!(parts.len() > 10 && parts.iter().all(|part| part.to_bytes().len() <= 1000));
+        assert_eq!(merged(parts), whole);
+    }
+}

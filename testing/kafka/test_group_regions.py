@@ -1,0 +1,73 @@
+"""A group works in one region at a time, and resumes in another with nothing skipped."""
+
+from members import Member, committed, describe, new_name, poll_for, poll_until, send
+
+TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
+
+
+def test_a_member_stands_by_until_the_other_regions_have_left(cluster, topic):
+    east, far, group = cluster.bootstrap(), cluster.bootstrap("far"), new_name()
+    send(east, topic, range(50))
+    first = Member(east, topic, group)
+    poll_until(lambda: committed(far, group) == {0: 50}, first)
+    second = Member(far, topic, group)
+    send(east, topic, range(50, 80))
+    poll_for(5, first, second)
+    poll_until(lambda: len(first.numbers) >= 80, first, second)
+    assert (first.numbers, second.assignments) == (list(range(80)), [])
+    assert [member.member_id for member in describe(far, group).members] == ["works-in-east"]
+    first.close()
+    send(east, topic, range(80, 100))
+    poll_until(lambda: 99 in second.numbers, second)
+    second.close()
+    assert second.numbers == list(range(80, 100))
+
+
+def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
+    send(far, topic, range(10))
+    first = Member(east, topic, "billing")
+    poll_until(lambda: committed(far, "billing") == {0: 10}, first)
+    cluster.run("fault", "split", "east", "far")
+    send(east, topic, range(10, 60))
+    send(far, topic, range(60, 90))
+    poll_until(lambda: len(first.numbers) == 60, first)
+    first.close()
+    cluster.run("fault", "heal")
+    second = Member(far, topic, "billing")
+    poll_until(lambda: second.partitions, second)
+    send(far, topic, [90])
+    poll_until(lambda: 90 in second.numbers, second)
+    second.close()
+    assert set(first.numbers + second.numbers) == set(range(91))
+    assert second.numbers[0] == 60
+
+
+def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_it_heals(own_cluster):
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
+    send(east, topic, range(10))
+    first = Member(east, topic, "billing")
+    poll_until(lambda: committed(far, "billing") == {0: 10}, first)
+    first.close()
+    poll_until(lambda: not describe(far, "billing").members)
+
+    cluster.run("fault", "split", "east", "far")
+    old, new = Member(east, topic, "billing"), Member(far, topic, "billing")
+    send(far, topic, range(10, 20))
+    poll_until(lambda: old.partitions, old, new)
+    poll_for(12, old, new)
+    assert new.assignments == []
+    cluster.run("group", "move", "billing", "--kafka", "--force", "--region", "far")
+    poll_until(lambda: committed(far, "billing") == {0: 20}, old, new)
+    cluster.run("fault", "heal")
+    poll_until(lambda: not old.partitions, old, new)
+    assert new.numbers == list(range(10, 20))
+    assert "another region has taken a Kafka group" in (cluster.folder / "east-1/node.log").read_text()
+
+    cluster.run("group", "move", "billing", "--kafka", "--region", "east")
+    poll_until(lambda: old.partitions, old, new)
+    assert not new.partitions
+    old.close()
+    new.close()

@@ -1,0 +1,139 @@
+"""Consumers share a group, and its commits outlast its coordinator."""
+
+from subprocess import CalledProcessError
+
+import pytest
+from confluent_kafka import Consumer, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
+
+from clients import java_tool
+from members import Member, committed, describe, new_name, poll_for, poll_until, send
+
+
+def test_each_client_joins_a_group_and_resumes_from_its_commits(cluster, client):
+    bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(3), new_name()
+    for numbers in range(30), range(30, 45):
+        send(bootstrap, topic, numbers, 3)
+        consumed = client.consume(bootstrap, topic, len(numbers), group=group)
+        assert sorted(int(record.value) for record in consumed) == list(numbers)
+    assert committed(bootstrap, group) == {0: 15, 1: 15, 2: 15}
+
+
+def test_a_static_member_restarts_without_a_rebalance(cluster):
+    bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(2), new_name()
+    one, other = (Member(bootstrap, topic, group, **{"group.instance.id": name}) for name in ("one", "other"))
+    poll_until(lambda: len(one.partitions) == len(other.partitions) == 1, one, other)
+    had, assignments = one.partitions, len(other.assignments)
+    one.close()
+    again = Member(bootstrap, topic, group, **{"group.instance.id": "one"})
+    poll_until(lambda: again.partitions, again, other)
+    poll_for(1, again, other)
+    assert (again.partitions, len(other.assignments)) == (had, assignments)
+    again.close()
+    other.close()
+
+
+def test_kafkas_tool_lists_describes_resets_and_deletes_a_group(cluster, topic):
+    bootstrap, group = cluster.bootstrap(), new_name()
+
+    def tool(*words):
+        return java_tool("org.apache.kafka.tools.consumer.group.ConsumerGroupCommand", "--bootstrap-server", bootstrap, *words)
+
+    send(bootstrap, topic, range(20))
+    member = Member(bootstrap, topic, group)
+    poll_until(lambda: committed(bootstrap, group) == {0: 20}, member)
+    send(bootstrap, topic, range(20, 50))
+    assert group in tool("--list").split()
+    assert f"{topic} 0 20 50 30 rdkafka-" in " ".join(tool("--describe", "--group", group).split())
+    admin = AdminClient({"bootstrap.servers": bootstrap})
+    with pytest.raises(KafkaException, match="NON_EMPTY_GROUP"):
+        admin.delete_consumer_groups([group])[group].result()
+    member.close()
+    tool("--reset-offsets", "--group", group, "--topic", topic, "--shift-by", -5, "--execute")
+    assert committed(bootstrap, group) == {0: 15}
+    tool("--delete", "--group", group)
+    assert committed(bootstrap, group) == {} and group not in tool("--list").split()
+
+
+def test_a_group_outlasts_its_coordinator_and_a_restart_of_every_node(own_cluster):
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4")
+    bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(4), new_name()
+    one, other = members = [Member(bootstrap, topic, group) for _ in range(2)]
+
+    def consume(numbers):
+        poll_until(lambda: len(one.partitions - other.partitions) == len(other.partitions) == 2, *members)
+        send(bootstrap, topic, numbers, 4)
+        poll_until(lambda: sum(committed(bootstrap, group).values()) == numbers.stop, *members)
+
+    consume(range(400))
+    port = describe(bootstrap, group).coordinator.port
+    [coordinator] = [name for name, address in cluster.brokers().items() if address.endswith(f":{port}")]
+    assignments = [len(member.assignments) for member in members]
+    cluster.run("fault", "kill", coordinator)
+    poll_until(lambda: all(len(it.assignments) > had for it, had in zip(members, assignments, strict=True)), *members)
+    consume(range(400, 800))
+    assert sorted(one.numbers + other.numbers) == list(range(800)) and len(one.numbers) == 400
+    for member in members:
+        member.close()
+
+    for node in cluster.brokers().keys() - {coordinator}:
+        cluster.run("fault", "kill", node)
+    for node in cluster.brokers():
+        cluster.run("fault", "restart", node)
+    cluster.wait_until_healthy()
+    send(bootstrap, topic, range(800, 900), 4)
+    last = Member(bootstrap, topic, group)
+    poll_until(lambda: len(last.numbers) >= 100, last)
+    last.close()
+    assert sorted(last.numbers) == list(range(800, 900))
+
+
+def test_old_commits_are_trimmed_and_the_last_of_each_partition_is_kept(own_cluster):
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    bootstrap, topic = cluster.bootstrap(), cluster.create_topic(2)
+    send(bootstrap, topic, range(600), 2)
+    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": "busy"})
+    consumer.commit(offsets=[TopicPartition(topic, 1, 7)], asynchronous=False)
+    for offset in range(300):
+        consumer.commit(offsets=[TopicPartition(topic, 0, offset, "m" * 4000)], asynchronous=False)
+    consumer.close()
+    poll_until(lambda: len(cluster.read("_kafka.groups", "--from", "oldest")) < 100)
+    cluster.run("fault", "restart", "east-1")
+    cluster.wait_until_healthy()
+    assert committed(bootstrap, "busy") == {0: 299, 1: 7}
+
+
+def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4", "--tls")
+    bootstrap, topic = cluster.bootstrap(), cluster.create_topic()
+    grants = ["--read", f"{topic},_group.mine,_group.watched", "--append", "_group.mine"]
+    token = cluster.run("token", "add", "narrow", *grants)
+
+    def security(token):
+        tls = {"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.folder / cluster.description["authority"])}
+        return tls | {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token}
+
+    def commit(token, group):
+        consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group} | security(token))
+        try:
+            consumer.commit(offsets=[TopicPartition(topic, 0, 0)], asynchronous=False)
+        finally:
+            consumer.close()
+
+    commit(cluster.token, "theirs")
+    commit(cluster.token, "watched")
+    commit(token, "mine")
+    assert committed(bootstrap, "watched", **security(token)) == {0: 0}
+    with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
+        commit(token, "watched")
+    with pytest.raises(KafkaException, match="GROUP_AUTHORIZATION_FAILED"):
+        committed(bootstrap, "theirs", **security(token))
+    admin = AdminClient({"bootstrap.servers": bootstrap} | security(token))
+    assert {group.group_id for group in admin.list_consumer_groups().result().valid} == {"mine", "watched"}
+
+    for cluster.token, reason in (token, "grant"), (None, "token"):
+        for words in ["read"], ["append", "forged"]:
+            capfd.readouterr()
+            with pytest.raises(CalledProcessError):
+                cluster.run(*words, "--topic", "_kafka.groups")
+            assert reason in capfd.readouterr().err
