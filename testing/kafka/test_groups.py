@@ -37,7 +37,9 @@ def test_kafkas_tool_lists_describes_resets_and_deletes_a_group(cluster, topic):
     bootstrap, group = cluster.bootstrap(), new_name()
 
     def tool(*words):
-        return java_tool("org.apache.kafka.tools.consumer.group.ConsumerGroupCommand", "--bootstrap-server", bootstrap, *words)
+        return java_tool(
+            "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand", "--bootstrap-server", bootstrap, *words
+        )
 
     send(bootstrap, topic, range(20))
     member = Member(bootstrap, topic, group)
@@ -110,7 +112,10 @@ def test_a_token_reaches_only_the_groups_that_it_is_granted(own_cluster, capfd):
     token = cluster.run("token", "add", "narrow", *grants)
 
     def security(token):
-        tls = {"security.protocol": "SASL_SSL", "ssl.ca.location": str(cluster.folder / cluster.description["authority"])}
+        tls = {
+            "security.protocol": "SASL_SSL",
+            "ssl.ca.location": str(cluster.folder / cluster.description["authority"]),
+        }
         return tls | {"sasl.mechanism": "PLAIN", "sasl.username": "token", "sasl.password": token}
 
     def commit(token, group):

@@ -1,0 +1,66 @@
+"""Topics are created, configured and trimmed, and what cannot be honoured is refused with the reason."""
+
+import json
+
+import pytest
+from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+
+from clients import CONFLUENT, java_tool
+from members import new_name, send
+
+
+@pytest.fixture
+def admin(cluster):
+    return AdminClient({"bootstrap.servers": cluster.bootstrap()})
+
+
+def outcome(futures):
+    [future] = futures.values()
+    return future.result()
+
+
+def test_kafkas_tools_create_configure_and_describe_a_topic(cluster):
+    topic = new_name()
+
+    def tool(name, *words):
+        return java_tool(f"org.apache.kafka.tools.{name}", "--bootstrap-server", cluster.bootstrap(), *words)
+
+    def retention():
+        return json.loads(cluster.run("topic", "describe", topic, "--json"))["retain"]
+
+    tool("TopicCommand", "--create", "--topic", topic, "--partitions", 3, "--config", "retention.ms=86400000")
+    assert retention() == "1d"
+    tool("ConfigCommand", "--alter", "--topic", topic, "--add-config", "cleanup.policy=compact")
+    assert retention() == "forever"
+    cluster.run("topic", "set-retention", topic, "1h")
+    described = tool("TopicCommand", "--describe", "--topic", topic)
+    for fact in "PartitionCount: 3", "cleanup.policy=compact,delete", "retention.ms=3600000":
+        assert fact in described
+
+
+def test_deleting_records_keeps_the_offsets_of_the_rest(cluster, admin, topic):
+    send(cluster.bootstrap(), topic, range(10))
+    assert outcome(admin.delete_records([TopicPartition(topic, 0, 7)])).low_watermark == 7
+    with pytest.raises(KafkaException, match="OFFSET_OUT_OF_RANGE"):
+        outcome(admin.delete_records([TopicPartition(topic, 0, 11)]))
+    assert [record.offset for record in CONFLUENT.consume(cluster.bootstrap(), topic, 3)] == [7, 8, 9]
+
+
+def test_what_is_not_supported_says_so(cluster, admin, topic):
+    name = new_name()
+    for futures, reason in [
+        (admin.create_topics([NewTopic(topic, 1)]), "TOPIC_ALREADY_EXISTS"),
+        (admin.create_topics([NewTopic(name, 1, 4)]), "keeps 3 replicas"),
+        (admin.create_topics([NewTopic(name, 1025)]), "INVALID_PARTITIONS"),
+        (admin.create_topics([NewTopic(name, 1, config={"retention.bytes": "9"})]), "only a whole region"),
+        (admin.create_topics([NewTopic(name, 1, config={"min.insync.replicas": "3"})]), "once 2 replicas"),
+        (admin.delete_topics([topic]), "cannot delete a topic|TOPIC_DELETION_DISABLED"),
+        (admin.create_partitions([NewPartitions(topic, 2)]), "cannot add partitions"),
+    ]:
+        with pytest.raises(KafkaException, match=reason):
+            outcome(futures)
+    outcome(admin.create_topics([NewTopic(name, 1)], validate_only=True))
+    assert name not in admin.list_topics().topics
+    with pytest.raises(KafkaException, match="does not support Kafka's transactions"):
+        Producer({"bootstrap.servers": cluster.bootstrap(), "transactional.id": name}).init_transactions()
