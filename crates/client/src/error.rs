@@ -479,7 +479,7 @@ pub enum Undecided {
     )]
     OtherRegion,
     #[error(
-        "a restore has forgotten what was appended under this writer's name; find in the log how far it got, and call `take_over_writer`"
+        "a restore or an overrule has forgotten what was appended under this writer's name; find in the log how far it got, and call `take_over_writer`"
     )]
     Restored,
     #[error(

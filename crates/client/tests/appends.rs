@@ -109,7 +109,7 @@ impl Script {
             }
             for request in self.requests(0) {
                 if let Request::ClaimName { id, .. } = request {
-                    let ownership = sennit_wire::Ownership::Own { committed_through: 0 };
+                    let ownership = sennit_wire::Ownership::Own { committed_through: 0, overrules: 0 };
                     self.hear(Response::NameClaimed { id, clock: Stamp::ZERO, ownership });
                 }
                 let Request::Fence { id, lane, writer } = request else { continue };

@@ -243,6 +243,8 @@ pub struct WriterState {
     pub atomics_through: u64,
     /// The name was in use here before version 0.5, when names had no [owners](crate::Ownership).
     pub predates_owners: bool,
+    /// When the lane was last overruled, or zero. It may then have forgotten atomic appends that other lanes still have.
+    pub overruled_ms: u64,
     /// A stamp above everything that earlier incarnations appended through this lane.
     pub fence: Stamp,
 }

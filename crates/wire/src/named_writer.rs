@@ -33,6 +33,8 @@ pub enum Ownership {
     /// It was the first to use the name, or it took the name over and said how far earlier owners had got.
     Own {
         committed_through: u64,
+        /// What [the request](crate::Request::ClaimName) that made the claim had.
+        overrules: u64,
     },
     /// It is the first that this region knows of, but some other region has yet to say so too.
     Unconfirmed {
@@ -48,6 +50,6 @@ pub enum Ownership {
 pub enum OtherOwner {
     Token,
     Region,
-    /// One from before a restore.
+    /// One from before a restore, or an overrule of the epoch lane.
     Restored,
 }

@@ -134,6 +134,8 @@ pub enum Request {
         reach: ShardRanges,
         /// Claims it even if it is not free. Its earlier owners committed all numbers up to this one, and no others.
         takeover: Option<u64>,
+        /// The sum of every lane's [`overruled_ms`](crate::WriterState::overruled_ms), which each overrule changes.
+        overrules: u64,
     },
 }
 

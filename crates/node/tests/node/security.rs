@@ -207,8 +207,13 @@ async fn a_writer_with_a_new_token_is_not_told_to_append_again() {
     assert_eq!(open(&old).await.was_committed(2, [1]), Err(sennit::Undecided::OtherToken));
     assert_eq!(open(&tenant).await.was_committed(1, [3]), Ok(false));
 
-    let too_wide =
-        Request::ClaimName { id: 1, name: 7, reach: sennit_wire::ShardRanges::all(), takeover: None };
+    let too_wide = Request::ClaimName {
+        id: 1,
+        name: 7,
+        reach: sennit_wire::ShardRanges::all(),
+        takeover: None,
+        overrules: 0,
+    };
     assert!(is_forbidden(&mut Raw::client(&fixture, Some(&tenant)).await.unwrap(), &too_wide).await);
 }
 

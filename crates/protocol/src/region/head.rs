@@ -264,8 +264,8 @@ fn carry_out(
                 RegionAction::Respond(from, answer)
             }
         }
-        Request::ClaimName { id, name, reach, takeover } => {
-            respond(id, claim_name(ctx, builder, id, (principal, name), reach, takeover))
+        Request::ClaimName { id, name, reach, takeover, overrules } => {
+            respond(id, claim_name(ctx, builder, id, (principal, name), reach, takeover, overrules))
         }
         Request::MarkBucket { id } => RegionAction::Respond(from, mark_bucket(ctx, builder, id)),
         _ => return None,

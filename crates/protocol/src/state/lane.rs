@@ -157,6 +157,9 @@ pub(crate) enum Change {
     /// This origin has logged the claim.
     #[wire(tag = 52)]
     NameClaim(Origin, Box<NameClaim>),
+    /// The lane was overruled, and may have lost what it knew of any named writer.
+    #[wire(tag = 53)]
+    DoubtWriters { now_ms: u64 },
 }
 
 impl Change {
@@ -202,6 +205,11 @@ impl LaneState {
             Change::NewName(name) => self.numberings.add_name(name),
             Change::Numbering(name, numbering) => self.numberings.record(name, &numbering),
             Change::NameClaim(origin, claim) => self.name_owners.record(origin, *claim),
+            Change::DoubtWriters { now_ms } => {
+                self.numberings.overruled_ms = now_ms.max(self.numberings.overruled_ms + 1);
+                self.name_owners = NameOwners::restored(Some(&self.name_owners));
+                self.name_owners.is_incomplete = true;
+            }
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.generation_history.add_fork(first),

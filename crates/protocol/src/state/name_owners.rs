@@ -9,7 +9,7 @@ use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row};
 pub(crate) struct NameOwners {
     /// By the name's hash.
     names: PagedMap<u64, Vec<LoggedClaim>>,
-    /// The cluster was restored from a backup that lists no owners, so any name may have been used.
+    /// The cluster was restored from a backup that lists no owners, or the lane was overruled. So any name may have been used.
     pub is_incomplete: bool,
 }
 
@@ -27,7 +27,9 @@ pub(crate) struct NameClaim {
     pub committed_through: u64,
     /// How many regions there were. A later one cannot have used the name first.
     pub regions: u8,
-    /// It is from before a restore, which forgot its numbers.
+    /// As in [`Ownership::Own`](sennit_wire::Ownership::Own).
+    pub overrules: u64,
+    /// It is from before a restore, which forgot its numbers, or an overrule, which may have lost a later claim.
     pub is_restored: bool,
 }
 

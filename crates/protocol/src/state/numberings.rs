@@ -7,7 +7,11 @@ use super::dedup::WriterName;
 use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row};
 
 #[derive(Clone, Debug, Default, Wire)]
-pub(crate) struct Numberings(PagedMap<WriterName, Gaps>);
+pub(crate) struct Numberings {
+    names: PagedMap<WriterName, Gaps>,
+    /// As in [`WriterState`].
+    pub overruled_ms: u64,
+}
 
 #[derive(Clone, Debug, Default, Wire)]
 struct Gaps {
@@ -41,7 +45,8 @@ impl Numberings {
 
     /// Adds what this table knows to what the deduplication table does.
     pub fn complete(&self, name: WriterName, state: WriterState) -> WriterState {
-        let Some(gaps) = self.0.get(&name) else { return WriterState { predates_owners: true, ..state } };
+        let state = WriterState { overruled_ms: self.overruled_ms, ..state };
+        let Some(gaps) = self.names.get(&name) else { return WriterState { predates_owners: true, ..state } };
         WriterState {
             predates_owners: !gaps.is_new,
             gaps: gaps.listed.iter().map(|gap| gap.into_inner()).collect(),
@@ -52,8 +57,8 @@ impl Numberings {
     }
 
     fn update(&mut self, name: WriterName, change: impl FnOnce(&mut Gaps)) {
-        self.0.update(name, Some(Gaps::default()), change);
-        self.0.close_beyond(MAX_OPEN_WEIGHT);
+        self.names.update(name, Some(Gaps::default()), change);
+        self.names.close_beyond(MAX_OPEN_WEIGHT);
     }
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use sennit::{Client, Start, Undecided, Until};
 use sennit_sim::{Shape, World};
-use sennit_wire::{MAX_GAPS, Origin, Request, WRITER_WINDOW};
+use sennit_storage::MemoryDisk;
+use sennit_wire::{AdminCommand, Lane, MAX_GAPS, Origin, Request, WRITER_WINDOW};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -229,4 +230,78 @@ fn atomic_appends_that_are_no_longer_listed_are_known_up_to_the_first_that_was_s
         let told = [1, 500, 800].map(|number| writer.was_committed(number, [0, 1]));
         assert_eq!(told, [Ok(true), Ok(true), Err(Undecided::Forgotten(800))]);
     });
+}
+
+/// A world in which no two lanes share a node.
+fn world_of_separate_lanes() -> World {
+    let mut world = World::healthy(Shape::of(&[12], 3, 4));
+    world.run_for(30 * SECOND);
+    world
+}
+
+fn lose_and_overrule(world: &mut World, lane: Lane) {
+    let members = world.replicas(EAST, lane);
+    world.roll_back(&Vec::from_iter(members.iter().map(|node| (*node, MemoryDisk::new()))));
+    world.run_for(10 * SECOND);
+    for _ in 0..40 {
+        (0..4).for_each(|lane| world.order(EAST, AdminCommand::Overrule(Lane(lane))));
+        world.run_for(SECOND / 5);
+    }
+}
+
+/// BUG-1840. The lane that decided the append has forgotten it, and the other still has its entry.
+#[test]
+fn an_atomic_append_that_outlives_an_overrule_is_not_denied() {
+    let told = [Lane(0), Lane(1)].map(|lost| {
+        let mut world = world_of_separate_lanes();
+        run(&mut world, EAST, async |it| {
+            it.writer("billing").await.unwrap().append(1, [0, 1], "1").await.unwrap()
+        });
+        lose_and_overrule(&mut world, lost);
+        let ask = |world: &mut World, name: &'static str, number| {
+            run(world, EAST, async move |it| it.writer(name).await.unwrap().was_committed(number, [0, 1]))
+        };
+        run(&mut world, EAST, async move |it| {
+            let survivor = 1 - u32::from(lost.0);
+            let mut reader = it.session().read([survivor], Start::Beginning, Until::End).await.unwrap();
+            reader.next().await.unwrap().unwrap();
+        });
+        let told = ask(&mut world, "billing", 1);
+        assert_ne!(told, Ok(false));
+        assert_eq!(ask(&mut world, "billing", 1), told);
+        take_over(&mut world, EAST, 1);
+        assert_eq!([ask(&mut world, "billing", 2), ask(&mut world, "refunds", 1)], [Ok(false); 2]);
+        told
+    });
+    assert!(told.contains(&Ok(true)) && told.contains(&Err(Undecided::Restored)), "{told:?}");
+}
+
+/// BUG-1840. Only the epoch lane knew who owns the name, and how far earlier owners had got.
+#[test]
+fn it_repeats_nothing_after_an_overrule_of_the_epoch_lane() {
+    let mut world = world_of_separate_lanes();
+    run(&mut world, EAST, async |it| it.session().append(0, "an earlier owner's invoice 1").await.unwrap());
+    take_over(&mut world, EAST, 1);
+    lose_and_overrule(&mut world, Lane(3));
+    assert_eq!([(); 2].map(|()| bill(&mut world, EAST, 1)), [Err(Undecided::Restored); 2]);
+    take_over(&mut world, EAST, 1);
+    assert_eq!(bill(&mut world, EAST, 2), Ok(2));
+}
+
+/// BUG-1841. One of the lanes counts the name's openings, and has lost its count.
+#[test]
+fn it_opens_and_fences_its_earlier_opening_after_an_overrule() {
+    for lost in 0..3 {
+        let mut world = world_of_separate_lanes();
+        let (process, shard) = (world.new_process(EAST), u32::from(lost + 1) % 3);
+        let client = process.client();
+        let earlier = world.block_on(&process, async move {
+            drop(client.writer("billing").await.unwrap());
+            client.writer("billing").await.unwrap()
+        });
+        lose_and_overrule(&mut world, Lane(lost));
+        run(&mut world, EAST, async |it| drop(it.writer("billing").await.unwrap()));
+        let late = world.block_on(&process, async move { earlier.append(1, [shard], "late").await });
+        assert!(late.is_err(), "{late:?}");
+    }
 }

@@ -70,6 +70,9 @@ impl NamedWriter {
             return Ok(true);
         }
         match self.ownership {
+            Ownership::Own { overrules, .. } if self.may_have_lost_its_decision(shards, overrules) => {
+                Err(Undecided::Restored)
+            }
             Ownership::Own { .. } => Ok(false),
             Ownership::Unconfirmed { .. } => Err(Undecided::Unconfirmed),
             Ownership::Foreign { owner: OtherOwner::Token, .. } => Err(Undecided::OtherToken),
@@ -78,7 +81,14 @@ impl NamedWriter {
         }
     }
 
-    /// The same for this token in this region, whoever else has used the name. None if its lane has forgotten.
+    /// Whether an append is atomic, and the lane that decides it may have been overruled since the name was claimed.
+    fn may_have_lost_its_decision(&self, shards: &[Shard], overrules_at_claim: u64) -> bool {
+        shards.len() > 1
+            && self.writer_states[usize::from(self.lane_for(shards).0)].overruled_ms > 0
+            && overrules(&self.writer_states) != overrules_at_claim
+    }
+
+    /// As [`Self::was_committed`], for this token in this region, whoever else has used the name. None if its lane has forgotten.
     pub fn was_committed_here(&self, number: u64, shards: &[Shard]) -> Option<bool> {
         if number == 0 || shards.is_empty() {
             return Some(false);
@@ -120,7 +130,12 @@ impl NamedWriter {
 
 /// How far the name's earlier owners had got.
 fn taken_over_at(ownership: Ownership) -> u64 {
-    if let Ownership::Own { committed_through } = ownership { committed_through } else { 0 }
+    if let Ownership::Own { committed_through, .. } = ownership { committed_through } else { 0 }
+}
+
+/// As in [`Request::ClaimName`].
+fn overrules<'a>(lanes: impl IntoIterator<Item = &'a WriterState>) -> u64 {
+    lanes.into_iter().map(|it| it.overruled_ms).fold(0, u64::wrapping_add)
 }
 
 /// Gets a new incarnation from the name's home lane, fences every lane with it, and then claims the name.
@@ -170,7 +185,8 @@ impl OpenWriter {
                 Claim::Due(at) if !ctx.has_come(at) => return None,
                 Claim::Due(_) => {
                     let (name, reach, takeover) = (self.id.key, self.reach.clone(), self.takeover);
-                    let request = |id| Request::ClaimName { id, name, reach, takeover };
+                    let overrules = overrules(self.writer_states.values());
+                    let request = |id| Request::ClaimName { id, name, reach, takeover, overrules };
                     self.claim = Claim::Asked(ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), request));
                 }
                 Claim::Asked(call) => {
@@ -197,10 +213,11 @@ impl OpenWriter {
     /// Before version 0.5, each region and token could have a name for itself. Those keep theirs until it is taken over.
     fn allowing_for_its_age(&self, ownership: Ownership) -> Ownership {
         match ownership {
+            Ownership::Foreign { owner: OtherOwner::Restored, .. } => ownership,
             Ownership::Unconfirmed { .. } | Ownership::Foreign { has_taken_over: false, .. }
                 if self.writer_states.values().any(|it| it.predates_owners) =>
             {
-                Ownership::Own { committed_through: 0 }
+                Ownership::Own { committed_through: 0, overrules: 0 }
             }
             _ => ownership,
         }

@@ -113,6 +113,7 @@ impl Head {
         }
         let is_epoch_lane = lane == ctx.layout.epoch_lane();
         if placement.overruled {
+            builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
             builder.change(ctx, Change::DoubtKeys);
             lost_keys::forget_if_known(ctx, &mut builder);
         }
@@ -189,8 +190,10 @@ impl Head {
             return ctx.respond(to, Response::Retry { lane: self.lane });
         }
         let newest = self.builder.state.dedup.writer_state(name, Stamp::ZERO).incarnation;
+        // An overrule may have lost this count, which the other lanes still have. Its time in milliseconds is above it.
+        let floor = newest.max(self.builder.state.numberings.overruled_ms);
         let incarnation = match writer.incarnation {
-            0 => self.fence_requests.incarnation((to, id, name), newest),
+            0 => self.fence_requests.incarnation((to, id, name), floor),
             given => given,
         };
         self.builder.change(ctx, Change::Fence { name, incarnation });

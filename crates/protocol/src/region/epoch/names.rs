@@ -35,6 +35,7 @@ pub(crate) fn claim_name(
     (principal, name): (Principal, u64),
     reach: ShardRanges,
     takeover: Option<u64>,
+    overrules: u64,
 ) -> Result<Response, Refusal> {
     let mut claim = NameClaim {
         name,
@@ -44,6 +45,7 @@ pub(crate) fn claim_name(
         rank: 0,
         committed_through: takeover.unwrap_or(0),
         regions: ctx.cluster.regions.len() as u8,
+        overrules,
         is_restored: false,
     };
     let highest = builder.state.name_owners.competing_with(&claim).iter().map(|it| it.claim.rank).max();
@@ -77,7 +79,7 @@ fn ownership(ctx: &NodeContext, asker: &NameClaim, competing: Vec<LoggedClaim>) 
     let has_answered =
         |origin| own.logged_by & bit(origin) != 0 || RemoteRegions::is_written_off(ctx, origin);
     if own.claim.rank > 0 || (0..own.claim.regions).map(Origin).all(has_answered) {
-        Ownership::Own { committed_through: own.claim.committed_through }
+        Ownership::Own { committed_through: own.claim.committed_through, overrules: own.claim.overrules }
     } else {
         Ownership::Unconfirmed { is_split: RemoteRegions::is_split(ctx) }
     }
