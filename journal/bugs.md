@@ -214,10 +214,15 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1641](bug-1641-copies-took-the-last-of-a-reserve.md) | medium | fixed | One batch of copies took the last of a small disk's reserve |
 | [1642](bug-1642-a-decision-is-read-from-a-damaged-chunk.md) | high | **open** | A restart reads an atomic append's entry from a damaged chunk |
 | [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
-| [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | **open** | A damaged atomic entry can keep a node from starting |
+| [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | fixed | A damaged atomic entry can keep a node from starting |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
 | [1741](bug-1741-a-change-of-replicas-could-not-roll.md) | medium | fixed | A rolling change of `replicas` never became healthy between two restarts |
 | [1760](bug-1760-an-updates-header-counted-against-its-limits.md) | low | fixed | A state machine's header counted against the user's limits |
+| [1820](bug-1820-a-salvaged-record-lost-its-totals.md) | high | fixed | A damaged entry made offsets repeat, or stopped the lane's other replicas |
+| [1821](bug-1821-a-new-region-stopped-the-last-survivor.md) | medium | fixed | Adding a region stopped one whose retirement had been given up |
+| [1822](bug-1822-a-full-node-kept-rejoining-its-lanes.md) | medium | fixed | A full node kept leaving and rejoining its lanes |
+| [1840](bug-1840-a-named-writer-appended-again-after-an-overrule.md) | high | fixed | A named writer appended again after an overrule |
+| [1841](bug-1841-a-named-writer-could-not-open-after-an-overrule.md) | medium | fixed | A named writer could not open after an overrule |
 
 <!-- end -->
 
