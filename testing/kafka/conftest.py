@@ -46,6 +46,15 @@ class Cluster:
         self.run("topic", "create", name, "--shards", partitions)
         return name
 
+    def create_settled_topic(self, partitions=1):
+        """The same, but it waits until each region knows that all have heard of it."""
+        name, deadline = self.create_topic(partitions), time.monotonic() + PATIENCE_S
+        for region in self.description["regions"]:
+            command = ["topic", "create", name, "--shards", partitions, "--json", "--region", region["name"]]
+            while not json.loads(self.run(*command))["settled"]:
+                assert time.monotonic() < deadline
+        return name
+
     def read(self, topic, *flags):
         """The entries as a native reader gets them."""
         return [json.loads(line) for line in self.run("read", "--topic", topic, "--json", *flags).splitlines()]
@@ -58,7 +67,7 @@ class Cluster:
 def running(folder, *flags):
     log = folder / "dev.log"
     command = [BINARY, "dev", "--dir", folder, "--port", "0", *flags]
-    with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
+    with log.open("w") as out, subprocess.Popen(command, stdout=out, stderr=out) as process:
         try:
             deadline = time.monotonic() + PATIENCE_S
             while "bootstrap.servers" not in log.read_text():

@@ -1,6 +1,11 @@
 """Every client gets back what any client sent, at the offset that it was told."""
 
-from clients import CONFLUENT, KAFKAJS, Record
+from datetime import datetime
+
+import pytest
+from confluent_kafka import KafkaError, Producer
+
+from clients import CONFLUENT, FRANZ, JAVA_CLIENT, KAFKAJS, PATIENCE_S, SARAMA, ClientFailed, Record
 
 TIME = 1_700_000_000_000
 AWKWARD = [
@@ -21,3 +26,74 @@ def test_records_come_back_as_they_were_sent_under_every_compression(cluster, to
     assert consumed == sent
     assert [record.offset for record in consumed] == list(range(len(sent)))
     assert client is KAFKAJS or acknowledged == [record.place for record in consumed]
+
+
+def test_a_header_may_be_null_and_a_key_empty(cluster, topic):
+    sent = [Record(b"v", key=b"", headers=[("null", None), ("empty", b""), ("", b"nameless")], timestamp=TIME)]
+    FRANZ.produce(cluster.bootstrap(), topic, sent)
+    assert JAVA_CLIENT.consume(cluster.bootstrap(), topic, 1) == sent
+
+
+def test_native_and_kafka_clients_read_each_others_entries(cluster):
+    topic = cluster.create_topic(8)
+    cluster.run("append", "--topic", topic, "--key", "ann", "--header", "by=sennit", "first")
+    FRANZ.produce(cluster.bootstrap(), topic, [Record(b"second", b"ann", [("by", b"kafka")])])
+
+    entries = cluster.read(topic, "--key", "ann")
+    assert [(it["key"], it["data"], it["headers"]) for it in entries] == [
+        ("ann", "first", {"by": "sennit"}),
+        ("ann", "second", {"by": "kafka"}),
+    ]
+    first, second = FRANZ.consume(cluster.bootstrap(), topic, 2)
+    logged = round(datetime.fromisoformat(entries[0]["time"]).timestamp() * 1000)
+    assert first == Record(b"first", b"ann", [("by", b"sennit")], logged)
+    assert second.place == (first.partition, 1)
+
+
+def test_keys_go_where_native_clients_put_them_or_are_refused(cluster, client):
+    topic = cluster.create_topic(8)
+    sent = [Record(b"v", b"key-%d" % n) for n in range(40)]
+    if client is SARAMA:
+        with pytest.raises(ClientFailed, match="validation|partitioner"):
+            client.produce(cluster.bootstrap(), topic, sent)
+    else:
+        client.produce(cluster.bootstrap(), topic, sent)
+        assert len(cluster.read(topic)) == 40
+        assert "key-7" in [it["key"] for it in cluster.read(topic, "--key", "key-7")]
+
+
+def test_a_misplaced_key_is_refused_with_the_setting_that_mends_it(cluster):
+    topic, errors = cluster.create_topic(8), []
+    producer = Producer({"bootstrap.servers": cluster.bootstrap()})
+    for n in range(40):
+        producer.produce(topic, b"v", b"key-%d" % n, on_delivery=lambda error, _: errors.append(error))
+    assert producer.flush(PATIENCE_S) == 0
+    assert any(errors) and all(error.code() == KafkaError.INVALID_RECORD for error in errors if error)
+    assert len(cluster.read(topic)) == errors.count(None)
+    # librdkafka drops the broker's message, and Java shows it.
+    assert any("partitioner=murmur2_random" in log.read_text() for log in cluster.folder.glob("*/node.log"))
+    with pytest.raises(ClientFailed, match="partitioner=murmur2_random"):
+        JAVA_CLIENT.produce(cluster.bootstrap(), topic, [Record(b"v", b"key", partition=index) for index in [0, 1]])
+
+
+@pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])
+def test_a_batch_of_many_runs_keeps_its_order_and_offsets(cluster, topic, compression):
+    settings = {"bootstrap.servers": cluster.bootstrap(), "compression.type": compression, "enable.idempotence": True}
+    producer = Producer(settings | {"batch.size": 12 << 20, "message.max.bytes": 12 << 20, "linger.ms": 5000})
+    producer.list_topics(topic)
+    values, offsets = [b"%04d" % n * 2000 for n in range(1000)] + [b"x" * 1_000_000], []
+    for value in values:
+        producer.produce(topic, value, on_delivery=lambda error, it: offsets.append(error or it.offset()))
+    producer.flush(PATIENCE_S)
+    assert offsets == list(range(len(values)))
+    assert [it.value for it in FRANZ.consume(cluster.bootstrap(), topic, len(values))] == values
+
+
+def test_records_sent_with_acks_0_are_appended_though_the_producer_hangs_up(cluster, topic):
+    producer = Producer({"bootstrap.servers": cluster.bootstrap(), "acks": 0, "batch.num.messages": 5})
+    values = [b"%d" % n for n in range(2000)]
+    for value in values:
+        producer.produce(topic, value)
+    producer.flush(PATIENCE_S)
+    del producer
+    assert [it.value for it in FRANZ.consume(cluster.bootstrap(), topic, len(values))] == values

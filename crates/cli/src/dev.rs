@@ -190,7 +190,21 @@ fn kafka(local: &LocalCluster) -> String {
             region.nodes.iter().filter_map(|node| node.kafka.as_deref()).take(2).collect();
         format!("\n  {:width$}  bootstrap.servers={}", region.name, addresses.join(","))
     });
-    format!("Give Kafka's clients:\n{}", lines.collect::<String>())
+    let authority = cluster.authority.as_ref().map(|file| local.plan().dir.join(file));
+    let security = authority.as_deref().map(kafka_security).unwrap_or_default();
+    format!("Give Kafka's clients:\n{}{security}", lines.collect::<String>())
+}
+
+fn kafka_security(authority: &Path) -> String {
+    let authority = authority.display();
+    format!(
+        "\n\nGive them these too, with a token for TOKEN:\n\n  \
+         all         security.protocol=SASL_SSL sasl.mechanism=PLAIN\n  \
+         librdkafka  ssl.ca.location={authority} sasl.username=token sasl.password=TOKEN\n  \
+         Java        ssl.truststore.type=PEM ssl.truststore.location={authority}\n              \
+         sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required \
+         username=\"token\" password=\"TOKEN\";"
+    )
 }
 
 /// A URL for each region.

@@ -10,7 +10,7 @@ use futures::future::ready;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
-use sennit::Pending;
+use sennit::{Client, Pending};
 
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
@@ -45,17 +45,24 @@ const NEWEST: &[(ApiKey, i16)] = &[
     (ApiKey::DeleteGroups, 2),
 ];
 
+const MAX_PRODUCE_BYTES: usize = 16 << 20;
+const MAX_OTHER_BYTES: usize = 1 << 20;
+
 /// A request that is waiting for the connection's earlier ones to begin.
 pub enum Arrival {
-    /// Its barrier is already under way.
-    Produce(Request, Pending),
+    /// Its barrier is already under way, and holds only for that client.
+    Produce(Request, Client, Pending),
     Other(Request),
 }
 
 pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
     check_version(&request)?;
     Ok(match request.key {
-        ApiKey::Produce => Arrival::Produce(request, caller.client().await?.barrier()),
+        ApiKey::Produce => {
+            let client = caller.client().await?;
+            let barrier = client.barrier();
+            Arrival::Produce(request, client, barrier)
+        }
         _ => Arrival::Other(request),
     })
 }
@@ -63,13 +70,15 @@ pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
 /// Does the part of a request that must come before the connection's next. That is all of it, but for waiting on appends.
 pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival) -> Result<Answer> {
     let request = match arrival {
-        Arrival::Produce(request, barrier) => return produce::begin(caller, request, barrier).await,
+        Arrival::Produce(request, client, barrier) => {
+            return produce::begin(caller, request, client, barrier).await;
+        }
         Arrival::Other(request) => request,
     };
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => list_versions(&request),
-        ApiKey::Fetch => request.answer(&fetcher.fetch(caller, request.decode()?).await?),
+        ApiKey::Fetch => fetcher.fetch(caller, &request).await,
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
         ApiKey::InitProducerId => request.answer(&caller.broker.producer_ids.issue(request.decode()?)),
         ApiKey::Metadata => {
@@ -106,8 +115,8 @@ pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival
 /// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.
 pub fn max_request_bytes(key: ApiKey) -> usize {
     match key {
-        ApiKey::Produce => 16 << 20,
-        _ => 1 << 20,
+        ApiKey::Produce => MAX_PRODUCE_BYTES,
+        _ => MAX_OTHER_BYTES,
     }
 }
 

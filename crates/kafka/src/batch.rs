@@ -17,10 +17,10 @@ use crate::failure::Failure;
 
 pub type Record<'a> = RichEntry<&'a [u8]>;
 
-const HEADER_BYTES: usize = 61;
+pub const HEADER_BYTES: usize = 61;
 /// Where the bytes that the length counts begin, and those that the checksum covers.
 const COUNTED_FROM: usize = 12;
-const SUMMED_FROM: usize = 21;
+pub const SUMMED_FROM: usize = 21;
 const MAGIC_AT: usize = 16;
 const MAGIC: u8 = 2;
 
@@ -123,8 +123,9 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
-    pub fn new(base_offset: u64) -> Self {
-        let bytes = vec![0; HEADER_BYTES];
+    pub fn new(base_offset: u64, expected_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + expected_bytes);
+        bytes.resize(HEADER_BYTES, 0);
         Self {
             bytes,
             base_offset,
@@ -170,7 +171,6 @@ impl BatchWriter {
         if self.is_empty() {
             return Vec::new();
         }
-        let length = self.bytes.len() - COUNTED_FROM;
         let (mut front, summed) = self.bytes.split_at_mut(SUMMED_FROM);
         let mut header = &mut summed[..];
         header.put_i16(0);
@@ -183,12 +183,19 @@ impl BatchWriter {
         header.put_i32(-1);
         header.put_i32(self.count);
         front.put_u64(self.base_offset);
-        front.put_u32(length as u32);
+        front.put_u32(0);
         front.put_i32(-1);
         front.put_u8(MAGIC);
-        front.put_u32(checksum(summed));
+        seal(&mut self.bytes);
         self.bytes
     }
+}
+
+/// Fills in a batch's length and checksum.
+pub fn seal(whole: &mut [u8]) {
+    let (length, sum) = ((whole.len() - COUNTED_FROM) as u32, checksum(&whole[SUMMED_FROM..]));
+    (&mut whole[COUNTED_FROM - size_of::<u32>()..]).put_u32(length);
+    (&mut whole[SUMMED_FROM - size_of::<u32>()..]).put_u32(sum);
 }
 
 fn take_zigzag(input: &mut &[u8]) -> Option<i64> {
@@ -210,4 +217,75 @@ fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
 fn put_bytes(out: &mut Vec<u8>, bytes: Option<&[u8]>) {
     put_zigzag(out, bytes.map_or(-1, |bytes| bytes.len() as i64));
     out.extend_from_slice(bytes.unwrap_or_default());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn awkward() -> Vec<Record<'static>> {
+        let headers = vec![(&b"twice"[..], Some(&b"\xff"[..])), (b"twice", None), (b"", Some(b""))];
+        vec![
+            Record { key: None, data: Some(b""), timestamp_ms: Some(i64::MAX), headers },
+            Record { key: Some(b""), data: None, timestamp_ms: Some(i64::MIN), headers: Vec::new() },
+            Record { key: Some(b"k"), data: Some(&[7; 300]), timestamp_ms: Some(-1), headers: Vec::new() },
+        ]
+    }
+
+    fn written(records: &[Record]) -> Vec<u8> {
+        let mut writer = BatchWriter::new(17, 0);
+        records.iter().for_each(|record| writer.push(record));
+        writer.finish()
+    }
+
+    fn refusal(whole: &[u8], max_record_bytes: usize) -> Option<ResponseError> {
+        let visit = |batch: Batch| batch.visit_records(batch.compressed, max_record_bytes, |_| Ok(()));
+        Batch::parse(whole).and_then(visit).err().map(|failure| failure.kind)
+    }
+
+    #[test]
+    fn records_are_read_as_they_were_written() {
+        let (whole, mut expected) = (written(&awkward()), awkward().into_iter());
+        let batch = Batch::parse(&whole).unwrap();
+        let compare = |record: &Record| {
+            assert_eq!(Some(record), expected.next().as_ref());
+            Ok(())
+        };
+        batch.visit_records(batch.compressed, 400, compare).unwrap();
+        assert!(expected.next().is_none() && batch.sequence.is_none());
+        assert!(written(&[]).is_empty());
+    }
+
+    #[test]
+    fn a_batch_that_is_cut_short_damaged_or_too_large_is_refused() {
+        let whole = written(&awkward());
+        for length in 0..whole.len() {
+            assert_eq!(refusal(&whole[..length], 400), Some(ResponseError::InvalidRecord));
+        }
+        for at in SUMMED_FROM..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 1;
+            assert_eq!(refusal(&damaged, 400), Some(ResponseError::CorruptMessage));
+        }
+        assert_eq!(refusal(&whole, 300), Some(ResponseError::MessageTooLarge));
+    }
+
+    #[test]
+    fn a_header_that_is_false_or_unsupported_is_refused() {
+        let (attributes_at, producer_at, count_at) = (22, 43, 60);
+        for (at, byte, expected) in [
+            (MAGIC_AT, 1, ResponseError::UnsupportedForMessageFormat),
+            (attributes_at, TRANSACTIONAL as u8, ResponseError::InvalidRecord),
+            (attributes_at, CONTROL as u8, ResponseError::InvalidRecord),
+            (producer_at, 0, ResponseError::InvalidRecord),
+            (count_at, 0, ResponseError::InvalidRecord),
+            (count_at, 2, ResponseError::InvalidRecord),
+            (count_at, 4, ResponseError::InvalidRecord),
+        ] {
+            let mut whole = written(&awkward());
+            whole[at] = byte;
+            seal(&mut whole);
+            assert_eq!(refusal(&whole, 400), Some(expected), "with {byte} at {at}");
+        }
+    }
 }

@@ -16,6 +16,8 @@ const FILES_PER_CONNECTION: u64 = 16;
 const MAX_REQUEST_BYTES: usize = 256 << 20;
 /// For what compressed batches grow by, until they have been submitted.
 const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
+/// For fetched records that their consumers have yet to take.
+const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// Each partition that a connection fetches has one.
 const MAX_CURSORS: usize = 4096;
 /// How far each cursor's reader fetches ahead.
@@ -40,6 +42,7 @@ pub struct Broker {
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
     pub decompressed_bytes: Arc<Pool>,
+    pub answer_bytes: Arc<Pool>,
     pub cursors: Arc<Pool>,
     pub producer_ids: ProducerIds,
 }
@@ -53,6 +56,7 @@ impl Broker {
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
             decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
+            answer_bytes: host.pool("kafka_answer_bytes", MAX_ANSWER_BYTES),
             cursors: host.pool("kafka_cursors", MAX_CURSORS),
             producer_ids: ProducerIds::new(host.me().id),
             options,

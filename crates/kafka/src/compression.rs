@@ -8,7 +8,7 @@ use kafka_protocol::ResponseError;
 use crate::failure::Failure;
 
 /// Java's clients wrap Snappy's blocks in the framing of xerial's library. Others send one bare block.
-const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
+pub const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const XERIAL_HEADER_BYTES: usize = 16;
 
 pub fn decompress(codec: i16, input: &[u8], limit: usize) -> Result<Cow<'_, [u8]>, Failure> {
@@ -65,4 +65,21 @@ fn unsnap(input: &[u8], limit: usize) -> io::Result<Option<Vec<u8>>> {
 fn split_block(input: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = input.split_first_chunk()?;
     rest.split_at_checked(u32::from_be_bytes(*length) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fuzzing::compressed_every_way;
+
+    #[test]
+    fn each_kind_is_undone_up_to_the_limit_and_no_further() {
+        let plain = b"squeezable ".repeat(10_000);
+        for (codec, input) in compressed_every_way(&plain) {
+            let refusal = |input, limit| decompress(codec, input, limit).unwrap_err().kind;
+            assert_eq!(decompress(codec, &input, plain.len()).unwrap(), plain);
+            assert_eq!(refusal(&input, plain.len() - 1), ResponseError::MessageTooLarge);
+            assert_eq!(refusal(&input[1..], usize::MAX / 2), ResponseError::InvalidRecord, "codec {codec}");
+        }
+    }
 }

@@ -30,9 +30,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// For the rest of a request that has begun to arrive, and for the caller to take an answer.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
-/// An idempotent producer has at most five requests in flight.
-const MAX_WAITING: usize = 5;
-const MAX_UNANSWERED: usize = 5;
+/// librdkafka sends each partition's batch in a request of its own, so many must share a barrier and an fsync.
+const MAX_WAITING: usize = 256;
+const MAX_UNANSWERED: usize = 1024;
+/// The answers to other requests than Produce may be far larger than those are.
+const MAX_UNANSWERED_BEFORE_OTHERS: usize = 4;
 const IDLE_CURSORS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
@@ -120,6 +122,9 @@ async fn begin_requests(
         let place = begun.reserve().await?;
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
             Ok(Some((arrival, permit))) => {
+                if matches!(arrival, Arrival::Other(_)) {
+                    drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
+                }
                 place.send((api::begin(caller, &mut fetcher, arrival).await?, permit))
             }
             Ok(None) => return Ok(()),

@@ -1,8 +1,20 @@
 //! Why one part of a request failed, in Kafka's terms. The code decides whether a client tries again.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::StrBytes;
 use sennit::{AppendError, ReadError, Refusal, TopicError};
+use tracing::warn;
+
+/// Clients repeat what was refused, so each code is logged only this often.
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+thread_local! {
+    static LOGGED_AT: RefCell<HashMap<i16, Instant>> = RefCell::default();
+}
 
 #[derive(Clone, Debug)]
 pub struct Failure {
@@ -18,6 +30,16 @@ impl Failure {
 
     pub fn code(&self) -> i16 {
         self.kind.code()
+    }
+
+    /// Tells the operator a reason that the client may not show.
+    pub fn log(&self, topic: &str, partition: i32) {
+        LOGGED_AT.with_borrow_mut(|logged_at| {
+            if logged_at.get(&self.code()).is_none_or(|at| at.elapsed() >= LOG_INTERVAL) {
+                logged_at.insert(self.code(), Instant::now());
+                warn!(topic, partition, reason = self.reason, "refused a Kafka client");
+            }
+        });
     }
 
     pub fn message(&self) -> Option<StrBytes> {

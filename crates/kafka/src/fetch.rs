@@ -1,177 +1,261 @@
 //! Fetch. There are no fetch sessions, so every request names all of its partitions, and every answer does too.
+//!
+//! No partition waits for another. Cursors open in the background, so a lane that is down holds up only its own, and
+//! the partition that has gone longest without sending is the first to get room in an answer. See journal/250.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::task::Poll;
-use std::time::Duration;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
-use sennit::{Session, Shard};
+use sennit::Client;
+use sennit_gateway::Permit;
 use tokio::time::timeout;
-use tracing::warn;
 
 use crate::broker::Caller;
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, in_background};
 use crate::failure::Failure;
-use crate::partition::Partition;
+use crate::frame::Request;
+use crate::source::Source;
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
 const MAX_PARTITION_BYTES: usize = 1 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(60);
-/// How long a fetch waits for records that are known to exist, even if it asked not to wait.
+/// How long a fetch waits for records that may already exist, even if it asked not to wait.
 const BACKLOG_WAIT: Duration = Duration::from_millis(500);
 /// A cursor that no fetch has named for this long is closed.
 const CURSOR_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Clients keep the high watermark that they had.
+const UNKNOWN_END: i64 = -1;
 
-/// One connection's open cursors.
+/// The partitions that one connection is reading.
 #[derive(Default)]
 pub struct Fetcher {
-    cursors: HashMap<Shard, Cursor>,
+    feeds: HashMap<PartitionName, Feed>,
 }
 
-/// One partition of a request.
-struct Wanted {
+type PartitionName = (Arc<str>, i32);
+
+/// One partition, as one connection reads it.
+struct Feed {
+    name: PartitionName,
+    state: FeedState,
     max_bytes: usize,
-    opened: Result<(Shard, Cursor), Failure>,
+    named_at: Instant,
+    sent_at: Option<Instant>,
+}
+
+enum FeedState {
+    Opening { offset: u64, cursor: RemoteHandle<Result<Box<Cursor>, Failure>> },
+    Open(Box<Cursor>),
+    Failed(Failure),
+}
+
+/// An answer, which counts against the broker's memory until it has been sent.
+struct Charged {
+    frame: Bytes,
+    _permit: Permit,
 }
 
 impl Fetcher {
-    pub async fn fetch(&mut self, caller: &Caller, request: FetchRequest) -> Result<FetchResponse> {
-        if request.session_epoch > 0 {
-            return Ok(FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code()));
+    pub async fn fetch(&mut self, caller: &Caller, request: &Request) -> Result<Bytes> {
+        let asked: FetchRequest = request.decode()?;
+        if asked.session_epoch > 0 {
+            let code = ResponseError::FetchSessionIdNotFound.code();
+            return request.answer(&FetchResponse::default().with_error_code(code));
         }
-        let mut wanted = self.open_all(caller, &request).await?;
-        gather(&mut wanted, &request).await;
+        let max_bytes = (asked.max_bytes.max(1) as usize).min(MAX_ANSWER_BYTES);
+        let mut feeds = self.take_feeds(caller, &caller.client().await?, &asked);
+        feeds.sort_by_key(|(_, feed)| feed.sent_at);
+        gather(&mut feeds, &asked, max_bytes).await;
 
-        let max_bytes = (request.max_bytes.max(0) as usize).min(MAX_ANSWER_BYTES);
-        let (mut wanted, mut sent_bytes, mut topics) = (wanted.into_iter(), 0, Vec::new());
-        for topic in request.topics {
-            let mut partitions = Vec::new();
-            for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
-                let data = self.take(wanted, max_bytes.saturating_sub(sent_bytes), sent_bytes == 0);
-                let data = data.unwrap_or_else(|failure| refuse(&topic.topic, asked.partition, failure));
-                sent_bytes += data.records.as_ref().map_or(0, |records| records.len());
-                partitions.push(data.with_partition_index(asked.partition));
-            }
-            topics
-                .push(FetchableTopicResponse::default().with_topic(topic.topic).with_partitions(partitions));
-        }
-        Ok(FetchResponse::default().with_responses(topics))
+        let ready_bytes: usize = feeds.iter().map(|(_, feed)| feed.ready_bytes()).sum();
+        let _permit = caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes).await;
+        let mut partitions = self.drain(feeds, max_bytes).into_iter();
+        let topics = asked.topics.into_iter().map(|topic| {
+            FetchableTopicResponse::default()
+                .with_partitions(partitions.by_ref().take(topic.partitions.len()).collect())
+                .with_topic(topic.topic)
+        });
+        let frame = request.answer(&FetchResponse::default().with_responses(topics.collect()))?;
+        Ok(Bytes::from_owner(Charged { frame, _permit }))
     }
 
     pub fn close_idle(&mut self) {
-        self.cursors.retain(|_, cursor| cursor.used_at.elapsed() < CURSOR_IDLE_TIMEOUT);
+        let now = Instant::now();
+        self.feeds.retain(|_, feed| now - feed.named_at < CURSOR_IDLE_TIMEOUT);
     }
 
-    /// In the request's order.
-    async fn open_all(&mut self, caller: &Caller, request: &FetchRequest) -> Result<Vec<Wanted>> {
-        let client = caller.client().await?;
-        let (session, mut opening) = (&client.session(), Vec::new());
+    /// Each with its position in the request.
+    fn take_feeds(&mut self, caller: &Caller, client: &Client, request: &FetchRequest) -> Vec<(usize, Feed)> {
+        let (now, mut feeds) = (Instant::now(), Vec::new());
         for topic in &request.topics {
+            let topic_name = Arc::<str>::from(topic.topic.as_str());
             for asked in &topic.partitions {
-                let shard =
-                    Partition::find(&client, &topic.topic, asked.partition).await.map(|found| found.shard);
-                let kept = shard.as_ref().ok().and_then(|shard| self.cursors.remove(shard));
-                opening.push(async move {
-                    let opened = match shard {
-                        Ok(shard) => open(caller, session, shard, asked.fetch_offset, kept)
-                            .await
-                            .map(|cursor| (shard, cursor)),
-                        Err(failure) => Err(failure),
-                    };
-                    Wanted {
-                        max_bytes: (asked.partition_max_bytes.max(1) as usize).min(MAX_PARTITION_BYTES),
-                        opened,
+                let name = (topic_name.clone(), asked.partition);
+                let max_bytes = (asked.partition_max_bytes.max(1) as usize).min(MAX_PARTITION_BYTES);
+                let feed = match self.feeds.remove(&name).filter(|feed| feed.is_at(asked.fetch_offset)) {
+                    Some(kept) => Feed { max_bytes, ..kept },
+                    None => {
+                        let state =
+                            open(caller, client, &topic_name, asked).unwrap_or_else(FeedState::Failed);
+                        Feed { name, state, max_bytes, named_at: now, sent_at: None }
                     }
-                });
+                };
+                feeds.push((feeds.len(), feed));
             }
         }
-        Ok(join_all(opening).await)
+        feeds
     }
 
-    /// Keeps the cursor for the next fetch, unless it has failed.
-    fn take(
-        &mut self,
-        wanted: Wanted,
-        spare_bytes: usize,
-        needs_one: bool,
-    ) -> Result<PartitionData, Failure> {
-        let (shard, mut cursor) = wanted.opened?;
-        let records = cursor.take_batch(wanted.max_bytes.min(spare_bytes), needs_one)?;
-        let end = cursor.high_watermark() as i64;
-        self.cursors.insert(shard, cursor);
-        Ok(PartitionData::default()
-            .with_high_watermark(end)
-            .with_last_stable_offset(end)
-            .with_records(Some(records.into())))
-    }
-}
-
-async fn open(
-    caller: &Caller,
-    session: &Session,
-    shard: Shard,
-    offset: i64,
-    kept: Option<Cursor>,
-) -> Result<Cursor, Failure> {
-    let offset = u64::try_from(offset)
-        .map_err(|_| Failure::new(ResponseError::OffsetOutOfRange, "the offset is negative"))?;
-    if let Some(mut cursor) = kept.filter(|cursor| cursor.offset() == offset) {
-        Box::pin(cursor.refresh_end(session)).await;
-        return Ok(cursor);
-    }
-    let crowded = || {
-        Failure::new(
-            ResponseError::KafkaStorageError,
-            "the token has too many partitions open on this broker",
-        )
-    };
-    let permit = caller.broker.cursors.try_acquire(&caller.holder, 1).ok_or_else(crowded)?;
-    Box::pin(Cursor::open(session, shard, offset, permit)).await
-}
-
-/// Waits until enough is ready, a partition has failed, or the request's time is up.
-async fn gather(wanted: &mut [Wanted], request: &FetchRequest) {
-    let mut cursors = wanted.iter().filter_map(|wanted| wanted.opened.as_ref().ok());
-    let has_backlog = cursors.any(|(_, cursor)| cursor.offset() < cursor.high_watermark());
-    let max_wait = Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
-    timeout(max_wait, fill(wanted, request.min_bytes.max(0) as usize)).await.ok();
-    if has_backlog {
-        timeout(BACKLOG_WAIT, fill(wanted, 1)).await.ok();
-    }
-}
-
-async fn fill(wanted: &mut [Wanted], min_bytes: usize) {
-    let poll = poll_fn(|context| {
-        let (mut ready_bytes, mut has_failed) = (0, false);
-        for Wanted { max_bytes, opened } in &mut *wanted {
-            let Ok((_, cursor)) = opened else {
-                has_failed = true;
-                continue;
+    /// Each feed's part of the answer, in the request's order. Those that have not failed are kept for the next fetch.
+    fn drain(&mut self, feeds: Vec<(usize, Feed)>, max_bytes: usize) -> Vec<PartitionData> {
+        let (now, mut sent_bytes) = (Instant::now(), 0);
+        let mut partitions = vec![PartitionData::default(); feeds.len()];
+        for (position, mut feed) in feeds {
+            let index = feed.name.1;
+            let data = match feed.take(max_bytes.saturating_sub(sent_bytes), sent_bytes == 0) {
+                Ok((records, end)) => {
+                    sent_bytes += records.len();
+                    let sent_at = if records.is_empty() { feed.sent_at } else { Some(now) };
+                    self.feeds.insert(feed.name.clone(), Feed { named_at: now, sent_at, ..feed });
+                    PartitionData::default()
+                        .with_high_watermark(end)
+                        .with_last_stable_offset(end)
+                        .with_records(Some(records.into()))
+                }
+                Err(failure) => refuse(&feed.name, failure),
             };
-            cursor.fill(context, *max_bytes);
-            ready_bytes += cursor.ready_bytes();
-            has_failed |= cursor.has_failed();
+            partitions[position] = data.with_partition_index(index);
         }
-        if has_failed || ready_bytes >= min_bytes { Poll::Ready(()) } else { Poll::Pending }
+        partitions
+    }
+}
+
+impl Feed {
+    fn is_at(&self, asked: i64) -> bool {
+        match &self.state {
+            FeedState::Opening { offset, .. } => *offset as i64 == asked,
+            FeedState::Open(cursor) => cursor.offset() as i64 == asked,
+            FeedState::Failed(_) => false,
+        }
+    }
+
+    fn ready_bytes(&self) -> usize {
+        match &self.state {
+            FeedState::Open(cursor) => cursor.ready_bytes(),
+            _ => 0,
+        }
+    }
+
+    fn may_be_behind(&self) -> bool {
+        match &self.state {
+            FeedState::Open(cursor) => cursor.offset() < cursor.high_watermark(),
+            _ => true,
+        }
+    }
+
+    /// Whether waiting could add nothing to its part of the answer.
+    fn is_complete(&self) -> bool {
+        match &self.state {
+            FeedState::Opening { .. } => false,
+            FeedState::Open(cursor) => cursor.has_failed() || cursor.ready_bytes() >= self.max_bytes,
+            FeedState::Failed(_) => true,
+        }
+    }
+
+    fn fill(&mut self, context: &mut Context<'_>, spare_bytes: usize) {
+        if let FeedState::Opening { cursor, .. } = &mut self.state
+            && let Poll::Ready(opened) = cursor.poll_unpin(context)
+        {
+            self.state = opened.map_or_else(FeedState::Failed, FeedState::Open);
+        }
+        if let FeedState::Open(cursor) = &mut self.state {
+            cursor.fill(context, self.max_bytes.min(spare_bytes));
+        }
+    }
+
+    /// Its records, and its high watermark.
+    fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Vec<u8>, i64), Failure> {
+        match &mut self.state {
+            FeedState::Opening { .. } => Ok((Vec::new(), UNKNOWN_END)),
+            FeedState::Open(cursor) => {
+                let records = cursor.take_batch(self.max_bytes.min(spare_bytes), needs_one)?;
+                Ok((records, cursor.high_watermark() as i64))
+            }
+            FeedState::Failed(failure) => Err(failure.clone()),
+        }
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.frame
+    }
+}
+
+fn open(
+    caller: &Caller,
+    client: &Client,
+    topic: &Arc<str>,
+    asked: &FetchPartition,
+) -> Result<FeedState, Failure> {
+    let offset = u64::try_from(asked.fetch_offset)
+        .map_err(|_| Failure::new(ResponseError::OffsetOutOfRange, "the offset is negative"))?;
+    let Some(permit) = caller.broker.cursors.try_acquire(&caller.holder, 1) else {
+        let reason = "the token has too many partitions open on this broker";
+        return Err(Failure::new(ResponseError::KafkaStorageError, reason));
+    };
+    let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
+    let cursor = in_background(async move {
+        let source = Source::find(&client, &topic, index).await?;
+        Cursor::open(client.session(), source, offset, permit).await.map(Box::new)
+    });
+    Ok(FeedState::Opening { offset, cursor })
+}
+
+/// Waits until enough is ready, or the request's time is up.
+async fn gather(feeds: &mut [(usize, Feed)], request: &FetchRequest, max_bytes: usize) {
+    let max_wait = Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
+    let min_bytes = (request.min_bytes.max(0) as usize).min(max_bytes);
+    timeout(max_wait, fill(feeds, min_bytes, max_bytes)).await.ok();
+    if feeds.iter().any(|(_, feed)| feed.may_be_behind()) {
+        timeout(BACKLOG_WAIT.saturating_sub(max_wait), fill(feeds, 1, max_bytes)).await.ok();
+    }
+}
+
+async fn fill(feeds: &mut [(usize, Feed)], min_bytes: usize, max_bytes: usize) {
+    let poll = poll_fn(|context| {
+        let (mut ready_bytes, mut is_one_complete) = (0, false);
+        for (_, feed) in &mut *feeds {
+            feed.fill(context, max_bytes.saturating_sub(ready_bytes));
+            ready_bytes += feed.ready_bytes();
+            is_one_complete |= feed.is_complete();
+        }
+        if is_one_complete || ready_bytes >= min_bytes { Poll::Ready(()) } else { Poll::Pending }
     });
     poll.await;
 }
 
 /// The answer has no room for a reason, so those that need an operator are logged.
-fn refuse(topic: &str, partition: i32, failure: Failure) -> PartitionData {
+fn refuse((topic, partition): &PartitionName, failure: Failure) -> PartitionData {
     use ResponseError::{
         CorruptMessage, KafkaStorageError, LeaderNotAvailable, NotLeaderOrFollower,
         UnsupportedForMessageFormat,
     };
     if matches!(failure.kind, CorruptMessage | KafkaStorageError | UnsupportedForMessageFormat) {
-        warn!(topic, partition, reason = failure.reason, "refused a Kafka consumer's fetch");
+        failure.log(topic, *partition);
     }
     // Java's consumer takes the first of these from a fetch as fatal.
     let kind = if failure.kind == LeaderNotAvailable { NotLeaderOrFollower } else { failure.kind };
-    PartitionData::default().with_error_code(kind.code()).with_high_watermark(-1)
+    PartitionData::default().with_error_code(kind.code()).with_high_watermark(UNKNOWN_END)
 }

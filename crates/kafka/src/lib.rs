@@ -10,7 +10,7 @@
 //! | `compression`, `batch` | How are records encoded? |
 //! | `producer_ids` | How does an idempotent producer get its id? |
 //! | `broker` | What do all connections share, and who is calling? |
-//! | `partition`, `metadata` | Which brokers, topics and partitions are there? |
+//! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `produce` | How does a batch become entries? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `admin` | How are topics created, configured and trimmed? |
@@ -29,6 +29,8 @@ mod cursor;
 mod failure;
 mod fetch;
 mod frame;
+#[doc(hidden)]
+pub mod fuzzing;
 mod group;
 mod list_offsets;
 mod metadata;
@@ -36,6 +38,7 @@ mod partition;
 mod produce;
 mod producer_ids;
 mod sasl;
+mod source;
 
 use std::net::TcpListener;
 use std::sync::Arc;

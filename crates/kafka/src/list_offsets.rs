@@ -1,45 +1,59 @@
 //! ListOffsets: a partition's first offset, its end, or its first record since a time.
 
+use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_request::ListOffsetsPartition;
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use sennit::{Client, Start, Until};
+use sennit::{Client, ReadError, Session, Shard, Start, Until};
+use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::cursor::timestamp_ms;
 use crate::failure::Failure;
-use crate::partition::Partition;
+use crate::source::Source;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
-const CONCURRENT_LOOKUPS: usize = 32;
+const CONCURRENT_LOOKUPS: usize = 1024;
+/// Once some lookups have ended and no other does for this long, the client is told to ask again about the rest. So a
+/// lane that is down does not keep it from the other partitions.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn list(caller: &Caller, request: ListOffsetsRequest) -> Result<ListOffsetsResponse> {
-    let client = caller.client().await?;
+    let client = &caller.client().await?;
     // So that each end includes the causes of all that the caller has consumed, from any partition.
     client.barrier().await?;
-    let mut topics = Vec::new();
-    for topic in request.topics {
-        let answer = async |asked: &ListOffsetsPartition| {
-            let failed =
-                |failure: Failure| ListOffsetsPartitionResponse::default().with_error_code(failure.code());
-            find(&client, &topic.name, asked)
-                .await
-                .unwrap_or_else(failed)
-                .with_partition_index(asked.partition_index)
-        };
-        let partitions =
-            stream::iter(&topic.partitions).map(answer).buffered(CONCURRENT_LOOKUPS).collect().await;
-        topics.push(ListOffsetsTopicResponse::default().with_name(topic.name).with_partitions(partitions));
+    let asked =
+        request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |asked| (topic, asked)));
+    let mut lookups = stream::iter(asked.enumerate())
+        .map(|(position, (topic, asked))| {
+            find(client, &topic.name, asked).map(move |found| (position, found))
+        })
+        .buffer_unordered(CONCURRENT_LOOKUPS);
+    let mut found: HashMap<_, _> = lookups.next().await.into_iter().collect();
+    while let Ok(Some((position, outcome))) = timeout(STRAGGLER_TIMEOUT, lookups.next()).await {
+        found.insert(position, outcome);
     }
-    Ok(ListOffsetsResponse::default().with_topics(topics))
+
+    let refusal = |code| ListOffsetsPartitionResponse::default().with_error_code(code);
+    let mut answers = (0..).map(|position| match found.remove(&position) {
+        Some(outcome) => outcome.unwrap_or_else(|failure| refusal(failure.code())),
+        None => refusal(ResponseError::NotLeaderOrFollower.code()),
+    });
+    let topics = request.topics.iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut answers);
+        ListOffsetsTopicResponse::default().with_name(topic.name.clone()).with_partitions(
+            partitions.map(|(asked, answer)| answer.with_partition_index(asked.partition_index)).collect(),
+        )
+    });
+    Ok(ListOffsetsResponse::default().with_topics(topics.collect()))
 }
 
 /// A time is searched for among the log's times, and not the producers'.
@@ -48,22 +62,37 @@ async fn find(
     topic: &str,
     asked: &ListOffsetsPartition,
 ) -> Result<ListOffsetsPartitionResponse, Failure> {
-    let shards = [Partition::find(client, topic, asked.partition_index).await?.shard];
+    let source = Source::find(client, topic, asked.partition_index).await?;
+    let shards = source.shards.iter().copied();
     let (session, nothing) = (client.session(), ListOffsetsPartitionResponse::default());
     match asked.timestamp {
         LATEST => Ok(nothing.with_offset(session.end_offset(shards).await? as i64)),
         EARLIEST => Ok(nothing.with_offset(session.offsets(shards).await?.first as i64)),
         ..0 => Err(Failure::new(ResponseError::UnsupportedVersion, "that kind of offset is not supported")),
         ms => {
-            let start = Start::Time(SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64));
-            let Some(entry) = session.read(shards, start, Until::End).await?.next().await.transpose()? else {
-                return Ok(nothing);
-            };
-            let offset = session
-                .offset_of(shards, entry.stamp)
-                .await?
-                .ok_or(sennit::ReadError::Uncounted(shards[0]))?;
-            Ok(nothing.with_offset(offset as i64).with_timestamp(timestamp_ms(&entry)))
+            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
+            match first_from(&session, &source.shards, Start::Time(time)).await {
+                Err(ReadError::Trimmed { .. }) => {
+                    let oldest = Start::Offset(session.offsets(shards).await?.first);
+                    Ok(first_from(&session, &source.shards, oldest).await?)
+                }
+                found => Ok(found?),
+            }
         }
     }
+}
+
+async fn first_from(
+    session: &Session,
+    shards: &[Shard],
+    start: Start,
+) -> Result<ListOffsetsPartitionResponse, ReadError> {
+    let nothing = ListOffsetsPartitionResponse::default();
+    let Some(entry) = session.read(shards.to_vec(), start, Until::End).await?.next().await.transpose()?
+    else {
+        return Ok(nothing);
+    };
+    let offset =
+        session.offset_of(shards.to_vec(), entry.stamp).await?.ok_or(ReadError::Uncounted(shards[0]))?;
+    Ok(nothing.with_offset(offset as i64).with_timestamp(timestamp_ms(&entry)))
 }

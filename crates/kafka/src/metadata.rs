@@ -7,13 +7,27 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
-use sennit::{Client, NodeId, NodeInfo, Refusal, Shard, Topic, TopicError, Topology};
+use sennit::{Client, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
 use sennit_gateway::KAFKA_GROUPS_TOPIC;
 
 use crate::broker::Caller;
+use crate::failure::Failure;
+use crate::source::{Source, is_merged};
 
 /// As Kafka's `num.partitions`.
 pub const CREATED_PARTITIONS: u32 = 1;
+
+/// A topic, with the shard that decides each partition's number and leader.
+struct Listed {
+    name: String,
+    shards: Vec<Shard>,
+}
+
+impl Listed {
+    fn of(topic: &Topic) -> Self {
+        Self { name: topic.name().into(), shards: topic.shards().collect() }
+    }
+}
 
 pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
     let (host, client) = (&caller.broker.host, caller.client().await?);
@@ -28,14 +42,18 @@ pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -
             for topic in wanted {
                 match find(&client, topic.name.as_ref(), may_create).await {
                     Ok(topic) => found.push(topic),
-                    Err(error) => missing.push(
-                        MetadataResponseTopic::default().with_name(topic.name).with_error_code(error.code()),
+                    Err(failure) => missing.push(
+                        MetadataResponseTopic::default()
+                            .with_name(topic.name)
+                            .with_error_code(failure.code()),
                     ),
                 }
             }
         }
-        _ => found
-            .extend(client.topics().await?.into_iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC)),
+        _ => {
+            let topics = client.topics().await?;
+            found.extend(topics.iter().filter(|topic| topic.name() != KAFKA_GROUPS_TOPIC).map(Listed::of));
+        }
     }
     let brokers = Brokers::new(client.topology(), host.me());
     let region = client.region_name(host.origin());
@@ -46,18 +64,18 @@ pub async fn describe(caller: &Caller, request: MetadataRequest, version: i16) -
         .with_brokers(brokers.up))
 }
 
-async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Result<Topic, ResponseError> {
-    let name = name.ok_or(ResponseError::UnknownTopicId)?.as_str();
+async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Result<Listed, Failure> {
+    let name =
+        name.ok_or_else(|| Failure::new(ResponseError::UnknownTopicId, "topics have no ids"))?.as_str();
+    if is_merged(name) {
+        let first = Source::find(client, name, 0).await?.shards[0];
+        return Ok(Listed { name: name.into(), shards: vec![first] });
+    }
     let found = match client.topic(name).await {
         Err(TopicError::Unknown(_)) if may_create => client.create_topic(name, CREATED_PARTITIONS).await,
         found => found,
     };
-    found.map_err(|error| match error {
-        TopicError::Bad(_) | TopicError::Collision(_) => ResponseError::InvalidTopicException,
-        TopicError::Unknown(_) => ResponseError::UnknownTopicOrPartition,
-        TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
-        _ => ResponseError::LeaderNotAvailable,
-    })
+    Ok(Listed::of(&found?))
 }
 
 /// The broker that is advertised as the shard's leader.
@@ -81,10 +99,10 @@ impl Brokers {
         Self { topology, up }
     }
 
-    fn describe_topic(&self, topic: &Topic) -> MetadataResponseTopic {
+    fn describe_topic(&self, topic: &Listed) -> MetadataResponseTopic {
         MetadataResponseTopic::default()
-            .with_name(Some(TopicName(topic.name().to_owned().into())))
-            .with_partitions(topic.shards().map(|shard| self.describe_partition(shard)).collect())
+            .with_name(Some(TopicName(topic.name.clone().into())))
+            .with_partitions(topic.shards.iter().map(|shard| self.describe_partition(*shard)).collect())
     }
 
     /// Any broker would do as the leader, but the shard's head saves a hop.

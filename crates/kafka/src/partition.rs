@@ -11,10 +11,15 @@ pub struct Partition {
 
 impl Partition {
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
-        let topic = client.topic(name).await?;
+        Self::of(client.topic(name).await?, index)
+    }
+
+    pub fn of(topic: Topic, index: i32) -> Result<Self, Failure> {
         let shard = index.try_into().ok().and_then(|number| topic.shard(number));
-        let shard = shard
-            .ok_or_else(|| TopicError::NoSuchShard { name: name.into(), shards: topic.shard_count() })?;
+        let shard = shard.ok_or_else(|| TopicError::NoSuchShard {
+            name: topic.name().into(),
+            shards: topic.shard_count(),
+        })?;
         Ok(Self { topic, shard })
     }
 }

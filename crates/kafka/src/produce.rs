@@ -11,7 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
-use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, Session};
+use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, Session, Topic};
 
 use crate::batch::{Batch, Record};
 use crate::broker::Caller;
@@ -19,7 +19,10 @@ use crate::compression::decompress;
 use crate::failure::Failure;
 use crate::frame::{Answer, Request};
 use crate::partition::Partition;
+use crate::source::is_merged;
 
+/// In one request. Each costs memory, however small it is.
+const MAX_BATCHES: usize = 16_384;
 /// For all of a request's batches together.
 const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
 /// An entry is at most this much longer than its record.
@@ -33,18 +36,23 @@ struct Submitted {
 }
 
 /// Submits the records, in order. The answer waits for them to be durable, whatever `acks` is.
-pub async fn begin(caller: &Caller, request: Request, barrier: Pending) -> Result<Answer> {
+pub async fn begin(caller: &Caller, request: Request, client: Client, barrier: Pending) -> Result<Answer> {
     let ProduceRequest { acks, topic_data, .. } = request.decode()?;
-    let client = caller.client().await?;
+    let batches: usize = topic_data.iter().map(|topic| topic.partition_data.len().max(1)).sum();
+    ensure!(batches <= MAX_BATCHES, "a request has {batches} batches, and the limit is {MAX_BATCHES}");
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
     let mut submitter =
         Submitter { caller, session: client.session(), client, spare_bytes: MAX_DECOMPRESSED_BYTES };
     let mut topics = Vec::new();
     for topic in topic_data {
+        let found = match &passed {
+            Ok(_) => find_topic(&submitter.client, &topic.name).await,
+            Err(failure) => Err(failure.clone()),
+        };
         let mut partitions = Vec::new();
         for data in &topic.partition_data {
-            let runs = match &passed {
-                Ok(_) => submitter.submit(&topic.name, data).await,
+            let runs = match &found {
+                Ok(found) => submitter.submit(found, data).await,
                 Err(failure) => Err(failure.clone()),
             };
             partitions.push(Submitted { index: data.index, runs });
@@ -68,6 +76,13 @@ pub async fn begin(caller: &Caller, request: Request, barrier: Pending) -> Resul
     Ok(answer.boxed_local())
 }
 
+async fn find_topic(client: &Client, name: &str) -> Result<Topic, Failure> {
+    if is_merged(name) {
+        return Err(Failure::new(ResponseError::InvalidTopicException, "a merged topic can only be read"));
+    }
+    Ok(client.topic(name).await?)
+}
+
 struct Submitter<'a> {
     caller: &'a Caller,
     client: Client,
@@ -78,9 +93,13 @@ struct Submitter<'a> {
 
 impl Submitter<'_> {
     /// Every record is checked before any is submitted, so a batch that is refused for good leaves nothing behind.
-    async fn submit(&mut self, topic: &str, data: &PartitionProduceData) -> Result<Vec<PendingRun>, Failure> {
+    async fn submit(
+        &mut self,
+        topic: &Topic,
+        data: &PartitionProduceData,
+    ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
-        let partition = Partition::find(&self.client, topic, data.index).await?;
+        let partition = Partition::of(topic.clone(), data.index)?;
         // A batch that fails to decompress may have cost all that was spare.
         let spare_bytes = std::mem::take(&mut self.spare_bytes);
         let body = decompress(batch.codec, batch.compressed, spare_bytes)?;
@@ -136,7 +155,10 @@ fn check_key(Partition { topic, shard }: &Partition, record: &Record) -> Result<
     };
     let reason =
         format!("a key does not belong on partition {} of {}; {remedy}", shard.number(), topic.name());
-    Err(Failure::new(ResponseError::InvalidRecord, reason))
+    let failure = Failure::new(ResponseError::InvalidRecord, reason);
+    // librdkafka shows only the code.
+    failure.log(topic.name(), shard.number() as i32);
+    Err(failure)
 }
 
 async fn finish_topic(
@@ -161,9 +183,16 @@ async fn finish_topic(
 
 /// Waits for every run. None if the records are durable, but their offsets are unknown or not consecutive.
 async fn base_offset(session: &Session, runs: Vec<PendingRun>) -> Result<Option<u64>, Failure> {
+    let outcomes = join_all(runs).await;
     let (mut bases, mut earlier_entries) = (Vec::new(), 0);
-    for run in runs {
-        let receipt = run.await?;
+    for outcome in &outcomes {
+        let receipt = outcome.map_err(|error| match Failure::from(error) {
+            // That code says that nothing was appended, and other runs may have been.
+            Failure { kind: ResponseError::NotEnoughReplicas, reason } if outcomes.len() > 1 => {
+                Failure::new(ResponseError::RequestTimedOut, reason)
+            }
+            failure => failure,
+        })?;
         let offset = session.offset_of_run(&receipt).await.ok().flatten();
         bases.push(offset.and_then(|offset| offset.checked_sub(earlier_entries)));
         earlier_entries += u64::from(receipt.entries);

@@ -26,6 +26,8 @@ const INPUTS_PER_CASE: usize = 2000;
 /// What a decoder may allocate: this much, and so much more for each byte of input.
 const FREE_BYTES: usize = 256 << 10;
 const BYTES_PER_BYTE: usize = 256;
+/// An LZ4 frame may say that its blocks have 4 MiB, and its decoder then makes room for three.
+const KAFKA_BATCH_FREE_BYTES: usize = 13 << 20;
 
 macro_rules! targets {
     ($($name:literal, $share:literal, $mutate:expr, $decode:expr;)*) => {
@@ -56,6 +58,8 @@ pub const TARGETS: &[Target] = targets! {
     "word", 40, text, words;
     "time", 20, text, times;
     "file", 15, text, files;
+    "kafka_request", 20, raw, |bytes| sennit_kafka::fuzzing::request(bytes);
+    "kafka_batch", 10, raw, |bytes| sennit_kafka::fuzzing::batch(bytes);
     "history", 3, text, history;
 };
 
@@ -68,10 +72,11 @@ fn run(
     tally: &mut Tally,
 ) {
     let mut parent = samples.pick(kind, random).clone();
+    let free_bytes = if kind == "kafka_batch" { KAFKA_BATCH_FREE_BYTES } else { FREE_BYTES };
     for _ in 0..INPUTS_PER_CASE {
         let (input, before) =
             (Bytes::from(mutate(&parent, samples.pick(kind, random), random)), tally.accepted);
-        tally.measure(FREE_BYTES + BYTES_PER_BYTE * input.len(), |tally| tally.count(decode(&input)));
+        tally.measure(free_bytes + BYTES_PER_BYTE * input.len(), |tally| tally.count(decode(&input)));
         if random.u8(..24) == 0 {
             parent = samples.pick(kind, random).clone();
         } else if tally.accepted > before {

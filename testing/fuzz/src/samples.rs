@@ -113,6 +113,8 @@ impl Samples {
         self.add("file", NodeConfig::new("east-1", "cluster.toml", "data").to_toml());
         self.add("file", "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\ncompact_after = '7s'\nmax_bytes = '100GiB'\n[tuning]\nepoch = '10ms'\n");
         self.add("history", HISTORY);
+        sennit_kafka::fuzzing::sample_requests().into_iter().for_each(|it| self.add("kafka_request", it));
+        sennit_kafka::fuzzing::sample_batches().into_iter().for_each(|it| self.add("kafka_batch", it));
         let (mut framer, messages) = (Framer::default(), self.kinds["peer"].clone());
         for message in messages.into_iter().filter_map(|bytes| PeerMessage::from_bytes(bytes).ok()) {
             self.add("parcel", Compressor::default().compress(vec![message.clone(); 20]).to_bytes());

@@ -35,7 +35,7 @@ public class Driver {
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             var sends = new ArrayList<Future<RecordMetadata>>();
             for (var item : job.records) {
-                var record = new ProducerRecord<>(job.topic, null, item.timestamp, item.key, item.value);
+                var record = new ProducerRecord<>(job.topic, item.partition, item.timestamp, item.key, item.value);
                 item.headers.forEach(header -> record.headers().add(header.name, header.value));
                 sends.add(producer.send(record));
             }

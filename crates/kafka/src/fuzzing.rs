@@ -1,0 +1,111 @@
+//! The parsers without a broker, and inputs that they accept, for `testing/fuzz`.
+
+use std::io::Write;
+
+use anyhow::{Result, bail};
+use futures::FutureExt;
+use kafka_protocol::messages::{self, ApiKey};
+
+use crate::batch::{Batch, BatchWriter, HEADER_BYTES, Record, SUMMED_FROM, seal};
+use crate::compression::{XERIAL_MAGIC, decompress};
+use crate::frame::Prefix;
+
+const MAX_BYTES: usize = 16 << 10;
+
+/// Whether the frame holds a request that can be decoded.
+pub fn request(mut frame: &[u8]) -> bool {
+    let decode = async {
+        let prefix = Prefix::read(&mut frame).await?;
+        prefix.check_size(MAX_BYTES)?;
+        let request = prefix.read_rest(&mut frame).await?;
+        crate::api::check_version(&request)?;
+        match request.key {
+            ApiKey::Produce => request.decode::<messages::ProduceRequest>().map(drop),
+            ApiKey::Fetch => request.decode::<messages::FetchRequest>().map(drop),
+            ApiKey::ListOffsets => request.decode::<messages::ListOffsetsRequest>().map(drop),
+            ApiKey::Metadata => request.decode::<messages::MetadataRequest>().map(drop),
+            ApiKey::InitProducerId => request.decode::<messages::InitProducerIdRequest>().map(drop),
+            ApiKey::SaslHandshake => request.decode::<messages::SaslHandshakeRequest>().map(drop),
+            ApiKey::SaslAuthenticate => request.decode::<messages::SaslAuthenticateRequest>().map(drop),
+            ApiKey::CreateTopics => request.decode::<messages::CreateTopicsRequest>().map(drop),
+            ApiKey::DeleteRecords => request.decode::<messages::DeleteRecordsRequest>().map(drop),
+            ApiKey::DescribeConfigs => request.decode::<messages::DescribeConfigsRequest>().map(drop),
+            ApiKey::IncrementalAlterConfigs => {
+                request.decode::<messages::IncrementalAlterConfigsRequest>().map(drop)
+            }
+            ApiKey::JoinGroup => request.decode::<messages::JoinGroupRequest>().map(drop),
+            ApiKey::SyncGroup => request.decode::<messages::SyncGroupRequest>().map(drop),
+            ApiKey::OffsetCommit => request.decode::<messages::OffsetCommitRequest>().map(drop),
+            ApiKey::OffsetFetch => request.decode::<messages::OffsetFetchRequest>().map(drop),
+            _ => bail!("it is not fuzzed"),
+        }
+    };
+    matches!(decode.now_or_never(), Some(Ok(())))
+}
+
+/// Whether a producer could send the batch, once its length and checksum are mended.
+pub fn batch(whole: &[u8]) -> bool {
+    let mut whole = whole.to_vec();
+    if whole.len() >= SUMMED_FROM {
+        seal(&mut whole);
+    }
+    let visit = |batch: Batch| {
+        batch.visit_records(&decompress(batch.codec, batch.compressed, MAX_BYTES)?, MAX_BYTES, |_| Ok(()))
+    };
+    Batch::parse(&whole).and_then(visit).is_ok()
+}
+
+/// A broker's build of `kafka-protocol` cannot encode requests. But a body of repeated small numbers often is one.
+pub fn sample_requests() -> Vec<Vec<u8>> {
+    let mut samples = Vec::new();
+    for key in ApiKey::iter() {
+        for version in key.valid_versions().min..=key.valid_versions().max {
+            for pattern in [&[0][..], &[1], &[2], &[0, 0, 0, 1], &[0, 0, 0, 1, 0, 0], &[0, 1, 0, 0, 0, 0]] {
+                // The zeros are its correlation id and client id.
+                let rest = [
+                    &(key as i16).to_be_bytes()[..],
+                    &version.to_be_bytes(),
+                    &[0; 6],
+                    &pattern.repeat(144 / pattern.len()),
+                ]
+                .concat();
+                samples.push([&(rest.len() as u32).to_be_bytes()[..], &rest].concat());
+            }
+        }
+    }
+    samples.retain(|frame| request(frame));
+    samples
+}
+
+pub fn sample_batches() -> Vec<Vec<u8>> {
+    let (mut writer, headers) =
+        (BatchWriter::new(0, 0), vec![(&b"hop"[..], Some(&b"a"[..])), (b"hop", None)]);
+    writer.push(&Record { key: Some(b"key"), data: None, timestamp_ms: Some(1 << 40), headers });
+    writer.push(&Record { data: Some(&[7; 200]), ..Record::default() });
+    let plain = writer.finish();
+    let mut samples = vec![plain.clone(); 3];
+    for (codec, body) in compressed_every_way(&plain[HEADER_BYTES..]) {
+        let (before, after) = (&plain[..SUMMED_FROM], &plain[SUMMED_FROM + size_of::<i16>()..HEADER_BYTES]);
+        samples.push([before, &codec.to_be_bytes(), after, &body].concat());
+    }
+    samples
+}
+
+pub(crate) fn compressed_every_way(plain: &[u8]) -> [(i16, Vec<u8>); 5] {
+    let compress = || -> Result<_> {
+        let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        let mut lz4 = lz4_flex::frame::FrameEncoder::new(Vec::new());
+        gzip.write_all(plain)?;
+        lz4.write_all(plain)?;
+        let snappy = snap::raw::Encoder::new().compress_vec(plain)?;
+        let xerial = [XERIAL_MAGIC, &[0; 8], &(snappy.len() as u32).to_be_bytes(), &snappy].concat();
+        Ok([
+            (1, gzip.finish()?),
+            (2, snappy),
+            (2, xerial),
+            (3, lz4.finish()?),
+            (4, zstd::encode_all(plain, 1)?),
+        ])
+    };
+    compress().expect("writing to memory cannot fail")
+}

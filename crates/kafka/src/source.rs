@@ -1,0 +1,61 @@
+//! What a consumer reads under a topic's name and a partition's index: one shard, or a *merged topic*.
+//!
+//! `_merged.orders__payments` has one partition, which holds all shards of those topics in the region's order. Kafka's
+//! clients buffer each partition apart, so only this gives them every cause before its effect across topics.
+
+use std::collections::BTreeSet;
+
+use kafka_protocol::ResponseError;
+use sennit::{Client, Shard, Topic, TopicError};
+use sennit_wire::MERGED_PREFIX;
+
+use crate::failure::Failure;
+use crate::partition::Partition;
+
+const SEPARATOR: &str = "__";
+
+pub struct Source {
+    /// Ascending.
+    pub shards: Vec<Shard>,
+    /// Empty unless it is a merged topic.
+    merged: Vec<Topic>,
+}
+
+pub fn is_merged(name: &str) -> bool {
+    name.starts_with(MERGED_PREFIX)
+}
+
+impl Source {
+    pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
+        let Some(names) = name.strip_prefix(MERGED_PREFIX) else {
+            let shard = Partition::find(client, name, index).await?.shard;
+            return Ok(Self { shards: vec![shard], merged: Vec::new() });
+        };
+        if index != 0 {
+            return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
+        }
+        let mut merged = Vec::new();
+        for name in BTreeSet::from_iter(names.split(SEPARATOR)) {
+            let topic = client.topic(name).await?;
+            if !topic.is_settled() {
+                // It may yet gain shards, whose entries an open reader would neither get nor number.
+                let reason = format!("some region has yet to hear of {name}");
+                return Err(Failure::new(ResponseError::LeaderNotAvailable, reason));
+            }
+            merged.push(topic);
+        }
+        let mut shards = Vec::from_iter(merged.iter().flat_map(Topic::shards));
+        shards.sort();
+        Ok(Self { shards, merged })
+    }
+
+    pub fn has(&self, shard: Shard) -> bool {
+        self.shards.binary_search(&shard).is_ok()
+    }
+
+    /// Such as `orders/2`. None unless this is a merged topic.
+    pub fn label(&self, shard: Shard) -> Option<String> {
+        let topic = self.merged.iter().find(|topic| topic.shard(shard.number()) == Some(shard))?;
+        Some(format!("{}/{}", topic.name(), shard.number()))
+    }
+}

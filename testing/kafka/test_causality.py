@@ -1,0 +1,43 @@
+"""A record follows, in every region, all that its region had acknowledged or delivered before it was sent."""
+
+import gzip
+
+from confluent_kafka import KafkaError
+
+from clients import CONFLUENT, FRANZ, JAVA_CLIENT, SARAMA
+from wire import GZIP, LATEST, Connection, batch
+
+
+def test_an_effect_follows_its_cause_though_they_pass_through_different_brokers(cluster):
+    orders, payments = cluster.create_settled_topic(4), cluster.create_settled_topic(4)
+    brokers, expected = [Connection(address) for address in cluster.brokers().values()], []
+    for n in range(100):
+        # Each of these puts its lane's clock further ahead of the effect's.
+        causes, effect = [b"order %d" % n] * 50, b"payment %d" % n
+        first, second = batch(causes, codec=GZIP, compress=gzip.compress), batch([effect])
+        assert brokers[n % 3].produce(orders, first, n % 4)[0] == 0
+        assert brokers[(n + 1) % 3].produce(payments, second, n // 4 % 4)[0] == 0
+        expected += [*causes, effect]
+    for region, client in [("east", CONFLUENT), ("east", SARAMA), ("far", FRANZ), ("far", JAVA_CLIENT)]:
+        consumed = client.consume(cluster.bootstrap(region), f"_merged.{orders}__{payments}", len(expected))
+        assert [(it.offset, it.value) for it in consumed] == list(enumerate(expected))
+    assert [it["data"].encode() for it in cluster.read(f"{orders},{payments}", "--region", "far")] == expected
+
+
+def test_a_merged_topic_has_an_atomic_entry_once_for_each_shard_and_names_its_source(cluster):
+    one, other = cluster.create_settled_topic(), cluster.create_settled_topic()
+    merged, broker = f"_merged.{one}__{other}", Connection(cluster.brokers()["east-1"])
+    cluster.run("append", "--topic", f"{one},{other}", "both")
+    broker.produce(other, batch([b"last"]))
+
+    consumed = FRANZ.consume(cluster.bootstrap(), merged, 3)
+    assert [(it.offset, it.value) for it in consumed] == [(0, b"both"), (1, b"both"), (2, b"last")]
+    sources = [dict(it.headers)["sennit-source"].decode() for it in consumed]
+    assert (set(sources[:2]), sources[2]) == ({f"{one}/0", f"{other}/0"}, f"{other}/0")
+    assert broker.list_offsets(merged, LATEST) == [(0, 3)]
+    # A consumer may resume between the two.
+    rest = broker.fetch(merged, {0: 1})[0].batch
+    assert rest.count(b"both") == 1 and sources[1].encode() in rest.split(b"last")[0]
+
+    assert broker.produce(merged, batch([b"x"]))[0] == KafkaError.TOPIC_EXCEPTION
+    assert broker.fetch(f"_merged.{one}__missing", {0: 0})[0].error == KafkaError.UNKNOWN_TOPIC_OR_PART

@@ -1,0 +1,91 @@
+"""Where a consumer starts, and that no partition keeps it from another."""
+
+import json
+import time
+
+from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient
+
+from clients import FRANZ, PATIENCE_S
+from wire import EARLIEST, LATEST, Connection, batch
+
+
+def test_offsets_survive_a_trim(cluster, topic, tmp_path):
+    broker, bookmark = Connection(cluster.brokers()["east-1"]), tmp_path / "bookmark"
+    assert broker.produce(topic, batch([b"old"] * 5)) == (0, 0)
+    cluster.read(topic, "--bookmark", bookmark)
+    assert broker.produce(topic, batch([b"a", b"b"])) == (0, 5)
+    cluster.run("trim", "--topic", topic, "--before", bookmark)
+    assert broker.produce(topic, batch([b"c"])) == (0, 7)
+
+    assert [broker.list_offsets(topic, when) for when in [EARLIEST, 0, LATEST]] == [[(0, 5)], [(0, 5)], [(0, 8)]]
+    for offset in [-3, 4, 9]:
+        assert broker.fetch(topic, {0: offset})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
+    consumed = FRANZ.consume(cluster.bootstrap(), topic, 3)
+    assert [(it.offset, it.value) for it in consumed] == [(5, b"a"), (6, b"b"), (7, b"c")]
+
+
+def test_a_time_finds_the_first_record_that_was_logged_since(cluster, topic):
+    broker = Connection(cluster.brokers()["east-1"])
+    broker.produce(topic, batch([b"before"] * 3))
+    time.sleep(0.1)
+    between = int(time.time() * 1000)
+    time.sleep(0.1)
+    broker.produce(topic, batch([b"after"]))
+    found = [broker.list_offsets(topic, when) for when in [0, between, between + 3_600_000, 2**63 - 1]]
+    assert found == [[(0, 0)], [(0, 3)], [(0, -1)], [(0, -1)]]
+
+
+def test_partitions_take_turns_when_an_answer_has_room_for_only_one(cluster):
+    topic, broker = cluster.create_topic(3), Connection(cluster.brokers()["east-1"])
+    offsets = dict.fromkeys(range(3), 0)
+    for partition in offsets:
+        broker.produce(topic, batch([b"x" * 200] * 20), partition)
+        offsets[partition] += broker.fetch(topic, {partition: 0}, max_bytes=100)[partition].count
+    for _ in range(9):
+        for partition, fetched in broker.fetch(topic, offsets, max_bytes=100).items():
+            assert fetched.high_watermark == 20
+            offsets[partition] += fetched.count
+    assert offsets == {0: 4, 1: 4, 2: 4}
+
+
+def test_one_consumer_reads_thousands_of_partitions(cluster):
+    topics = [cluster.create_topic(1024) for _ in range(3)]
+    partitions = [(topic, index) for topic in topics for index in range(1024)]
+    settings = {"bootstrap.servers": cluster.bootstrap()}
+    producer, consumer = Producer(settings), Consumer(settings | {"group.id": "unused", "enable.auto.commit": False})
+    consumer.assign([TopicPartition(*partition, 0) for partition in partitions])
+    for offset in range(2):
+        for topic, index in partitions:
+            producer.produce(topic, f"{topic} {index} {offset}", partition=index)
+        assert producer.flush(PATIENCE_S) == 0
+        consumed = consumer.consume(len(partitions), PATIENCE_S)
+        assert sorted((it.topic(), it.partition()) for it in consumed) == sorted(partitions)
+        assert all(it.value().decode() == f"{it.topic()} {it.partition()} {it.offset()}" for it in consumed)
+    consumer.close()
+
+
+def test_a_dead_lane_holds_up_only_its_own_partitions(own_cluster):
+    cluster = own_cluster("--regions", "east", "--nodes", "9", "--lanes", "18")
+    topic, brokers = cluster.create_topic(18), cluster.brokers()
+    for partition in range(18):
+        assert Connection(brokers["east-1"]).produce(topic, batch([b"x"]), partition) == (0, 0)
+    metadata = AdminClient({"bootstrap.servers": cluster.bootstrap()}).list_topics(topic)
+    by_address = {address: name for name, address in brokers.items()}
+    names = {id: by_address[f"{it.host}:{it.port}"] for id, it in metadata.brokers.items()}
+    holders = {index: {names[id] for id in it.replicas} for index, it in metadata.topics[topic].partitions.items()}
+    # The controller and the epoch lane must outlive it.
+    status = json.loads(cluster.run("status", "--json"))
+    vital = [set(status["regions"][0]["controller"]), set(status["epoch_lanes"][0]["replicas"])]
+    dead = next(index for index, nodes in holders.items() if all(len(nodes & group) <= 1 for group in vital))
+    alive = next(index for index, nodes in holders.items() if not nodes & holders[dead])
+    broker = Connection(brokers[min(holders[alive])])
+    for node in holders[dead]:
+        cluster.run("fault", "kill", node)
+
+    # Had it waited for the dead lane, that would have timed out, and its partition would have an error.
+    fetched = broker.fetch(topic, {dead: 0, alive: 0})
+    assert [(it.error, it.count) for it in fetched.values()] == [(0, 0), (0, 1)]
+    assert broker.list_offsets(topic, LATEST, [dead, alive]) == [(KafkaError.NOT_LEADER_FOR_PARTITION, -1), (0, 1)]
+    assert broker.produce(topic, batch([b"y"]), alive) == (0, 1)
+    assert broker.fetch(topic, {dead: 0, alive: 1})[alive].count == 1
