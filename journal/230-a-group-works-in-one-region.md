@@ -27,5 +27,5 @@ A member reads back a heartbeat twice a second, so it is refused only after a st
 - **A standby asks only after a round trip.** The first design asked after 3 s of silence. Every split would then have moved the group at its heal, away from a healthy home.
 - **A moved group is reserved.** Otherwise the old members, now standing by, would take it back before the new home's worker had started.
 - **A stored plan's term is its epoch.** An epoch exceeds all that it admits, so every region finds the same home: where the group last ran.
-- **Creation waits for no other region,** as promise 8 asks. Two regions that create a group within one delivery of each other both work for that long, and it is reported as after a split.
+- **Creation waits for no other region,** as promise 8 asks. Two regions that create a group within one delivery of each other both work for that long, and it is reported as after a split. That was wrong: see [journal 262](262-an-independent-check-of-groups.md).
 - **What was done twice is a range:** from the winner's places when it took the group, to the loser's last. The exact set would need both regions' commits, which retention may have dropped.

@@ -21,6 +21,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// In a split it gives up after this long. It may be just healed, or just started.
 const CUT_OFF_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long [`HearFromRegions::within_reach`] waits for a region that is in reach, whatever the client's timeout.
+const IN_REACH_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Ends once readers here can get all that each other region had written when it admitted a local epoch. Retired
 /// regions are not waited for. It fails with the name of one that was not heard from in time, or at once without an epoch.
 pub struct HearFromRegions {
@@ -36,6 +39,7 @@ pub struct HearFromRegions {
     /// When the next reports are due, or when those that were asked for are too late.
     due_at: Time,
     is_asking: bool,
+    skips_split: bool,
     linger: Duration,
     ends_at: Option<Time>,
 }
@@ -52,6 +56,7 @@ impl HearFromRegions {
             reports,
             due_at: Time::default(),
             is_asking: false,
+            skips_split: false,
             linger: Duration::ZERO,
             ends_at: None,
         }
@@ -61,6 +66,11 @@ impl HearFromRegions {
     pub fn only(mut self, regions: &[Origin]) -> Self {
         self.heard.extend((0..MAX_ORIGINS as u8).map(Origin).filter(|origin| !regions.contains(origin)));
         self
+    }
+
+    /// In a split, it waits for the regions on this side instead of failing.
+    pub fn within_reach(self) -> Self {
+        Self { skips_split: true, ..self }
     }
 
     /// Ends only this long after they have all been heard from.
@@ -135,12 +145,21 @@ impl Operation for HearFromRegions {
                 }
             }
             let is_hopeless = is_cut_off(&reports) || is_split(&reports, |it| !self.heard.contains(&it));
-            if self.since.is_none() || (is_hopeless && ctx.now - began_at >= CUT_OFF_PATIENCE) {
+            let gives_up = is_hopeless && ctx.now - began_at >= CUT_OFF_PATIENCE;
+            if gives_up && self.skips_split {
+                let reached = || reports.iter().flat_map(|it| &it.regions).filter(|it| it.reachable);
+                let is_missing = |origin: &Origin| reached().all(|it| it.origin != *origin);
+                self.heard.extend((0..ctx.view.origins).map(Origin).filter(is_missing));
+            } else if gives_up || self.since.is_none() {
                 return Some(self.timeout_error(ctx));
             }
         }
         let ends_at = *self.ends_at.get_or_insert(ctx.now + self.linger);
         ctx.has_come(ends_at).then_some(Ok(()))
+    }
+
+    fn time_allowed(&self, timeout: Duration) -> Duration {
+        if self.skips_split { IN_REACH_PATIENCE } else { timeout }
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {

@@ -22,7 +22,7 @@ use crate::{
     SnapshotError, Standby, Start, Topic, TopicError, Until,
 };
 
-/// This much of a backlog is read, to find its age and which of its entries have their home on another shard.
+/// This much of a backlog is read, to find its age and to count entries that are too old to be in their shards' totals.
 const MAX_SAMPLED_ENTRIES: u64 = 1000;
 const MAX_SAMPLED_BYTES: usize = 1 << 20;
 
@@ -298,7 +298,8 @@ pub struct GroupStatus {
     /// The region of the group's last heartbeat or commit, and how long ago that was.
     pub active_in: Option<String>,
     pub idle_seconds: Option<f64>,
-    /// How many of the topic's entries in this region follow the stored places.
+    /// How many of the topic's entries in this region follow the stored places. It is the sum over `shards`, so an atomic
+    /// entry counts once for each of its shards.
     pub lag_entries: u64,
     /// False if some were stored before release 0.5 and are too many to read, so that `lag_entries` and each shard's are lower bounds.
     pub lag_is_exact: bool,
@@ -600,9 +601,10 @@ impl Client {
         while entries < MAX_SAMPLED_ENTRIES && bytes < MAX_SAMPLED_BYTES {
             let Some(entry) = reader.next().await.transpose()? else { return Ok(()) };
             (entries, bytes) = (entries + 1, bytes + entry.bytes());
-            let Some(home) = state.places.unread_home(&entry) else { continue };
-            status.lag_seconds = self.age(entry.time()).as_secs_f64().max(status.lag_seconds);
-            status.add_lag(home, 1);
+            for &shard in entry.shards().iter().filter(|shard| state.places.is_before(&entry, **shard)) {
+                status.lag_seconds = self.age(entry.time()).as_secs_f64().max(status.lag_seconds);
+                status.add_lag(shard, 1);
+            }
         }
         for backlog in session.count_after(&reader.bookmark(), [topic]).await? {
             status.lag_is_exact &= backlog.is_exact;

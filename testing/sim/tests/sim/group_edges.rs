@@ -106,7 +106,7 @@ fn an_atomic_entry_does_not_come_again_from_a_shard_that_is_behind_its_home() {
         let ahead = read_all(&client, shards[0]).await.1;
         client.session().append(shards[1], "new").await.unwrap();
         let mut member = join(&client, Start::Bookmark(Bookmark::join([&ahead, &behind]).unwrap())).await;
-        assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 1);
+        assert_eq!(client.describe_group("billing").await.unwrap().lag_entries, 2);
         assert_eq!(member.next().await.unwrap().unwrap().data, "new");
     });
 }

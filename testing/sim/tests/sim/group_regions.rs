@@ -218,6 +218,54 @@ fn a_group_that_two_regions_create_in_a_split_goes_on_in_one() {
     shop.heal_and_assert_that_repeats_are_named(EAST);
 }
 
+/// BUG-1880. The same worker is rolled out to every region.
+#[test]
+fn regions_that_create_a_group_at_nearly_the_same_moment_pay_each_order_once() {
+    for (seed, gap_ms) in (0..).zip([0, 5, 20, 40, 80, 160]) {
+        let mut shop = Shop::open(3, seed);
+        shop.trade(2);
+        for region in (0..3).rev() {
+            shop.hire(Origin(region));
+            shop.world.run_for(Duration::from_millis(gap_ms));
+        }
+        shop.trade(6);
+        shop.assert_paid_once();
+    }
+}
+
+#[test]
+fn regions_that_create_a_group_wait_for_each_other_but_not_for_one_that_is_cut_off() {
+    let mut shop = Shop::open(3, 1);
+    shop.world.isolate(Origin(2));
+    shop.trade(3);
+    let _workers = [EAST, WEST].map(|region| shop.hire(region));
+    shop.trade(6);
+    shop.assert_paid_once();
+}
+
+/// BUG-1881.
+#[test]
+fn an_atomic_entry_adds_as_much_to_a_short_lag_as_to_a_long_one() {
+    let mut shop = Shop::open(2, 1);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    for sales in 1..=8 {
+        shop.run(EAST, async |client| {
+            let orders = client.topic("orders").await.unwrap().id();
+            let seats = [orders.shard(1), orders.shard(3)];
+            client.session().append_atomic(seats, vec![0; 300 << 10]).await.unwrap()
+        });
+        let group = shop.describe(EAST);
+        let lags = Vec::from_iter(group.shards.iter().map(|it| it.lag_entries));
+        assert_eq!(
+            (group.lag_entries, lags, group.lag_is_exact),
+            (2 * sales, vec![0, sales, 0, sales], true)
+        );
+    }
+    shop.hire(EAST);
+    shop.wait(2);
+    assert_eq!(shop.describe(EAST).lag_entries, 0);
+}
+
 /// Members in three regions die and pause while regions are cut off, and nobody forces a move.
 fn survive(seed: u64) {
     println!("seed {seed}");

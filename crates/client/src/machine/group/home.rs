@@ -11,8 +11,10 @@
 //! Of two concurrent requests, the old home admits one no later than the other. So the round trip of the later one brings
 //! it the earlier, and it either loses or awaits that region too.
 //!
-//! A [forced](Claim::forced) claim, and that of a [new group](Claim::first), skip the round trip. Only then can two
-//! regions work at once, until they hear of each other.
+//! A new group begins with a [proposal](Claim::proposed), which is settled after one round trip with every region in
+//! reach. Of two regions that propose, at least one so hears of the other. It loses, or its proposal becomes a request.
+//!
+//! Two regions work at once only after a [forced](Claim::forced) claim, or proposals on both sides of a split.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -34,7 +36,7 @@ pub enum Home {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 enum Stage {
-    /// It awaits the regions of these bits.
+    /// It awaits the regions of these bits. With none, it is a proposal.
     #[wire(tag = 0)]
     Requested(u16),
     /// An operator chose the home, which keeps the group though it has yet to have a member.
@@ -54,7 +56,12 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// That of a group which is created in `here`.
+    /// Asks to create a group in `here`, which another region may be doing too.
+    pub fn proposed(here: Origin) -> Self {
+        Self { stage: Stage::Requested(0), ..Self::first(here) }
+    }
+
+    /// That of a group which was created in `here`.
     pub fn first(here: Origin) -> Self {
         Self { term: 0, home: Home::Region(here), stage: Stage::Settled }
     }
@@ -89,6 +96,11 @@ impl Claim {
         matches!(self.stage, Stage::Requested(_))
     }
 
+    /// Whether it is a request for a new group, with no known rival.
+    pub fn is_proposed(self) -> bool {
+        self.stage == Stage::Requested(0)
+    }
+
     /// Whether a member elsewhere must leave the group alone, unless its home is retired.
     pub fn is_reserved(self) -> bool {
         self.stage == Stage::Reserved
@@ -110,7 +122,10 @@ impl Claim {
     /// The regions whose commits must arrive before a request is settled.
     pub fn awaited(self) -> Vec<Origin> {
         let Stage::Requested(bits) = self.stage else { return Vec::new() };
-        (0..MAX_ORIGINS as u8).map(Origin).filter(|origin| bits & bit(*origin) != 0).collect()
+        (0..MAX_ORIGINS as u8)
+            .map(Origin)
+            .filter(|origin| self.is_proposed() || bits & bit(*origin) != 0)
+            .collect()
     }
 
     /// Within a term, a region that works beats one that asks, and then the first in the cluster file wins.
@@ -173,6 +188,7 @@ mod tests {
             claims.extend([request, request.settled(), request.request(REGIONS[0])]);
             claims.extend([from.forced(Home::Region(region)), from.forced(Home::EveryRegion)]);
         }
+        claims.extend(REGIONS.map(Claim::proposed));
         for (a, b) in claims.iter().flat_map(|a| claims.iter().map(move |b| (*a, *b))) {
             assert_eq!(a.merged(b), b.merged(a));
             claims.iter().for_each(|c| assert_eq!(a.merged(b).merged(*c), a.merged(b.merged(*c))));

@@ -67,8 +67,15 @@ impl Places {
     /// topic. Only its owner delivers the entry, so an atomic entry comes to the group once (G4).
     pub fn unread_home(&self, entry: &Entry) -> Option<Shard> {
         let home = *entry.shards().iter().find(|shard| shard.topic() == Some(self.topic))?;
-        let (place, origin) = (&self.table[index(home)], entry.origin());
-        (place.delivered[origin].max(place.began[origin]) < entry.stamp).then_some(home)
+        self.is_before(entry, home).then_some(home)
+    }
+
+    /// Whether the shard is the topic's, and its place has yet to pass the entry.
+    pub fn is_before(&self, entry: &Entry, shard: Shard) -> bool {
+        shard.topic() == Some(self.topic) && {
+            let (place, origin) = (&self.table[index(shard)], entry.origin());
+            place.delivered[origin].max(place.began[origin]) < entry.stamp
+        }
     }
 }
 

@@ -128,6 +128,7 @@ impl MemberCore {
         {
             // With no epoch to wait for, only a retired region counts as heard.
             let hear = HearFromRegions::new((!claim.is_reserved()).then_some(since), None).only(&regions);
+            let hear = if claim.is_proposed() { hear.within_reach() } else { hear };
             *trip = RoundTrip::Hearing(since, Box::new(client.begin(now, hear)));
         }
         let RoundTrip::Hearing(since, hearing) = trip else { return Ok(()) };
@@ -137,6 +138,8 @@ impl MemberCore {
         client.view.passing_failures = failures;
         match heard {
             None => client.wake_on_mail(hearing.mailbox(), waker),
+            // A region that has not answered by now counts as cut off (promise 8).
+            Some(_) if claim.is_proposed() => *trip = RoundTrip::Reading { is_sent: false },
             Some(Ok(())) if claim.other_home(self.here).is_none() && !self.has_outwaited_leases => {
                 *trip = RoundTrip::Outwaiting(now + LEASE_WAIT)
             }
@@ -154,6 +157,7 @@ impl MemberCore {
         let is_heard = matches!(self.round_trip, Some(RoundTrip::Done)) && !is_leaving;
         match claim.other_home(self.here) {
             Some(_) => is_heard.then(|| claim.request(self.here)),
+            None if self.log.state.is_none() => Some(claim),
             None => (is_heard || !claim.is_requested()).then(|| claim.settled()),
         }
     }
