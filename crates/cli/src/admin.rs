@@ -454,7 +454,10 @@ async fn mark_bucket(client: Client) -> anyhow::Result<()> {
             !buckets().any(|it| matches!(it.mismatch, Some((_, BucketMismatch::Foreign)))),
             "it has a backup that the region's log lacks, which no order overrides; see `sennit status`"
         );
-        if !buckets().any(|it| it.lacks_identity) {
+        let errors = buckets().map(|it| it.error.as_ref()).collect::<Option<Vec<_>>>();
+        if let Some([error, ..]) = errors.as_deref() {
+            ensure!(Instant::now() < deadline, "no node can use the bucket: {error}");
+        } else if !buckets().any(|it| it.lacks_identity) {
             return Ok(());
         }
         ensure!(

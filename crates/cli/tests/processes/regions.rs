@@ -257,3 +257,15 @@ async fn a_running_region_is_drained_before_it_is_retired() {
     rig.shell.run("admin retire far --yes").await.succeeds();
     rig.shell.run("status --wait 30").await.succeeds();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn the_last_node_of_a_destroyed_region_must_be_stopped_before_that_is_retired() {
+    let rig = Rig::three_regions(|plan| plan.nodes = 3).await;
+    rig.shell.run("status --wait 30").await.succeeds();
+    let nodes = rig.nodes(FAR);
+    nodes[1..].iter().for_each(|node| rig.kill(node));
+    rig.shell.run("admin retire far --yes --accept-loss --timeout 5s").await.fails(1, "stop its nodes first");
+    rig.kill(&nodes[0]);
+    rig.shell.run("admin retire far --yes --accept-loss").await.succeeds();
+}

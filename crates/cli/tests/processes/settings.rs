@@ -95,3 +95,14 @@ async fn a_first_region_is_not_founded_without_its_settings() {
     rig.shell.run("admin found --cluster copy.toml").await.fails(1, "founding.toml");
     rig.shell.run("admin found --cluster copy.toml --bucket none").await.succeeds();
 }
+
+/// BUG-1824.
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn a_bucket_that_no_node_can_reach_is_not_said_to_be_marked() {
+    let folder = crate::rig::Scratch::new();
+    let missing = folder.shell().path("missing");
+    let rig = Rig::one_region(|plan| plan.settings.bucket = Some(missing.to_str().unwrap().into())).await;
+    rig.until(EAST, "every node to fail", |view| view.reports().all(|it| it.bucket.error.is_some())).await;
+    rig.shell.run("admin mark-bucket --yes").await.fails(1, "no node can use the bucket");
+}

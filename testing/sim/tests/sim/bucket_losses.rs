@@ -2020,3 +2020,60 @@ fn no_lane_moves_when_the_bucket_fails_for_every_node() {
         assert!(!world.run_at_most(120 * SECOND, |world| placements(world) != before), "a lane moved");
     }
 }
+
+/// BUG-1823.
+#[test]
+fn a_node_without_the_bucket_is_taken_back_by_a_lane_that_is_short_of_a_replica() {
+    let mut world = world_with(Shape::of(&[3], 1, 1), None);
+    append(&mut world, 20);
+    await_uploads(&mut world);
+    let node = world.replicas(EAST, STREAM.lane)[0];
+    world.hide_bucket_from(vec![node]);
+    world.run_for(60 * SECOND);
+    world.pause(node, 3 * SECOND);
+    world.run_until("its lane to go on without it", |world| world.replicas(EAST, STREAM.lane).len() == 2);
+    world.run_for(30 * SECOND);
+    let members = world.replicas(EAST, STREAM.lane);
+    assert!(members[1..].contains(&node), "it is no follower among {members:?}");
+}
+
+#[test]
+fn accepted_damage_outlasts_a_power_cut_and_shifts_no_offset() {
+    let mut shape = Shape::of(&[3, 3], 1, 2);
+    (shape.storage.compact_after, shape.storage.cache_bytes) = (None, 0);
+    let mut world = World::healthy(shape);
+    world.allow_losses();
+    world.isolate(CENTRAL);
+    let session = world.new_session(EAST);
+    let damaged = world.append_sized(session, &[0], 200);
+    world.await_append(damaged).unwrap();
+    world.run_for(SECOND);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.spoil(node, &[1; 150]));
+    assert!(read(&mut world, 0, Start::Beginning).1.is_err(), "it is intact");
+    world.mend_all();
+    for _ in 0..60 {
+        world.run_for(SECOND);
+        world.accept_losses(EAST);
+    }
+    world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, sennit_sim::Death::PowerLoss));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    world.run_for(10 * SECOND);
+    let later = world.append_in_turn(session, 0, 1);
+    world.run_for(10 * SECOND);
+    for region in [EAST, CENTRAL] {
+        let ending = read_in(&mut world, region, &[0], Start::Oldest).1;
+        let Err(ReadError::Damaged { resume_at: Some(stamp), .. }) = ending else {
+            panic!("it gave {ending:?}")
+        };
+        assert_eq!(read_in(&mut world, region, &[0], Start::Stamp(stamp)).0, later);
+    }
+    for region in [EAST, CENTRAL] {
+        let process = world.new_process(region);
+        let session = process.client().session();
+        assert_eq!(
+            world.block_on(&process, async move { session.end_offset([0]).await }),
+            Ok(2),
+            "in {region}"
+        );
+    }
+}

@@ -262,11 +262,30 @@ impl Planner {
         view
     }
 
-    /// Whether the node is neither draining, stopping nor full.
     fn is_willing(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
+        self.can_follow(view, map, node) && !view.lacks_bucket(node)
+    }
+
+    /// A node whose only fault is that it lacks the bucket. It cannot lead, but is better than no replica.
+    fn follower_without_bucket(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        members: &[Member],
+    ) -> Option<Member> {
+        view.alive.values().copied().find(|it| {
+            members.iter().all(|member| member.node != it.node)
+                && view.lacks_bucket(it.node)
+                && self.can_follow(view, map, it.node)
+                && !map.set_aside.contains(&it.node)
+                && !map.cut_off.contains(&it.node)
+        })
+    }
+
+    /// Whether the node is neither draining, stopping nor short of room.
+    fn can_follow(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
         map.node_state(node) == Some(NodeState::Serving)
             && view.heartbeat(node).is_some_and(|it| !it.health.leaving)
-            && !view.lacks_bucket(node)
             && !view.is_cramped(node)
             && !self.was_lately_full(view, node)
     }
@@ -385,8 +404,10 @@ impl Planner {
         // A new member owes no history, so it is taken at once.
         while members.len() < wanted
             && (is_hurt || placement.is_active() || members.len() < min_members)
-            && let Some(recruit) =
-                self.balance.recruit(view, map, lane, &members, members.len() < min_members)
+            && let Some(recruit) = self
+                .balance
+                .recruit(view, map, lane, &members, members.len() < min_members)
+                .or_else(|| self.follower_without_bucket(view, map, &members))
         {
             members.push(recruit);
         }
