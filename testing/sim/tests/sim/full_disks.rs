@@ -212,9 +212,13 @@ fn a_full_node_is_not_taken_back_for_a_sliver_of_room() {
     status.excuse_full_disks();
     assert!(status.healthy, "{status}");
 
-    // A lane that would otherwise refuse appends does use that room.
+    // Once too few have room, the lane takes it back, and keeps its members however they hover.
     keep_full(&mut world, &members[1..2], SECOND);
-    world.append_in_turn(session, 0, 1);
+    for turn in 0..6 {
+        members[1..].iter().for_each(|node| world.fill_disk(*node, sliver));
+        keep_full(&mut world, &[members[1 + turn % 2]], 5 * SECOND);
+        assert_eq!(world.replicas(EAST, Lane(0)).len(), 3, "a member left");
+    }
     members.iter().for_each(|node| world.fill_disk(*node, None));
     world.finish();
 }

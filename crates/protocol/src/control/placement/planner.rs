@@ -263,30 +263,32 @@ impl Planner {
     }
 
     fn is_willing(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
-        self.can_follow(view, map, node) && !view.lacks_bucket(node)
+        self.can_follow(view, map, node) && !view.lacks_bucket(node) && !view.is_cramped(node)
     }
 
-    /// A node whose only fault is that it lacks the bucket. It cannot lead, but is better than no replica.
-    fn follower_without_bucket(
+    /// An unfit node that is still better than no replica. One without the bucket can follow. A cramped one is taken
+    /// only if the lane cannot do without such nodes anyway, since it then stays when it fills.
+    fn second_choice(
         &self,
         view: &ClusterView,
         map: &ClusterMap,
         members: &[Member],
+        min_members: usize,
     ) -> Option<Member> {
+        let takes_cramped = self.nodes_with_room(view, members) < min_members;
         view.alive.values().copied().find(|it| {
             members.iter().all(|member| member.node != it.node)
-                && view.lacks_bucket(it.node)
+                && (takes_cramped || !view.is_cramped(it.node))
                 && self.can_follow(view, map, it.node)
                 && !map.set_aside.contains(&it.node)
                 && !map.cut_off.contains(&it.node)
         })
     }
 
-    /// Whether the node is neither draining, stopping nor short of room.
+    /// Whether the node is neither draining, stopping nor full.
     fn can_follow(&self, view: &ClusterView, map: &ClusterMap, node: NodeId) -> bool {
         map.node_state(node) == Some(NodeState::Serving)
             && view.heartbeat(node).is_some_and(|it| !it.health.leaving)
-            && !view.is_cramped(node)
             && !self.was_lately_full(view, node)
     }
 
@@ -306,14 +308,20 @@ impl Planner {
         min_members: usize,
     ) -> bool {
         let nodes = || members.iter().map(|it| it.node);
-        let with_room = || nodes().filter(|node| !self.was_lately_full(view, *node));
-        let has_some_room =
-            |node| view.is_cramped(node) && !self.was_lately_full(view, node) && !view.is_leaving(node);
-        let outsiders = view.alive.keys().filter(|other| nodes().all(|node| node != **other));
-        let spares = outsiders.filter(|it| view.fit.contains(it) || has_some_room(**it));
+        let has_keys = |node| view.detector.status(node, lane).is_some_and(|it| it.whole);
         nodes().any(|node| view.is_disk_full(node))
-            && with_room().any(|node| view.detector.status(node, lane).is_some_and(|it| it.whole))
-            && with_room().count() + spares.count() >= min_members
+            && nodes().any(|node| self.has_room(view, node) && has_keys(node))
+            && self.nodes_with_room(view, members) >= min_members
+    }
+
+    fn has_room(&self, view: &ClusterView, node: NodeId) -> bool {
+        !self.was_lately_full(view, node) && !view.is_cramped(node)
+    }
+
+    /// Among these members, and the nodes that are fit to join them.
+    fn nodes_with_room(&self, view: &ClusterView, members: &[Member]) -> usize {
+        let spares = view.fit.iter().filter(|spare| members.iter().all(|it| it.node != **spare));
+        members.iter().filter(|it| self.has_room(view, it.node)).count() + spares.count()
     }
 
     /// Sets aside the nodes that are slow, and takes back those that have served their probation.
@@ -407,7 +415,7 @@ impl Planner {
             && let Some(recruit) = self
                 .balance
                 .recruit(view, map, lane, &members, members.len() < min_members)
-                .or_else(|| self.follower_without_bucket(view, map, &members))
+                .or_else(|| self.second_choice(view, map, &members, min_members))
         {
             members.push(recruit);
         }
