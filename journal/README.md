@@ -4,7 +4,7 @@ Each entry records one design decision: the problem and how we knew, what we tri
 its status or successor, the code that it concerns, and how to repeat its measurement. The code links back with `See journal/N`.
 
 An entry describes the code of its day, and its figures are not updated. [PROTOCOL.md](../docs/PROTOCOL.md) and [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describe the present.
-The numbers have gaps, and entries from 70 on belong to version 0.3, and those from 201 on to 0.4. [bugs.md](bugs.md) lists every bug that was found, and [test-runs.md](test-runs.md) the long runs of 0.2.
+The numbers have gaps, and entries from 70 on belong to version 0.3, those from 201 on to 0.4, and those from 205 on to 0.5. [bugs.md](bugs.md) lists every bug that was found, and [test-runs.md](test-runs.md) the long runs of 0.2.
 
 Older entries use earlier words:
 
@@ -33,6 +33,10 @@ Older entries use earlier words:
 | 72 | [Idempotency keys live in one lane each, in immutable runs beside its state](72-keys-in-immutable-runs.md) | In use |
 | 200 | [A lane's large tables stay encoded, in immutable pages](200-a-lanes-tables-are-paged.md) | In use |
 | 73 | [A keyed append is never told "not appended"](73-a-keyed-append-is-never-refused.md) | In use |
+| 225 | [Causes travel with contexts, and heads tell nobody](225-causes-travel-with-contexts.md) | In use |
+| 227 | [A writer's name has an owner, and its lanes list its gaps](227-a-writers-name-has-an-owner.md) | In use |
+| 236 | [A run is one of the client's own batches, and producers have a second table](236-runs-and-producers.md) | In use |
+| 237 | [A barrier gives causal order to clients that carry no context](237-barriers.md) | In use |
 
 ## Replication and failover
 
@@ -53,6 +57,8 @@ Older entries use earlier words:
 | 76 | [Nodes save and pass on the addresses that they learn](76-nodes-save-and-pass-on-addresses.md) | In use |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) | In use |
 | 181 | [Version 0.3 does not read the data of 0.1 or 0.2](181-no-upgrade-from-0.2.md) | In use |
+| 215 | [A full member leaves its lanes, as a dead one does](215-a-full-member-leaves.md) | In use |
+| 240 | [The process at a node's address is the node](240-the-process-at-the-address-is-the-node.md) | In use |
 
 ## Balance and slow nodes
 
@@ -77,6 +83,7 @@ Older entries use earlier words:
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
 | 23 | [Each region leaves disk space for the other regions' backlogs](23-room-for-the-others.md) | In use |
+| 220 | [A region is drained before it is retired](220-a-region-is-drained-before-it-is-retired.md) | In use |
 
 ## Overload, threads and the network
 
@@ -96,6 +103,8 @@ Older entries use earlier words:
 | 40 | [Each network thread has its own runtime, and links detect their own failure](40-threads-and-links.md) | In part: see [90](90-striped-streams.md), [92](92-the-engine-sends-until-it-is-busy.md) |
 | 14 | [Page faults caused the latency tail at 2 million appends a second](14-the-tail-was-fresh-memory.md) | In use |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) | In use |
+| 242 | [Clients find moved nodes, and name a lasting rejection](242-clients-find-moved-nodes-and-name-rejections.md) | In use |
+| 243 | [A stalled log, and a shortage of files](243-a-stalled-log-and-a-shortage-of-files.md) | In use |
 
 ## Reading
 
@@ -107,6 +116,7 @@ Older entries use earlier words:
 | 96 | [Tails share a budget of writes, and replays stay off the protocol thread](96-tails-share-a-budget-of-writes.md) | In use |
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) | In use |
 | 180 | [A read from the oldest entry holds back its first entries](180-a-read-from-the-oldest-gets-a-head-start.md) | In use |
+| 235 | [Offsets come from a running total in each chunk](235-totals-and-offsets.md) | In use |
 
 ## Storage, history and repair
 
@@ -118,6 +128,7 @@ Older entries use earlier words:
 | 103 | [A segment is compacted only where that pays](103-compact-only-where-it-pays.md) | In use |
 | 98 | [The range map is what the disks report, and only deletion needs agreement](98-the-range-map-is-what-disks-report.md) | In use |
 | 75 | [A record is lost only when every possible holder says that it lacks it](75-when-a-record-is-lost.md) | In use |
+| 222 | [What a review changed in the first fixes of the lasting stalls](222-finishing-the-fixes-of-lasting-stalls.md) | A review |
 
 ## Retention and trims
 
@@ -139,6 +150,7 @@ Older entries use earlier words:
 | 170 | [The bucket is a holder that can fail](170-the-bucket-is-a-holder-that-can-fail.md) | Corrected by [172](172-only-an-operator-marks-a-bucket.md) |
 | 171 | [A restore goes on to the last point before a loss](171-a-restore-goes-on-to-the-last-point-before-a-loss.md) | In use |
 | 172 | [Only an operator marks a bucket that had objects](172-only-an-operator-marks-a-bucket.md) | In use |
+| 221 | [A region that was copied or moved leaves its bucket alone](221-a-copied-region-leaves-its-bucket-alone.md) | In use |
 
 ## Topics, groups and snapshots
 
@@ -154,6 +166,9 @@ Older entries use earlier words:
 | 145 | [Groups' lag is in every scrape, and no scrape waits long for it](145-group-lag-is-in-every-scrape.md) | In use |
 | 117 | [Each region has its own newest snapshot, which covers its floor](117-each-region-has-its-own-newest-snapshot.md) | In use |
 | 118 | [An update settles an unknown outcome with its own guard](118-an-update-settles-its-own-outcome.md) | In use |
+| 226 | [Programs name keys, and only the client turns them into shards](226-programs-name-keys.md) | In use |
+| 230 | [A group works in one region, and a lease fences the old one](230-a-group-works-in-one-region.md) | In use |
+| 238 | [New topics place keys by murmur2, and a topic can be lax](238-murmur2-and-lax-topics.md) | In use |
 
 ## Security
 
@@ -179,6 +194,9 @@ Older entries use earlier words:
 | 85 | [Optimise only what runs hot, and move long tests to CI](85-shorter-first-builds.md) | In use |
 | 130 | [References are generated in a test, and the OpenAPI file stays hand-written](130-references-are-generated-in-a-test.md) | In use |
 | 154 | [The code uses the field's words, and its modules are layered](154-names-and-layers.md) | In use |
+| 205 | [Seams to rebuild on](205-seams-to-rebuild-on.md) | In use |
+| 210 | [One version on the wire, and every format on disk](210-one-version-on-the-wire.md) | In use |
+| 241 | [Every setting rolls, or is refused](241-every-setting-rolls-or-is-refused.md) | In use |
 
 ## Testing
 
@@ -202,6 +220,8 @@ Older entries use earlier words:
 | 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) | In use |
 | 81 | [Proxies and a disk layer reproduce full links and disks on one machine](81-limits-on-one-machine.md) | In use |
 | 31 | [The benchmark checks every delivery by sequence numbers](31-checking-at-full-speed.md) | In use |
+| 216 | [Tests that do not depend on luck](216-tests-that-do-not-depend-on-luck.md) | In use |
+| 262 | [An independent check of groups](262-an-independent-check-of-groups.md) | A review |
 
 ## Baselines
 
@@ -211,3 +231,4 @@ Older entries use earlier words:
 | 82 | [Version 0.2 on the model: the baseline for the new data path](82-version-0.2-on-the-model.md) | A measurement |
 | 201 | [What the fixes since 0.3.0 cost the main job](201-what-the-fixes-since-0.3.0-cost.md) | A measurement |
 | 202 | [What the last checks of 0.4.0 found](202-the-last-checks-of-0.4.0.md) | A measurement |
+| 206 | [What the fixes since 0.4.0 cost the main job](206-what-the-fixes-since-0.4.0-cost.md) | A measurement |
