@@ -33,7 +33,7 @@ pub enum Caller {
     /// A client that has only a URL, and asks for the cluster file. See [`Hello::discovery`].
     #[wire(tag = 2)]
     Discovery { token: Option<String> },
-    /// One more connection for a client's [stream](crate::stripe), with the token that opened it.
+    /// One more connection for a client's striped stream, with the token that opened it.
     #[wire(tag = 3)]
     JoiningClient { token: Option<String>, ticket: JoinTicket },
     /// One more connection for a node's stream.

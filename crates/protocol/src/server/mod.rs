@@ -274,7 +274,7 @@ impl Server {
         self.ctx.peer_version()
     }
 
-    /// The bucket on which to run each [`Output::Bucket`].
+    /// The bucket on which to run each [`Output::Bucket`](crate::Output::Bucket).
     pub fn bucket_url(&self) -> Option<String> {
         self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.origin))
     }
