@@ -7,8 +7,8 @@ use tokio::sync::mpsc;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
 
-/// The most that a line of text has besides its entry: a byte order mark, CR and LF.
-const WRAPPING_BYTES: u64 = 5;
+/// The most that a line of text has besides its entry: a byte order mark, two CRs and LF.
+const WRAPPING_BYTES: u64 = 6;
 
 pub struct Line {
     /// From 1, counting blank lines.
@@ -49,7 +49,10 @@ fn read(is_raw: bool, max_bytes: u64, send: impl Fn(Vec<Line>) -> io::Result<()>
             if number == 1 {
                 text::refuse_utf16(&data)?;
             }
-            data.pop_if(|last| *last == b'\r');
+            // Text mode on Windows doubles the CR of a program that writes its own, as Python's `csv` does.
+            for _ in 0..2 {
+                data.pop_if(|last| *last == b'\r');
+            }
             // Any line may have a mark, since `cat` joins files.
             data.drain(..data.len() - text::without_mark(&data).len());
         }

@@ -29,6 +29,9 @@ async fn lines_from_windows_give_the_same_entries_as_clean_ones() {
     rig.shell.feed("append --shard 2 --raw", from_notepad("one\n").as_bytes()).await.succeeds();
     assert_eq!(entries(&rig, "--shard 2").await, ["\u{feff}one\r", "\r"]);
 
+    rig.shell.feed("append --shard 4", b"a,1\r\r\nb,2\r\r\n").await.succeeds();
+    assert_eq!(entries(&rig, "--shard 4").await, ["a,1", "b,2"]);
+
     let largest = "x".repeat(rig.cluster.cluster().max_entry_bytes as usize);
     rig.shell.feed("append --shard 3", from_notepad(&largest).as_bytes()).await.succeeds();
     assert!(entries(&rig, "--shard 3").await == [largest]);
