@@ -131,10 +131,9 @@ async fn commands_that_run_at_once_lose_no_change_to_a_clusters_files() {
     };
     join_all((0..16).flat_map(changes).map(&run)).await;
     let tokens = run("token list".into()).await;
-    let nodes =
-        fs::read_to_string(shell.path("c/cluster.toml")).unwrap().matches("address = \"10.0.1.").count();
-    // Each node has two addresses.
-    assert_eq!((tokens.matches("old-").count(), tokens.matches("new-").count(), nodes), (0, 16, 16));
+    let cluster = fs::read_to_string(shell.path("c/cluster.toml")).unwrap();
+    let nodes = ["address", "http"].map(|field| cluster.matches(&format!("{field} = \"10.0.1.")).count());
+    assert_eq!((tokens.matches("old-").count(), tokens.matches("new-").count(), nodes), (0, 16, [16; 2]));
 }
 
 /// Has a program print each rename and each fsync as it makes them.

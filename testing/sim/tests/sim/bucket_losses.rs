@@ -865,6 +865,16 @@ fn lose_record_of(world: &mut World, region: Origin, lane: Lane, index: u64) {
     }
 }
 
+/// The last record that shares a bundle with this one in the region's bucket. An object may begin with a bundle that has
+/// records from before its name's range, from which those would be repaired.
+fn end_of_bundles_with(world: &World, region: Origin, index: u64) -> u64 {
+    let store = world.server(world.replicas(region, STREAM.lane)[0]).unwrap().store();
+    let archive = store.archive(STREAM).unwrap();
+    let reader = ArchiveReader::new(store.region_folder(), STREAM, archive.clone());
+    let has_it = |later: &u64| reader.records_from(world.bucket(), *later).unwrap()[0].first_index() <= index;
+    (index..=archive.index()).rfind(has_it).unwrap()
+}
+
 fn accept_losses(world: &mut World, region: Origin) {
     // A reader finds the loss sooner than the scrub does.
     drop(read(world, 0, Start::Beginning));
@@ -1709,8 +1719,6 @@ fn lose_a_groups_plan(keeps_commits: bool) -> (Restores, Vec<Stamp>) {
 /// The same, in every region's bucket.
 fn lose_a_groups_plan_in(sizes: &[u16], keeps_commits: bool) -> (Restores, Vec<Stamp>) {
     let mut shape = Shape::of(sizes, 1, 2);
-    // A bundle in the next object could hold all the lost records, which would then be repaired.
-    shape.storage.compact_after = None;
     (shape.storage.local_bytes, shape.storage.cache_bytes, shape.tuning.upload_after) =
         (Some(0), 0, SECOND / 10);
     let mut work = Restores::new(shape, sizes.len(), 0);
@@ -1737,6 +1745,7 @@ fn lose_a_groups_plan_in(sizes: &[u16], keeps_commits: bool) -> (Restores, Vec<S
     await_uploads(&mut work.world);
     work.world.allow_losses();
     for region in work.world.regions() {
+        let last = end_of_bundles_with(&work.world, region, last);
         (first..=last).for_each(|index| lose_record(&mut work.world, region, index));
         work.world.nodes_of(region).into_iter().for_each(|node| work.world.kill(node, Death::PowerLoss));
         work.world.nodes_of(region).into_iter().for_each(|node| work.world.start(node));

@@ -1,10 +1,11 @@
 //! Programs that name a key, by `shard_for` and `shards_for`, stay right under rival counts and restores (BUG-341, BUG-1004).
 
 use sennit::{
-    Bookmark, Conditions, GroupOptions, NewEntry, ReadError, Session, Start, TopicKey, TrimError, Until,
+    Bookmark, Conditions, Entry, GroupOptions, NewEntry, ReadError, Session, ShardSet, Start, StateOptions,
+    TopicKey, TrimError, Until,
 };
-use sennit_sim::{Shape, World};
-use sennit_wire::Origin;
+use sennit_sim::{Fate, Message, Shape, World};
+use sennit_wire::{Origin, Response};
 
 use crate::shard_counts::{
     describe, heal, keep_a_topic_through_a_restore, keys_apart, ms, number, read_all, run, split, withdraw,
@@ -177,5 +178,79 @@ fn a_result_can_be_committed_to_a_key_and_a_key_cannot_be_trimmed() {
         session.save_snapshot("books", &place, "state").await.unwrap();
         assert!(session.trim_behind_snapshot("books", [key]).await.is_err());
         assert_eq!(read_key(&session, key, Start::Beginning).await.unwrap().0, [1]);
+    });
+}
+
+/// Runs a task in a new client of east, to which the topic is listed as 0.3.0 left one whose count it had raised.
+fn with_moved_keys<T: 'static>(world: &mut World, task: impl AsyncFnOnce(Session) -> T + 'static) -> T {
+    world.filter(|it| {
+        if matches!(it.response(), Some(Response::Topics { .. })) { Fate::Hold } else { Fate::Deliver }
+    });
+    let process = world.new_process(EAST);
+    let session = process.client().session();
+    let result = world.spawn(&process, async move { task(session).await });
+    world.outwait(|world| {
+        for mut envelope in world.take_held() {
+            if let Message::Response(_, Response::Topics { topics, .. }) = &mut envelope.message {
+                topics.iter_mut().for_each(|it| it.key_modulus = it.definition.shards);
+            }
+            world.deliver(envelope);
+        }
+        (!result.is_ready()).then(|| "the task has not ended".into())
+    });
+    world.clear_filter();
+    result.take().unwrap()
+}
+
+/// BUG-223. The first withdrawal is from before its key moved, as a stored one may be.
+#[test]
+fn a_guard_on_a_moved_key_meets_a_tag_from_before_the_move() {
+    let (mut world, [east, _], [narrow, _]) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    let key = keys_apart(&narrow, [4, 12]).next().unwrap();
+    let (account, first) = (key.clone(), narrow.locate(&key).here);
+    let (unchanged, stamp) = run(&mut world, &east, async move |session| {
+        let bank = session.client().describe_topic("bank").await.unwrap();
+        let read = session.read([&bank], Start::End, Until::End).await.unwrap();
+        let unchanged = Conditions::new().tag(&account).unless_changed(&read.bookmark());
+        let stamp = session.append_if([&bank], NewEntry::new("-100").key(account), &unchanged).await.unwrap();
+        (unchanged, stamp)
+    });
+    with_moved_keys(&mut world, async move |session| {
+        let bank = session.client().topic("bank").await.unwrap();
+        let (moved, entry) = (bank.locate(&key).here, || NewEntry::new("-100").key(&key));
+        assert_ne!(moved, first);
+        for target in [ShardSet::from(&bank), bank.key(&key).into()] {
+            let refused = session.append_if([target], entry(), &unchanged).await.unwrap_err();
+            assert_eq!(refused.conflict(), Some(stamp));
+        }
+        session.append_if([moved], entry(), &unchanged).await.unwrap_err();
+    });
+}
+
+/// BUG-223. The guard is where a machine from before the move has it.
+#[test]
+fn a_machine_tags_a_moved_key_where_it_was_before_the_move() {
+    let (mut world, [east, _], [narrow, _]) = split(Shape::plain(2), [4, 12]);
+    heal(&mut world);
+    let (bank, key) = (describe(&mut world, &east), keys_apart(&narrow, [4, 12]).next().unwrap());
+    let (account, first) = (key.clone(), narrow.locate(&key).here);
+    let before = with_moved_keys(&mut world, async move |session| {
+        let bank = session.client().topic("bank").await.unwrap();
+        assert_ne!(bank.locate(&account).here, first);
+        let before = session.read([&bank], Start::End, Until::End).await.unwrap().bookmark();
+        let count = |count: &mut i64, _: &Entry| *count += 1;
+        let mut machine =
+            session.state_machine("bank", &bank, 0, count, StateOptions::default()).await.unwrap();
+        let once = |count: &i64| if *count == 0 { Ok("-100") } else { Err(*count) };
+        machine.update([&account], once).await.unwrap().unwrap();
+        assert_eq!(machine.update([&account], once).await.unwrap().err(), Some(1));
+        before
+    });
+    run(&mut world, &east, async move |session| {
+        let unchanged = Conditions::new().tag_on(first, &key).unless_changed(&before);
+        let refused =
+            session.append_if([&bank], NewEntry::new("-100").key(key), &unchanged).await.unwrap_err();
+        assert!(refused.conflict().is_some(), "{refused}");
     });
 }

@@ -615,6 +615,36 @@ fn a_tear_is_noticed_though_only_a_bookmark_has_passed_its_cause_on() {
     }
 }
 
+/// BUG-350. A service in between only follows the context, and passes its own on.
+#[test]
+fn a_tear_is_noticed_whichever_kind_of_append_follows_a_relayed_context() {
+    for kind in ["named", "keyed", "tagged", "atomic"] {
+        assert_waits(tear_around(Lane(0), |world| {
+            let context = read_two_deposits(world).1.context();
+            let [relay, spender] = [(); 2].map(|()| world.new_process(EAST));
+            let session = relay.client().session();
+            let text = world.block_on(&relay, async move {
+                session.follow(&context).await.unwrap();
+                session.context().to_string()
+            });
+            let client = spender.client();
+            world.block_on(&spender, async move {
+                let writer = if kind == "named" { client.writer("spender").await.ok() } else { None };
+                let session = writer.as_ref().map_or_else(|| client.session(), |it| it.session());
+                session.follow(&text.parse().unwrap()).await.unwrap();
+                match kind {
+                    "named" => writer.unwrap().append(1, [1], "spend").await.unwrap(),
+                    "keyed" => session.append_keyed(&client.new_key(), [1], "spend").await.unwrap(),
+                    "tagged" => {
+                        session.append_if([1], "spend", &Conditions::new().tag("account")).await.unwrap()
+                    }
+                    _ => session.append_if([1, 2], "spend", &Conditions::new()).await.unwrap(),
+                };
+            });
+        }));
+    }
+}
+
 /// BUG-350. Two sessions of one client share a batch. A position that 0.4.0 signed is as false as the first's.
 #[test]
 fn a_forged_context_hides_nothing_that_another_session_has_followed() {
