@@ -212,7 +212,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1620](bug-1620-a-head-that-hung-in-a-checkpoint-kept-its-lanes.md) | high | fixed | A head whose disk hung in a large checkpoint kept its lanes |
 | [1640](bug-1640-a-seek-ran-from-the-disk-into-a-loss.md) | medium | fixed | A seek that ran from the disk into an accepted loss was repeated for ever |
 | [1641](bug-1641-copies-took-the-last-of-a-reserve.md) | medium | fixed | One batch of copies took the last of a small disk's reserve |
-| [1642](bug-1642-a-decision-is-read-from-a-damaged-chunk.md) | high | **open** | A restart reads an atomic append's entry from a damaged chunk |
+| [1642](bug-1642-a-decision-is-read-from-a-damaged-chunk.md) | medium | fixed | A restart reads an atomic append's entry from a damaged chunk |
 | [1660](bug-1660-a-loss-that-was-awaited-was-never-reported.md) | medium | fixed | Records that every disk had damaged were never reported, if something waited for them |
 | [1723](bug-1723-a-damaged-atomic-entry-keeps-a-node-from-starting.md) | medium | fixed | A damaged atomic entry can keep a node from starting |
 | [1740](bug-1740-removing-a-region-stopped-reads.md) | high | fixed | Removing a region from the cluster file stopped reads, while `status` was healthy |
@@ -221,8 +221,13 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1820](bug-1820-a-salvaged-record-lost-its-totals.md) | high | fixed | A damaged entry made offsets repeat, or stopped the lane's other replicas |
 | [1821](bug-1821-a-new-region-stopped-the-last-survivor.md) | medium | fixed | Adding a region stopped one whose retirement had been given up |
 | [1822](bug-1822-a-full-node-kept-rejoining-its-lanes.md) | medium | fixed | A full node kept leaving and rejoining its lanes |
+| [1823](bug-1823-a-node-without-the-bucket-was-never-taken-back.md) | medium | fixed | Lanes stayed a replica short while one node lacked the bucket |
+| [1824](bug-1824-mark-bucket-succeeded-with-no-bucket.md) | low | fixed | `mark-bucket` reported success though no node could reach the bucket |
 | [1840](bug-1840-a-named-writer-appended-again-after-an-overrule.md) | high | fixed | A named writer appended again after an overrule |
 | [1841](bug-1841-a-named-writer-could-not-open-after-an-overrule.md) | medium | fixed | A named writer could not open after an overrule |
+| [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
+| [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
+| [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |
 
 <!-- end -->
 

@@ -42,7 +42,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | Two heals took just over a second |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | With two regions, parts of a large record keep a gateway on a bad link |
-| [1642](bug-1642-a-decision-is-read-from-a-damaged-chunk.md) | high | A restart reads an atomic append's entry from a damaged chunk |
 
 <!-- end -->
 
