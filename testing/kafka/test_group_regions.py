@@ -1,5 +1,8 @@
 """A group works in one region at a time, and resumes in another with nothing skipped."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+from clients import CLIENTS
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
 
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
@@ -21,6 +24,22 @@ def test_a_member_stands_by_until_the_other_regions_have_left(cluster, topic):
     poll_until(lambda: 99 in second.numbers, second)
     second.close()
     assert second.numbers == list(range(80, 100))
+
+
+def test_each_client_stands_by_for_longer_than_it_retries_errors(cluster, topic):
+    east, far = cluster.bootstrap(), cluster.bootstrap("far")
+    clients = {new_name(): client for client in CLIENTS}
+    send(east, topic, range(10))
+    working = [Member(east, topic, group) for group in clients]
+    poll_until(lambda: all(committed(far, group) == {0: 10} for group in clients), *working)
+    with ThreadPoolExecutor(len(clients)) as threads:
+        waiting = [threads.submit(client.consume, far, topic, 10, group=group) for group, client in clients.items()]
+        poll_for(25, *working)
+        for member in working:
+            member.close()
+        send(east, topic, range(10, 20))
+        for each in waiting:
+            assert [int(record.value) for record in each.result()] == list(range(10, 20))
 
 
 def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):

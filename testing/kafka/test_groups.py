@@ -1,5 +1,6 @@
 """Consumers share a group, and its commits outlast its coordinator."""
 
+from concurrent.futures import ThreadPoolExecutor
 from subprocess import CalledProcessError
 
 import pytest
@@ -10,6 +11,12 @@ from clients import java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
 
 
+def coordinator_of(cluster, group):
+    port = describe(cluster.bootstrap(), group).coordinator.port
+    [node] = [name for name, address in cluster.brokers().items() if address.endswith(f":{port}")]
+    return node
+
+
 def test_each_client_joins_a_group_and_resumes_from_its_commits(cluster, client):
     bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(3), new_name()
     for numbers in range(30), range(30, 45):
@@ -17,6 +24,20 @@ def test_each_client_joins_a_group_and_resumes_from_its_commits(cluster, client)
         consumed = client.consume(bootstrap, topic, len(numbers), group=group)
         assert sorted(int(record.value) for record in consumed) == list(numbers)
     assert committed(bootstrap, group) == {0: 15, 1: 15, 2: 15}
+
+
+def test_each_client_shares_a_group_among_its_processes(cluster, client):
+    bootstrap, topic, group = cluster.bootstrap(), cluster.create_topic(2), new_name()
+
+    def shares():
+        return [len(member.assignment.topic_partitions) for member in describe(bootstrap, group).members]
+
+    with ThreadPoolExecutor() as threads:
+        both = [threads.submit(client.consume, bootstrap, topic, 10, group=group) for _ in range(2)]
+        poll_until(lambda: shares() == [1, 1])
+        send(bootstrap, topic, range(20), 2)
+        consumed = sorted([int(record.value) for record in each.result()] for each in both)
+    assert consumed == [list(range(0, 20, 2)), list(range(1, 20, 2))]
 
 
 def test_a_static_member_restarts_without_a_rebalance(cluster):
@@ -68,8 +89,7 @@ def test_a_group_outlasts_its_coordinator_and_a_restart_of_every_node(own_cluste
         poll_until(lambda: sum(committed(bootstrap, group).values()) == numbers.stop, *members)
 
     consume(range(400))
-    port = describe(bootstrap, group).coordinator.port
-    [coordinator] = [name for name, address in cluster.brokers().items() if address.endswith(f":{port}")]
+    coordinator = coordinator_of(cluster, group)
     assignments = [len(member.assignments) for member in members]
     cluster.run("fault", "kill", coordinator)
     poll_until(lambda: all(len(it.assignments) > had for it, had in zip(members, assignments, strict=True)), *members)
@@ -88,6 +108,28 @@ def test_a_group_outlasts_its_coordinator_and_a_restart_of_every_node(own_cluste
     poll_until(lambda: len(last.numbers) >= 100, last)
     last.close()
     assert sorted(last.numbers) == list(range(800, 900))
+
+
+def test_a_coordinator_that_wakes_gives_no_stale_offset(own_cluster):
+    cluster = own_cluster("--regions", "east", "--nodes", "3", "--lanes", "4")
+    topic, brokers = cluster.create_topic(), cluster.brokers()
+    send(cluster.bootstrap(), topic, range(10))
+
+    def commit(bootstrap, offset):
+        consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": "billing"})
+        consumer.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
+        consumer.close()
+
+    for offset in range(0, 6, 2):
+        commit(cluster.bootstrap(), offset)
+        old = coordinator_of(cluster, "billing")
+        others = ",".join(address for name, address in brokers.items() if name != old)
+        cluster.run("fault", "pause", old)
+        cluster.read("_kafka.groups")  # This waits for the failover.
+        commit(others, offset + 1)
+        cluster.run("fault", "resume", old)
+        assert committed(brokers[old], "billing") == {0: offset + 1}
+        cluster.wait_until_healthy()
 
 
 def test_old_commits_are_trimmed_and_the_last_of_each_partition_is_kept(own_cluster):

@@ -84,7 +84,11 @@ impl Coordinator {
         can_be_offered_id: bool,
     ) -> Result<JoinGroupResponse, ResponseError> {
         let name = request.group_id.as_str();
-        let (read, group) = self.admit(name).await?;
+        let (read, group) = self.admit(name).await.map_err(|error| match error {
+            // It must stand by, and this is the one code after which sarama joins again however often it gets it.
+            ResponseError::CoordinatorLoadInProgress => ResponseError::UnknownMemberId,
+            error => error,
+        })?;
         let was_busy = self.began_ms < group.activity.busy_until_ms;
         let rejoin_time =
             if was_busy { REJOIN_TIME.saturating_sub(self.began_at.elapsed()) } else { Duration::ZERO };
