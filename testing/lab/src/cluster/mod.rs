@@ -248,6 +248,11 @@ impl LocalCluster {
         }
         if self.plan.proxies_all() {
             config.insert("listen".into(), node.address.to_string().into());
+            let cluster = self.cluster();
+            let listed = cluster.nodes().find(|(_, listed)| listed.name == node.name);
+            if let Some(address) = listed.and_then(|(_, listed)| listed.kafka.clone()) {
+                config.insert("kafka_listen".into(), address.into());
+            }
         }
         config.insert("dial".into(), self.dial_table(node)?.into());
         Ok(config)
