@@ -2,7 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from clients import CLIENTS
+from confluent_kafka import Consumer, TopicPartition
+
+from clients import CLIENTS, CONFLUENT
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
 
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
@@ -40,6 +42,19 @@ def test_each_client_stands_by_for_longer_than_it_retries_errors(cluster, topic)
         send(east, topic, range(10, 20))
         for each in waiting:
             assert [int(record.value) for record in each.result()] == list(range(10, 20))
+
+
+def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_entry(cluster):
+    east, far, topic, group = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic(2), new_name()
+    send(east, topic, range(10), 2)
+    cluster.run("append", "--shard", f"{topic}/0-1", "10")
+    assert len(CONFLUENT.consume(east, f"_merged.{topic}", 12, group=group)) == 12
+    poll_until(lambda: committed(far, group) == {0: 12})
+    consumer = Consumer({"bootstrap.servers": east, "group.id": group})
+    consumer.commit(offsets=[TopicPartition(f"_merged.{topic}", 0, 11)], asynchronous=False)
+    consumer.close()
+    poll_until(lambda: committed(far, group) != {0: 12})
+    assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: 10})
 
 
 def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):

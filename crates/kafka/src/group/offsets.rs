@@ -14,7 +14,7 @@ use kafka_protocol::messages::offset_fetch_response::{
 use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
-use sennit::{Bookmark, Client, ReadError};
+use sennit::{Bookmark, Client, ReadError, Shard};
 use sennit_wire::Wire;
 
 use super::coordinator::{Coordinator, unavailable};
@@ -23,7 +23,7 @@ use super::stored::{Commit, PartitionName, Version};
 use super::{code_of, coordinator_of};
 use crate::broker::Caller;
 use crate::failure::Failure;
-use crate::partition::Partition;
+use crate::source::Source;
 
 /// As Kafka's `offset.metadata.max.bytes`.
 const MAX_METADATA_BYTES: usize = 4096;
@@ -97,14 +97,25 @@ async fn prepare(
     {
         return Ok(Commit { metadata: metadata.into(), ..last });
     }
-    let shard = Partition::find(client, topic, asked.partition_index).await.map_err(for_groups)?.shard;
-    let bookmark = match client.session().bookmark_at([shard], offset).await {
-        Ok(bookmark) => Some(bookmark.to_bytes()),
-        // Kafka stores any number.
-        Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => None,
-        Err(error) => return Err(for_groups(error.into())),
-    };
-    Ok(Commit { offset, metadata: metadata.into(), bookmark })
+    let shards = Source::find(client, topic, asked.partition_index).await.map_err(for_groups)?.shards;
+    let bookmark = bookmark_at(client, &shards, offset).await.map_err(|error| for_groups(error.into()))?;
+    Ok(Commit { offset, metadata: metadata.into(), bookmark: bookmark.map(|it| it.to_bytes()) })
+}
+
+/// None if it is out of range, which Kafka allows. A merged topic's offset can be inside an atomic entry, which then comes again.
+async fn bookmark_at(
+    client: &Client,
+    shards: &[Shard],
+    mut offset: u64,
+) -> Result<Option<Bookmark>, ReadError> {
+    for _ in shards {
+        match client.session().bookmark_at(shards, offset).await {
+            Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
+            Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
+            outcome => return outcome.map(Some),
+        }
+    }
+    Ok(None)
 }
 
 pub async fn fetch(caller: &Caller, request: OffsetFetchRequest) -> OffsetFetchResponse {
@@ -171,8 +182,8 @@ async fn translate(
     commit: &Commit,
 ) -> Result<u64, ResponseError> {
     let Some(Ok(bookmark)) = commit.bookmark.clone().map(Bookmark::from_bytes) else { return Ok(0) };
-    let shard = Partition::find(client, topic, *index as i32).await.map_err(for_groups)?.shard;
-    match client.session().offset_of_bookmark([shard], &bookmark).await {
+    let shards = Source::find(client, topic, *index as i32).await.map_err(for_groups)?.shards;
+    match client.session().offset_of_bookmark(shards, &bookmark).await {
         Err(ReadError::Trimmed { .. }) => Ok(0),
         outcome => outcome.map_err(|error| for_groups(error.into())),
     }
