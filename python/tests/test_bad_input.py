@@ -9,7 +9,7 @@ import sennit
 MISTAKES = [
     ("session.append(shard, 17)", TypeError, "data must be bytes or str, not int"),
     ("session.append(shard, None)", TypeError, "not NoneType"),
-    ("session.append('3', 'data')", TypeError, "shards must be an int, a Topic, a TopicKey or an iterable of them, not str"),
+    ("session.append('3', 'data')", TypeError, "shards must be an int, a Topic or an iterable of them, not str"),
     ("session.append(b'swapped', 'data')", TypeError, "not bytes"),
     ("session.append(3.0, 'data')", TypeError, "not float"),
     ("session.append(-1, 'data')", ValueError, "there is no shard -1"),
