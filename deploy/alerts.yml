@@ -73,7 +73,7 @@ groups:
 
       # A region that does not run the group sees its commits late, or not at all in a split. So only its home counts.
       - alert: SennitGroupLagging
-        expr: max by (group) (sennit_group_lag_seconds * sennit_group_home) > 10
+        expr: max by (group) (sennit_group_lag_seconds) > 10
         for: 5m
         labels: { severity: warning }
         annotations:

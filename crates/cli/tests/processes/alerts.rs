@@ -180,6 +180,24 @@ async fn abandoned_group() -> Prometheus {
     prometheus
 }
 
+/// BUG-1882. The lag is on one side of a split, and the other side sees none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs promtool; .ci/run runs it"]
+async fn a_split_hides_no_lag_of_a_group() {
+    let order_in = async |region| {
+        let (rig, mut prometheus) = start(2, 1, 1).await;
+        let run = async |words: &str| rig.shell.run(words).await.succeeds();
+        run("topic create orders --shards 1").await;
+        run("read --topic orders --group billing --region east").await;
+        rig.split(EAST, CENTRAL);
+        run(&format!("append --topic orders order --region {region}")).await;
+        sleep(Duration::from_secs(10)).await;
+        prometheus.scrape_for(&rig, 10).await;
+        prometheus.assert_firing(&rig, "SennitGroupLagging", r#", group="billing""#);
+    };
+    tokio::join!(order_in("east"), order_in("central"));
+}
+
 async fn many_keys() -> Prometheus {
     let (rig, mut prometheus) = start(1, 1, 1).await;
     let session = rig.client(EAST).session();

@@ -495,6 +495,34 @@ fn the_largest_entry_can_be_a_result_and_none_of_it_stays_in_the_groups_log() {
     });
 }
 
+/// The record of a commit's decision has the whole result, so this looks at every byte that the client is sent.
+#[test]
+fn no_byte_of_a_result_is_sent_to_a_reader_of_the_groups_log() {
+    const CARD: &str = "4111 1111 1111 1111";
+    let (mut world, process) = start(1);
+    world.allow_unfired_faults();
+    world.filter(|it| {
+        let sent = it.response().map(sennit_wire::Wire::to_bytes).unwrap_or_default();
+        assert!(!sent.windows(CARD.len()).any(|bytes| bytes == CARD.as_bytes()));
+        sennit_sim::Fate::Deliver
+    });
+    run(&mut world, &process, async |client| {
+        let mut member = join(&client, Start::Beginning).await;
+        for shard in (0..6).map(Shard) {
+            client.session().append(&orders(&client).await, "order").await.unwrap();
+            member.next().await.unwrap().unwrap();
+            member.commit_with([shard], NewEntry::new(CARD).key(CARD).header("card", CARD)).await.unwrap();
+        }
+        let log = client.topic("_group.billing").await.unwrap();
+        let mut reader = client.session().read([&log], Start::Beginning, Until::End).await.unwrap();
+        let mut commits = 0;
+        while let Some(entry) = reader.next().await {
+            commits += usize::from(entry.unwrap().shards().len() == 2);
+        }
+        assert_eq!(commits, 6);
+    });
+}
+
 /// The log's head decides a commit, and has none of the result among its entries.
 #[test]
 fn a_result_is_whole_whenever_its_region_crashes_during_the_commit() {

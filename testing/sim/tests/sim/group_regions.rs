@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit::{Client, GroupError, GroupMove, GroupStatus, Member, Standby, Start, Until};
+use sennit::{Client, GroupError, GroupMove, GroupOptions, GroupStatus, Member, Standby, Start, Until};
 use sennit_sim::{Fate, Party, Process, Shape, World};
 use sennit_wire::{Origin, Request, Stamp};
 
@@ -241,6 +241,21 @@ fn regions_that_create_a_group_wait_for_each_other_but_not_for_one_that_is_cut_o
     let _workers = [EAST, WEST].map(|region| shop.hire(region));
     shop.trade(6);
     shop.assert_paid_once();
+}
+
+/// BUG-1883.
+#[test]
+fn a_region_that_loses_the_race_to_create_a_group_moves_no_place_and_is_told() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(2);
+    shop.hire(EAST);
+    let joined = shop.run(WEST, async |client| {
+        let options = GroupOptions { start: Start::End, requires_start: true, ..Default::default() };
+        client.session().join_group("pay", &client.topic("orders").await.unwrap(), options).await.map(drop)
+    });
+    shop.trade(5);
+    shop.assert_paid_once();
+    assert_eq!(joined, Err(GroupError::Exists));
 }
 
 /// BUG-1881.

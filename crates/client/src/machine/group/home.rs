@@ -101,6 +101,11 @@ impl Claim {
         self.stage == Stage::Requested(0)
     }
 
+    /// Whether it is a request for a new group, with or without rivals. No work was done under it, or before it.
+    pub fn is_creating(self) -> bool {
+        self.term == 0 && self.is_requested()
+    }
+
     /// Whether a member elsewhere must leave the group alone, unless its home is retired.
     pub fn is_reserved(self) -> bool {
         self.stage == Stage::Reserved

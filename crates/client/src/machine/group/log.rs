@@ -409,8 +409,14 @@ impl GroupLog {
         }
         let terms = plan.terms(entry.stamp);
         let is_current = !state.terms.claim.beats(terms.claim);
+        // A proposal's places are only where it would start. If it loses, they must pass over nothing.
+        if state.terms.claim.is_creating() && terms.claim.beats(state.terms.claim) {
+            state.places = GroupState::of(plan, entry.stamp).places;
+        }
         state.terms.merge(|| state.places.bookmark(), &terms, &plan.places.0, time_ms(entry));
-        state.places.advance_to(&plan.places.0);
+        if is_current || !terms.claim.is_creating() {
+            state.places.advance_to(&plan.places.0);
+        }
         if is_current {
             state.is_attended = !plan.owners.is_empty() || terms.claim.is_requested();
         }
