@@ -1,8 +1,14 @@
 //! Offsets, runs, barriers and lax topics, as a gateway for Kafka's clients uses them.
 
-use sennit::{Client, NewTopic, Offsets, ProducerId, RecordSequence, RichEntry, Run, Start, Until};
+use std::cell::Cell;
+use std::collections::HashMap;
 
-use crate::rig::{CENTRAL, EAST, Rig};
+use futures::future::join_all;
+use sennit::{Client, NewTopic, Offsets, ProducerId, RecordSequence, RichEntry, Run, Start, Until};
+use sennit_lab::cluster::Fault;
+use sennit_wire::{Origin, Shard, Stamp};
+
+use crate::rig::{CENTRAL, EAST, EPOCH_LANE, FAR, Rig, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_producers_runs_keep_their_offsets_through_a_failover_a_repeat_and_a_trim() {
@@ -53,4 +59,127 @@ async fn a_producers_runs_keep_their_offsets_through_a_failover_a_repeat_and_a_t
     central.follow(&other.context()).await.unwrap();
     assert_eq!(central.offset_of_bookmark([shard], &bookmark).await, Ok(52));
     assert_eq!(central.count_after(&bookmark, [shard]).await.unwrap()[0].entries, 150);
+}
+
+const RUN_ENTRIES: u32 = 5;
+
+/// What one region's producer was told.
+#[derive(Default)]
+struct Answers {
+    /// The first stamp of a run, and its offset.
+    offsets: Vec<(Stamp, u64)>,
+    /// An acknowledged stamp, and an end that was asked for afterwards.
+    ends: Vec<(Stamp, u64)>,
+}
+
+/// Sends each run through two clients at once until both have a receipt, beside an atomic append.
+async fn produce(
+    rig: &Rig,
+    region: Origin,
+    shards: [Shard; 2],
+    runs: &Cell<u32>,
+    is_over: &Cell<bool>,
+) -> Answers {
+    let sessions =
+        [rig.client(region).session(), Client::connect(rig.options(region)).await.unwrap().session()];
+    let mut answers = Answers::default();
+    while !is_over.get() {
+        let first = runs.get() * RUN_ENTRIES;
+        let sequence = RecordSequence { producer: ProducerId(region.0.into()), epoch: 0, first };
+        let copies = sessions.iter().map(async |session| {
+            loop {
+                let mut run = Run::new(shards[0]).sequenced(sequence);
+                for number in first..first + RUN_ENTRIES {
+                    let data = Some(format!("{} {number}", region.0));
+                    assert_eq!(run.push(&RichEntry { data, ..RichEntry::default() }), Ok(true));
+                }
+                match session.append_run(run).await {
+                    Ok(receipt) => return (receipt.first, session.offset_of_run(&receipt).await),
+                    Err(error) => assert!(!error.is_definite() || error.is_retryable(), "{error}"),
+                }
+            }
+        });
+        let (receipts, atomic) = tokio::join!(join_all(copies), sessions[0].append_atomic(shards, "atomic"));
+        answers.offsets.extend(receipts.into_iter().filter_map(|(stamp, offset)| stamp.zip(offset.ok()?)));
+        answers.ends.extend(atomic.ok().zip(sessions[1].end_offset([shards[0]]).await.ok()));
+        runs.set(runs.get() + 1);
+    }
+    answers
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn offsets_that_were_given_among_faults_are_the_places_in_the_last_replay() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let regions = [EAST, CENTRAL, FAR];
+    let topic = rig.client(EAST).create_topic_from(NewTopic::new("orders", 2)).await.unwrap();
+    let shards = [0, 1].map(|number| topic.shard(number).unwrap());
+    for region in regions {
+        until("the topic", async || rig.client(region).topic("orders").await.is_ok()).await;
+    }
+    let (runs, is_over) = (regions.map(|_| Cell::new(0)), Cell::new(false));
+    let progress = async || {
+        for count in &runs {
+            let before = count.get();
+            until("more runs", async || count.get() > before + 3).await;
+        }
+    };
+    let faults = async {
+        for lane in [rig.client(EAST).cluster().layout().of(EAST).lane_of(shards[0]), EPOCH_LANE] {
+            progress().await;
+            let head = &rig.until_whole(EAST).await.replicas(lane)[0];
+            rig.apply(Fault::Pause { node: head.clone() });
+            progress().await;
+            rig.apply(Fault::Resume { node: head.clone() });
+            rig.wipe(&rig.until_whole(EAST).await.replicas(lane)[0]);
+        }
+        rig.split(EAST, FAR);
+        rig.split(CENTRAL, FAR);
+        progress().await;
+        rig.nodes(FAR).iter().for_each(|node| rig.kill(node));
+        rig.nodes(FAR).iter().for_each(|node| rig.restart(node));
+        progress().await;
+        rig.apply(Fault::Heal);
+        progress().await;
+        is_over.set(true);
+    };
+    let producers =
+        regions.iter().zip(&runs).map(|(&region, runs)| produce(&rig, region, shards, runs, &is_over));
+    let (answers, ()) = tokio::join!(join_all(producers), faults);
+
+    let mut contexts = Vec::new();
+    for session in regions.map(|region| rig.client(region).session()) {
+        session.append_atomic(shards, "last").await.unwrap();
+        contexts.push(session.context());
+    }
+    for (region, answers) in regions.into_iter().zip(answers) {
+        let session = rig.client(region).session();
+        for context in &contexts {
+            until("the backlog", async || session.follow(context).await.is_ok()).await;
+        }
+        let mut reader = session.read([shards[0]], Start::Offset(0), Until::End).await.unwrap();
+        let (mut places, mut numbers) = (HashMap::new(), [0; 3]);
+        while let Some(entry) = reader.next().await.transpose().unwrap() {
+            let place = places.len() as u64;
+            places.insert(entry.stamp, place);
+            if let Some((origin, number)) = str::from_utf8(&entry.data).unwrap().split_once(' ') {
+                let due = &mut numbers[origin.parse::<usize>().unwrap()];
+                assert_eq!(number.parse(), Ok(*due), "at {} in {region:?}", entry.stamp);
+                *due += 1;
+            }
+            if place.is_multiple_of(97) {
+                assert_eq!(session.offset_of([shards[0]], entry.stamp).await, Ok(Some(place)));
+                let mut there = session.read([shards[0]], Start::Offset(place), Until::End).await.unwrap();
+                assert_eq!(there.next().await.unwrap().unwrap().stamp, entry.stamp);
+            }
+        }
+        assert_eq!(numbers, runs.each_ref().map(|count| count.get() * RUN_ENTRIES));
+        assert_eq!(session.end_offset([shards[0]]).await, Ok(places.len() as u64));
+        assert!(answers.offsets.len() > 20 && answers.ends.len() > 20, "too few answers show nothing");
+        for (stamp, offset) in answers.offsets {
+            assert_eq!(offset, places[&stamp], "the offset of {stamp} in {region:?}");
+        }
+        for (stamp, end) in answers.ends {
+            assert!(places[&stamp] < end && end <= places.len() as u64, "the end after {stamp} was {end}");
+        }
+    }
 }
