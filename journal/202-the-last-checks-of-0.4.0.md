@@ -36,7 +36,7 @@ They have not all run on the final code, and that matters: one late fix, the kno
 | The 19 large model searches, and 10,000 failovers | 85c88676 | Passed |
 | The 65 scripts with which the review of 0.3.0 showed its bugs | The final code | 53 show nothing. Seven stop at a step that a fix refuses, and show nothing once adapted to that. Two show nothing only once they give `admin accept-loss` (BUG-336 and 1480). Three still show BUG-349 and 396. |
 | That review's 27 tests | The final code | Passed, three of them with their set-up adapted |
-| [The audit](../testing/audit/README.md#version-040) | The final code | No lost entry and no new wrong answer. Of 128 lines, 107 held, 14 were checked in part, four are broken and three are late. |
+| [The audit](audits-before-0.5.md#version-040) | The final code | No lost entry and no new wrong answer. Of 128 lines, 107 held, 14 were checked in part, four are broken and three are late. |
 | [The main job, against 0.3.0](201-what-the-fixes-since-0.3.0-cost.md#the-release-at-c4280b30) | The final code | About 7% more CPU |
 | The README's two commands, in fresh clones | The final code | Passed |
 

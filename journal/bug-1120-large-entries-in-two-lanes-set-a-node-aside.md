@@ -8,7 +8,7 @@
 
 **How to avoid it.** Use smaller entries, or links of 5 MB/s or more.
 
-**How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` on four real nodes of 1 MB/s, with four lanes, one reader and no fault. Of 20 appends a second, one in 150 had 1 MB.
+**How it showed.** [An audit](audits-before-0.5.md) ran `sennit bench` on four real nodes of 1 MB/s, with four lanes, one reader and no fault. Of 20 appends a second, one in 150 had 1 MB.
 In 45 s lanes changed heads 23 times, one delivery waited 32 s, and three appends ended as unknown. No node sent over 0.27 MB/s on average. Nothing was lost.
 On a quiet machine, and the final code, it was 19 times and 19 s. In 25 s there were 12 such changes at 1 MB/s, three at 2 MB/s, and one at 5 MB/s.
 

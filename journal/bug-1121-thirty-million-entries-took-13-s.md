@@ -8,7 +8,7 @@
 
 **How to avoid it.** Allow for it. Local appends and reads go on meanwhile.
 
-**How it showed.** [An audit](../testing/audit/README.md#results) ran `sennit bench` once on `542890a`, with three regions of four real nodes on one quiet machine of 32 cores. Logs were in memory, and links had 150 ms round trips and no limit.
+**How it showed.** [An audit](audits-before-0.5.md) ran `sennit bench` once on `542890a`, with three regions of four real nodes on one quiet machine of 32 cores. Logs were in memory, and links had 150 ms round trips and no limit.
 Two regions wrote 600,000 entries a second of 200 bytes, on 400 shards picked by Zipf 0.99, while the third was cut off. That left it 30.1 million behind. The load fell to 31,000 a second just before the heal.
 
 The first remote entry came after 0.63 s, and the last after **13.2 s**, where 5 are promised. Nothing was lost. Meanwhile the p99 of appends was 13 ms, and of local deliveries 21 ms, about twice what it had been.

@@ -8,7 +8,7 @@
 
 **How to avoid it.** Use faster links.
 
-**How it showed.** In [an audit](../testing/audit/README.md#results) of `542890a` on a quiet machine, central was cut off while far wrote 10 MB. Their link had 4 Mbit/s, and the other two had no limit.
+**How it showed.** In [an audit](audits-before-0.5.md) of `542890a` on a quiet machine, central was cut off while far wrote 10 MB. Their link had 4 Mbit/s, and the other two had no limit.
 A reader in central got its first entry from far 2.06 s after the heal, where 1 s is promised. It had them all within 3 s, and the other three directions were on time. Before the fix of BUG-461, two of the four were late.
 
 **The cause** was not traced. The 10 MB were on shards that this reader does not follow, but in the same lanes. They need 20 s on that link, so we suppose that it waited until shipping went round through east.

@@ -8,7 +8,7 @@
 
 **How to avoid it.** Allow for it.
 
-**How it showed.** In [the audit of `f19182b`](../testing/audit/README.md#results), each run had 12 cores of an otherwise quiet machine for its twelve nodes and its clients. At some 3,700 appends a second, the first remote entry came 1.02 s after one heal of twelve.
+**How it showed.** In [the audit of `f19182b`](audits-before-0.5.md), each run had 12 cores of an otherwise quiet machine for its twelve nodes and its clients. At some 3,700 appends a second, the first remote entry came 1.02 s after one heal of twelve.
 A head had been killed in that split, and was restarted at the heal. With TLS, it came 1.10 s after one heal of sixteen, which ended a split of 12 s. One second is promised. Under a light load, the slowest of 44 took 0.62 s. On a busy machine, 4 of 60 took up to 1.09 s, each as a node froze or restarted.
 
 **The cause** in those runs was not traced. They may have been short of processor time.

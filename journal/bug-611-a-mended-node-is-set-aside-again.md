@@ -2,7 +2,7 @@
 
 2027-01-02. Severity: low. Status: fixed.
 
-**How it showed.** In [an audit](../testing/audit/README.md#results) of a region of four, one node's disk was slow for 5 s, and was then mended. The controller took the node back and gave it lanes.
+**How it showed.** In [an audit](audits-before-0.5.md) of a region of four, one node's disk was slow for 5 s, and was then mended. The controller took the node back and gave it lanes.
 0.16 s later it set the node aside again as slow, though no disk was. Another node's syncs were then slowed by 200 ms, and that node kept its lanes for 3.8 s, not 1, since a region sets aside at most a quarter of its nodes.
 That was one of eight such faults. Nothing was lost or refused.
 

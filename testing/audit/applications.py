@@ -9,6 +9,7 @@ import time
 import zlib
 from collections import Counter, defaultdict
 from contextlib import contextmanager
+from itertools import filterfalse
 from math import inf
 from random import Random
 
@@ -20,6 +21,8 @@ from timing import limit
 TOPICS = {"work": 4, "results": 2, "journal": 3, "bank": 4}
 KEEPER = "far"
 ACCOUNTS = 3
+# The group with the default order and one home, which has a member in every region.
+CAUSAL = "causal"
 
 
 @contextmanager
@@ -84,8 +87,9 @@ class Programs:
         self.recorder.note("batch", group=group, process=self.recorder.process, shards=sorted(names_by_shard(batch)))
         time.sleep(self.random.uniform(0, 0.02))
         outcome = "unknown"
+        listed = {"merged": [entry.data.decode() for entry in batch]} if group == CAUSAL else names_by_shard(batch)
         try:
-            member.commit_with(results, json.dumps([name, group, names_by_shard(batch)]), key=group)
+            member.commit_with(results, json.dumps([name, group, listed]), key=group)
             outcome = "acknowledged"
         except sennit.Replaced:
             outcome = "refused"
@@ -115,6 +119,16 @@ class Programs:
                 client.move_group("roving", every_region=True)
                 for _ in range(20):
                     self.process(member, "roving", results, 0.5)
+
+    def take_turns(self):
+        """A member of the causal group. It leaves after some work, and stays away until another region can have taken over."""
+        client, work, results = self.connect("work", "results")
+        while self.running(4):
+            with passing_trouble(), client.session().join_group(CAUSAL, work) as member:
+                batches = self.random.randrange(1, 40)
+                while batches and self.running():
+                    with passing_trouble():
+                        batches -= self.process(member, CAUSAL, results, 0.5)
 
     def trim(self):
         """Reads the journal, trims some of its shards behind itself, and looks at what is left."""
@@ -194,7 +208,9 @@ class Programs:
     def take_stock(self):
         """In a settled cluster: finishes the groups' work, and writes down what the region has."""
         client, work, results, journal, bank = self.connect(*TOPICS)
-        for group in self.region, "roving":
+        if self.region == KEEPER:
+            client.move_group(CAUSAL)
+        for group in [self.region, "roving"] + [CAUSAL] * (self.region == KEEPER):
             with client.session().join_group(group, work, follow=False) as member:
                 while self.process(member, group, results, 30):
                     pass
@@ -205,6 +221,7 @@ class Programs:
         session = client.session()
         self.recorder.note(
             "stock", region=self.region, work=names_by_shard(session.read(work)),
+            merged=[entry.data.decode() for entry in session.read(work)],
             results=[json.loads(entry.data) for entry in session.read(results)],
             accounts=session.state_machine("bank", bank, {}, apply, snapshot_every=None).state,
             bank=[json.loads(entry.data) for entry in session.read(bank)] if self.region == KEEPER else None)
@@ -265,6 +282,23 @@ def groups_process_once(record):
                 yield not fits_its_outcome(commit, count) and f"{stock['region']} has {count} of {commit}"
 
 
+def causal_groups_keep_order(record):
+    """14: In all regions together, a causal group commits each entry once, and always the first that is left in the working region's order."""
+    orders = {stock["region"]: stock["merged"] for stock in record.marks["stock"]}
+    for stock in record.marks["stock"]:
+        done, workers = set(), set()
+        left = {region: filterfalse(done.__contains__, order) for region, order in orders.items()}
+        for result, _, batch in (each for each in stock["results"] if each[1] == CAUSAL):
+            workers.add(region := result.partition("-")[0])
+            for name in batch["merged"]:
+                due = next(left[region], None)
+                yield name != due and f"in {stock['region']}'s copy, {result} committed {name} when {due} was due"
+                done.add(name)
+        if stock["region"] == KEEPER:
+            yield (skipped := next(left[KEEPER], None)) and f"the causal group skipped {skipped}"
+            yield len(workers) < 2 and "the causal group never moved, so the run shows nothing"
+
+
 def snapshots_are_whole(record):
     """15: A load gives all of one snapshot that was finished, and none older than its region's last acknowledged save."""
     finishing = {each["name"]: each for each in record.marks["finishing"]}
@@ -301,4 +335,4 @@ def members_take_over(record):
             yield taken - death["at"], death["at"], f"taking {shard} from {death['process']}"
 
 
-CHECKS = [trims_take_what_they_cover, groups_process_once, snapshots_are_whole, updates_are_checked, members_take_over]
+CHECKS = [trims_take_what_they_cover, groups_process_once, causal_groups_keep_order, snapshots_are_whole, updates_are_checked, members_take_over]

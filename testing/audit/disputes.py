@@ -107,7 +107,7 @@ class Disputes:
         while self.running(0.03):
             if not path:
                 address = self.random.choice(self.addresses(self.region))
-                _, answer = call(adapter, address, f"/v1/groups/{group}/members", {"topic": name})
+                _, answer = call(adapter, address, f"/v1/groups/{group}/members", {"topic": name, "order": "per-key"})
                 path = "member" in answer and f"/v1/groups/{group}/members/{answer['member']}"
                 continue
             status, page = call(adapter, address, f"{path}/read", {"limit": 100})

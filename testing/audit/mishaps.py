@@ -95,7 +95,9 @@ class Mishaps:
         """Each region of a split gives two topics its own count. Guards and groups run on them through the heal, and through failovers."""
         self.cluster = Cluster(self.folder / "cluster", "--direct", "--nodes", "3")
         counts = {"multiples": [4, 8, 12], "coprime": [5, 3, 4]}
-        groups = {"east": "shared", "central": "alone", "far": "shared"}
+        # East and far both create two groups. One then runs in both, and the other must settle on a home.
+        groups = {"east": ["shared", "disputed"], "central": ["alone"], "far": ["shared", "disputed"]}
+        sharing = {region: [(topic, f"{topic}-{group}") for topic in counts for group in groups[region]] for region in REGIONS}
         with self.cluster:
             self.members = self.listed_nodes()
             self.publish_addresses()
@@ -105,16 +107,18 @@ class Mishaps:
                 self.cluster.fault("split", a, b)
             for number, region in enumerate(REGIONS):
                 for topic, choices in counts.items():
-                    self.client(region).create_topic(topic, choices[number])
-                sharing = [(topic, f"{topic}-{groups[region]}") for topic in counts]
-                self.start(f"{region}-old", region, *(["tally", topic] for topic in counts), *(["share", *each] for each in sharing), ["announce"], ["look_up"])
-                self.start(f"{region}-fresh", region, *(["tally", topic] for topic in counts), *(["share_by_http", *each] for each in sharing))
+                    made = (client := self.client(region)).create_topic(topic, choices[number])
+                    if "shared" in groups[region]:
+                        with client.session().join_group(f"{topic}-shared", made, order="per-key"):
+                            client.move_group(f"{topic}-shared", every_region=True)
+                self.start(f"{region}-old", region, *(["tally", topic] for topic in counts), *(["share", *each] for each in sharing[region]), ["announce"], ["look_up"])
+                self.start(f"{region}-fresh", region, *(["tally", topic] for topic in counts), *(["share_by_http", *each] for each in sharing[region]))
             self.pause(10)
             self.step("heal")
             self.cluster.fault("heal")
             self.pause(5)
             for region in REGIONS:
-                self.start(f"{region}-late", region, *(["share", topic, f"{topic}-{groups[region]}"] for topic in counts))
+                self.start(f"{region}-late", region, *(["share", *each] for each in sharing[region]))
             for fault in "kill_a_node", "isolate_a_region", "pause_a_head", "wipe_all_but_one":
                 self.pause(4)
                 self.region = self.random.choice(REGIONS)
@@ -125,8 +129,8 @@ class Mishaps:
             self.settle(REGIONS)
             for region in "east", "central":
                 client = self.client(region)
-                for topic in counts:
-                    with client.session().join_group(group := f"{topic}-{groups[region]}", client.topic(topic), follow=False) as member:
+                for topic, group in sharing[region]:
+                    with client.session().join_group(group, client.topic(topic), follow=False) as member:
                         while batch := member.batch(60):
                             member.commit_with(RESULTS, json.dumps([topic, group, "last", [entry.data.decode().split()[0] for entry in batch]]))
             time.sleep(1)
@@ -141,6 +145,11 @@ class Mishaps:
                     entries = [(entry.data.decode().split()[0], entry.origin, entry.key and entry.key.decode(), entry.shards[0],
                                 entry.key and int(entry.data.split()[1])) for entry in client.session().read(client.topic(topic))]
                     self.recorder.note("tallies", region=region, topic=topic, entries=entries, results=results)
+                    for key in {entry[2] for entry in entries} - {None}:
+                        # Such a read also gives the other entries of the key's shards.
+                        by_key = lambda: [entry.data.decode().split()[0] for entry in client.session().read(client.topic(topic).key(key))
+                                          if entry.key == key.encode()]
+                        self.ask(f"a read of {topic} by {key} in {region}", by_key, [entry[0] for entry in entries if entry[2] == key])
 
     def missing_nodes(self):
         """A region waits for a node, goes on by `admin exclude`, and again by `exclude_after`. Then a drained node's disk is lost with two more."""
@@ -267,6 +276,35 @@ class Mishaps:
             for book in BOOKS:
                 self.read("east", book)
 
+    def retirement(self):
+        """Far is retired while its clients post. That is refused in a split. It is asked again at the heal, with a backlog, as heads die."""
+        self.cluster = Cluster(self.folder / "cluster", "--direct", "--nodes", "3")
+        retire = lambda: self.cluster.run("admin", "retire", "far", "--yes").returncode == 0
+        with self.cluster, ThreadPoolExecutor() as pool:
+            posters = self.post(REGIONS, BOOKS, rate=100)
+            self.pause(3)
+            self.step("retire_in_a_split")
+            for region in REGIONS[:2]:
+                self.cluster.fault("split", region, "far")
+            self.pause(3)
+            self.ask("whether a region that is cut off is retired", retire, False)
+            self.ask("whether it still takes appends", lambda: self.takes_appends("far", [book + 10 * LANES for book in BOOKS]), True)
+            heads = {lane["region"]: lane["head"] for lane in self.cluster.status()["epoch_lanes"]}
+
+            self.step("retire_among_failovers")
+            self.cluster.fault("heal")
+            retiring = pool.submit(self.until, "far to be retired", retire)
+            for region in "far", "east":
+                time.sleep(self.random.uniform(0.3, 1.5))
+                self.cluster.fault("restart", heads[region])
+            retiring.result()
+            self.pause(2)
+            self.stop(posters)
+            self.settle(REGIONS[:2])
+            for region in REGIONS[:2]:
+                for book in BOOKS:
+                    self.read(region, book)
+
     def bucket_repairs(self):
         """With nearly everything evicted, the bucket goes away, is emptied beside trims, and loses objects in both regions. That loss is accepted."""
         regions, bucket = ["east", "far"], self.folder / "bucket"
@@ -360,4 +398,4 @@ class Mishaps:
                     read_a_book(self.recorder, client, where, book, owed_from=self.steps["lose_objects_everywhere"], start=resume)
 
 
-MISHAPS = ["late_retries", "rival_counts", "missing_nodes", "lost_regions", "bucket_repairs"]
+MISHAPS = ["late_retries", "rival_counts", "missing_nodes", "lost_regions", "retirement", "bucket_repairs"]

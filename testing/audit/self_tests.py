@@ -132,6 +132,11 @@ def groups_process_once(record):
     results.append(["another", *next(result for result in results if result[1] == "east")[1:]])
 
 
+def causal_groups_keep_order(record):
+    first, second, *_ = (result for result in record.marks["stock"][0]["results"] if result[1] == "causal")
+    first[2], second[2] = second[2], first[2]
+
+
 def snapshots_are_whole(record):
     load = record.marks["loaded"][-1]
     load["name"] = next(each["name"] for each in record.marks["saved"] if each["snapshot"] == load["snapshot"])

@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 
 import backups
-from applications import KEEPER, TOPICS
+from applications import CAUSAL, KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
 from cluster import REGIONS, Cluster, Stuck, Unhealthy
 from adapters import TIMEOUT_S, ClientState, Python
@@ -152,10 +152,12 @@ class Trial(Trespasses):
         client = Python(self.cluster, KEEPER).client
         for name, shards in TOPICS.items():
             client.create_topic(name, shards, retain="forever")
+        # Two regions that each created it would both work.
+        client.session().join_group(CAUSAL, client.topic("work")).leave()
         self.await_backlogs()
         self.topics_made = time.monotonic()
         for region in REGIONS:
-            self.start(f"{region}-p", region, ["produce"], ["save"], ["load"], ["rove" if region == KEEPER else "trim"])
+            self.start(f"{region}-p", region, ["produce"], ["save"], ["load"], ["take_turns"], ["rove" if region == KEEPER else "trim"])
             self.start(f"{region}-q", region, ["bank"], ["bank"])
             self.consumers[region] = [self.start_a_consumer(region) for _ in range(2)]
 
