@@ -10,6 +10,7 @@ A job has `bootstrap` and `topic`, and under TLS `authority` and `token`. Then i
 import json
 import os
 import subprocess
+import uuid
 from base64 import b64decode, b64encode
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -85,7 +86,9 @@ class Client:
         return [record.place for record in self.do(bootstrap=bootstrap, topic=topic, **job, **security)]
 
     def consume(self, bootstrap, topic, count, **options):
-        """kafkajs must be given a `group`."""
+        if self is KAFKAJS:
+            # It cannot consume without one.
+            options.setdefault("group", uuid.uuid4().hex)
         return self.do(bootstrap=bootstrap, topic=topic, count=count, **options)
 
     def do(self, **job):

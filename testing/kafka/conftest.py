@@ -64,11 +64,14 @@ class Cluster:
 
 
 @contextmanager
-def running(folder, *flags):
+def running(folder, *flags, mend=None):
+    """`mend` is a command that a resumed cluster needs before it can be healthy."""
     log = folder / "dev.log"
     command = [BINARY, "dev", "--dir", folder, "--port", "0", *flags]
-    with log.open("w") as out, subprocess.Popen(command, stdout=out, stderr=out) as process:
+    with log.open("w") as out, subprocess.Popen(command, cwd=folder.parent, stdout=out, stderr=out) as process:
         try:
+            if mend:
+                Cluster(folder).run(*mend)
             deadline = time.monotonic() + PATIENCE_S
             while "bootstrap.servers" not in log.read_text():
                 assert process.poll() is None and time.monotonic() < deadline, log.read_text()

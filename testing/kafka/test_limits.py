@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 from confluent_kafka import KafkaError
 
-from clients import CONFLUENT, FRANZ, KAFKAJS, PATIENCE_S, SARAMA, ClientFailed, Record
+from clients import FRANZ, PATIENCE_S, SARAMA, ClientFailed, Record
 from conftest import running
 from wire import API_VERSIONS, GZIP, METADATA, PRODUCE, Connection, batch, one_topic
 
@@ -32,7 +32,7 @@ def login(cluster, token):
 def test_every_client_connects_with_tls_and_a_token(secure, client):
     topic, admin = secure.create_topic(), login(secure, secure.token)
     client.produce(secure.bootstrap(), topic, SENT, **admin)
-    assert (CONFLUENT if client is KAFKAJS else client).consume(secure.bootstrap(), topic, 1, **admin) == SENT
+    assert client.consume(secure.bootstrap(), topic, 1, **admin) == SENT
 
 
 def test_a_wrong_token_is_refused_with_the_reason(secure):

@@ -5,7 +5,7 @@ from datetime import datetime
 import pytest
 from confluent_kafka import KafkaError, Producer
 
-from clients import CONFLUENT, FRANZ, JAVA_CLIENT, KAFKAJS, PATIENCE_S, SARAMA, ClientFailed, Record
+from clients import FRANZ, JAVA_CLIENT, KAFKAJS, PATIENCE_S, SARAMA, ClientFailed, Record
 
 TIME = 1_700_000_000_000
 AWKWARD = [
@@ -22,7 +22,7 @@ def test_records_come_back_as_they_were_sent_under_every_compression(cluster, to
     for compression in client.compressions:
         acknowledged += client.produce(cluster.bootstrap(), topic, AWKWARD, compression)
     sent = AWKWARD * len(client.compressions)
-    consumed = (CONFLUENT if client is KAFKAJS else client).consume(cluster.bootstrap(), topic, len(sent))
+    consumed = client.consume(cluster.bootstrap(), topic, len(sent))
     assert consumed == sent
     assert [record.offset for record in consumed] == list(range(len(sent)))
     assert client is KAFKAJS or acknowledged == [record.place for record in consumed]
