@@ -1,10 +1,11 @@
 """A record follows, in every region, all that its region had acknowledged or delivered before it was sent."""
 
 import gzip
+import time
 
 from confluent_kafka import KafkaError
 
-from clients import CONFLUENT, FRANZ, JAVA_CLIENT, SARAMA
+from clients import CONFLUENT, FRANZ, JAVA_CLIENT, PATIENCE_S, SARAMA
 from wire import GZIP, LATEST, Connection, batch
 
 
@@ -22,6 +23,27 @@ def test_an_effect_follows_its_cause_though_they_pass_through_different_brokers(
         consumed = client.consume(cluster.bootstrap(region), f"_merged.{orders}__{payments}", len(expected))
         assert [(it.offset, it.value) for it in consumed] == list(enumerate(expected))
     assert [it["data"].encode() for it in cluster.read(f"{orders},{payments}", "--region", "far")] == expected
+
+
+def test_an_effect_follows_a_cause_that_was_only_delivered_through_a_split_and_a_kill(own_cluster):
+    cluster = own_cluster("--regions", "east,far", "--nodes", "4", "--lanes", "4", "--rtt", "20ms")
+    orders, payments, expected = cluster.create_settled_topic(4), cluster.create_settled_topic(4), []
+    seller, consumer, payer = (Connection(cluster.brokers()[f"east-{n}"]) for n in [2, 3, 4])
+    faults = {30: ["split", "east", "far"], 60: ["kill", "east-1"], 90: ["restart", "east-1"], 120: ["heal"]}
+    for n in range(150):
+        if n in faults:
+            cluster.run("fault", *faults[n])
+        causes, effect = [b"order %d" % n] * 20, b"payment %d" % n
+        seller.begin_produce(orders, batch(causes), n % 4)
+        deadline = time.monotonic() + PATIENCE_S
+        while not (fetched := consumer.fetch(orders, {n % 4: n // 4 * 20})[n % 4]).count:
+            assert fetched.error == 0 and time.monotonic() < deadline
+        assert fetched.count == 20 and payer.produce(payments, batch([effect]), n // 4 % 4)[0] == 0
+        seller.receive()
+        expected += [*causes, effect]
+    for region in ["east", "far"]:
+        consumed = FRANZ.consume(cluster.bootstrap(region), f"_merged.{orders}__{payments}", len(expected))
+        assert [it.value for it in consumed] == expected
 
 
 def test_a_merged_topic_has_an_atomic_entry_once_for_each_shard_and_names_its_source(cluster):

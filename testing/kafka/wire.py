@@ -73,6 +73,9 @@ class Connection:
 
     def call(self, key, version, body):
         self.send(key, version, body)
+        return self.receive()
+
+    def receive(self):
         (length,) = struct.unpack(">i", self.input.read(4))
         return Answer(self.input.read(length)[4:])
 
@@ -85,10 +88,14 @@ class Connection:
     def new_producer(self):
         return self.call(INIT_PRODUCER_ID, 0, struct.pack(">hi", -1, 0)).take("ihq")[2]
 
+    def begin_produce(self, topic, batch, partition=0):
+        data = one_topic(topic, [struct.pack(">ii", partition, len(batch)) + batch])
+        self.send(PRODUCE, 3, struct.pack(">hhi", -1, -1, 30_000) + data)
+
     def produce(self, topic, batch, partition=0):
         """Returns the error's code and the base offset."""
-        data = one_topic(topic, [struct.pack(">ii", partition, len(batch)) + batch])
-        answer = self.call(PRODUCE, 3, struct.pack(">hhi", -1, -1, 30_000) + data)
+        self.begin_produce(topic, batch, partition)
+        answer = self.receive()
         answer.partitions()
         return answer.take("ihq")[1:]
 
