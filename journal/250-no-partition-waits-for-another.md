@@ -17,6 +17,8 @@
 **Merged topics** took little, since the SDK numbers several shards' order. A consumer can stop between the records of one atomic entry, where no reader can start, so the cursor steps back and drops the extra ones.
 A topic that is not settled may gain shards, so it cannot be merged yet.
 
+**The barrier is hard to test.** Our first test, of acknowledged causes in a healthy cluster, passed without it. The second, with delivered causes, a split and a kill, failed in four of five runs without it, each time during a fault.
+
 **A wrong test.** The first test of a dead lane killed three of seven nodes, two of them the controller's. It now picks, among nine nodes, a lane whose loss leaves the controller and the epoch lane working.
 
 **Speed.** Kafka's own tools showed no cliff at 48 or 1,000 partitions, or with 500 KB records. One partition was about a third as fast as 48, so we suspected that runs were not pipelined. They are: 1, 5 and 50 requests in flight gave about 200, 500 and 2,400 a second.

@@ -9,11 +9,10 @@ from clients import CONFLUENT, FRANZ, JAVA_CLIENT, PATIENCE_S, SARAMA
 from wire import GZIP, LATEST, Connection, batch
 
 
-def test_an_effect_follows_its_cause_though_they_pass_through_different_brokers(cluster):
+def test_a_merged_topic_gives_each_client_and_region_the_order_in_which_records_were_acknowledged(cluster):
     orders, payments = cluster.create_settled_topic(4), cluster.create_settled_topic(4)
     brokers, expected = [Connection(address) for address in cluster.brokers().values()], []
     for n in range(100):
-        # Each of these puts its lane's clock further ahead of the effect's.
         causes, effect = [b"order %d" % n] * 50, b"payment %d" % n
         first, second = batch(causes, codec=GZIP, compress=gzip.compress), batch([effect])
         assert brokers[n % 3].produce(orders, first, n % 4)[0] == 0
