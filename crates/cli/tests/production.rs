@@ -156,6 +156,18 @@ fn mistaken_commands_change_no_file_and_secrets_stay_private() {
     }
 }
 
+/// BUG-1905.
+#[test]
+fn sighup_does_not_end_a_node() {
+    let mut site = Site::new();
+    site.start(":");
+    // A fatal signal decides the exit status as it is sent, so the second cannot hide the first.
+    for signal in [Signal::HUP, Signal::TERM] {
+        kill_process(Pid::from_child(site.node.as_ref().unwrap()), signal).unwrap();
+    }
+    assert!(eventually(|| site.exit_status()).success());
+}
+
 #[test]
 fn sigterm_ends_a_node_cleanly_and_its_log_is_json() {
     let mut site = Site::new();

@@ -188,9 +188,19 @@ impl Settings {
         refuse_region_settings(&text).map_err(|mistake| NodeError::mistake(path, mistake))?;
         let mut config: NodeConfig =
             toml::from_str(&text).map_err(|error| NodeError::mistake(path, error))?;
-        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        let optional = config.tokens.iter_mut().chain(&mut config.dev_socket).chain(tls);
-        for named in [&mut config.cluster, &mut config.data].into_iter().chain(optional) {
+        let tls = config
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [("[tls] certificate", &mut tls.certificate), ("[tls] key", &mut tls.key)]);
+        let tokens = config.tokens.iter_mut().map(|named| ("tokens", named));
+        let dev_socket = config.dev_socket.iter_mut().map(|named| ("dev_socket", named));
+        let required = [("cluster", &mut config.cluster), ("data", &mut config.data)];
+        for (key, named) in required.into_iter().chain(tokens).chain(dev_socket).chain(tls) {
+            // This is what a template leaves of a variable that was not set.
+            if named.as_os_str().is_empty() {
+                let mistake = format!("{key} is empty; give a path, in which \".\" is this file's folder");
+                return Err(NodeError::mistake(path, mistake));
+            }
             *named = beside(path, named);
         }
         let mut cluster = read_cluster(&config.cluster)?;

@@ -1,6 +1,5 @@
 //! Starting and stopping a node's threads.
 
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,7 +10,6 @@ use sennit_gateway::Pool;
 use sennit_protocol::{Config, Input, Server, SigningKey};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
 use sennit_wire::BootId;
-use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
@@ -26,6 +24,7 @@ use crate::files::folder_id;
 use crate::metrics::Metrics;
 use crate::net::acceptor;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
+use crate::net::listener::{listen, listen_address};
 use crate::resources::{random, room_for_clients};
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
@@ -35,9 +34,6 @@ use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
 use crate::shared::processes::OwnStanding;
 use crate::shared::rounds::Rounds;
 use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
-
-/// Room for thousands of clients that all connect at once. The kernel may allow less.
-const LISTEN_BACKLOG: i32 = 8192;
 
 /// Makes the disk that a node uses from its opened data folder and that folder's path.
 pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
@@ -66,11 +62,12 @@ impl Node {
         let Settings { config, cluster, origin, info } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;
         let may_be_exposed = insecure || (tls.is_some() && config.tokens.is_some());
-        let address = resolve(config.listen.as_ref().unwrap_or(&info.address), may_be_exposed)?;
-        let http_address = config.http_listen.as_ref().or(info.http.as_ref());
-        let http_address = http_address.map(|address| resolve(address, may_be_exposed)).transpose()?;
-        let kafka_address = config.kafka_listen.as_ref().or(info.kafka.as_ref());
-        let kafka_address = kafka_address.map(|address| resolve(address, may_be_exposed)).transpose()?;
+        let choose = |given: &Option<String>, listed: Option<&str>| {
+            listen_address(given.as_deref(), listed, may_be_exposed)
+        };
+        let address = choose(&config.listen, Some(&info.address))?.expect("an address is listed");
+        let http_address = choose(&config.http_listen, info.http.as_deref())?;
+        let kafka_address = choose(&config.kafka_listen, info.kafka.as_deref())?;
 
         let path = config.data;
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
@@ -226,18 +223,6 @@ fn usual_threads() -> usize {
     (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 6)
 }
 
-fn resolve(address: &str, may_be_exposed: bool) -> Result<SocketAddr, NodeError> {
-    let resolved = address
-        .to_socket_addrs()
-        .and_then(|mut found| found.next().ok_or(std::io::ErrorKind::AddrNotAvailable.into()))
-        .map_err(|cause| NodeError::Listen { address: address.into(), cause })?;
-    if may_be_exposed || resolved.ip().is_loopback() {
-        Ok(resolved)
-    } else {
-        Err(NodeError::Exposed(resolved))
-    }
-}
-
 /// A read error fails the start, and may pass. A node that exited at once would soon use up its service's restarts.
 fn open_store(
     path: &Path,
@@ -259,16 +244,4 @@ fn open_store(
             Err(cause) => return Err(NodeError::Data { path: path.into(), cause: Box::new(cause) }),
         }
     }
-}
-
-fn listen(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let bind = || {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(LISTEN_BACKLOG)?;
-        Ok(socket.into())
-    };
-    bind().map_err(|cause| NodeError::Listen { address: address.to_string(), cause })
 }

@@ -32,6 +32,8 @@ pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) ->
     let outcome = runtime.map_err(NodeError::System)?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::System)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::System)?;
+        // A closed terminal or a log rotation sends SIGHUP. A handler that nothing reads makes it harmless.
+        let _hangup = signal(SignalKind::hangup()).map_err(NodeError::System)?;
         let signalled = async {
             tokio::select! {
                 _ = terminate.recv() => {}

@@ -16,7 +16,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use rustls::pki_types::DnsName;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::{DnsName, UnixTime};
 use sennit::{AdminCommand, Client, ClientOptions};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region, RegionSettings};
 
@@ -129,7 +130,7 @@ pub fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Res
 
 pub fn write_cluster(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
     secure(folder, cluster)?;
-    cluster.nodes().try_for_each(|(_, node)| write_node_files(folder, cluster.id, node))?;
+    cluster.nodes().try_for_each(|(_, node)| write_node_files(folder, cluster, node))?;
     write_file(&folder.join(CLUSTER_FILE), &cluster.to_toml(), Secrecy::Public)
 }
 
@@ -162,7 +163,7 @@ pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeIn
     let mut cluster = read_cluster(cluster_file)?;
     let node =
         enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
-    write_node_files(folder, cluster.id, &node)?;
+    write_node_files(folder, &cluster, &node)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
@@ -199,11 +200,12 @@ fn authority(cluster: ClusterId) -> CertificateParams {
     params
 }
 
-/// Writes a node's folder inside the one that [`secure`] was given.
-pub fn write_node_files(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
+/// Gives a node a new key and certificate, in its folder inside the one that [`secure`] was given.
+pub fn write_certificate(folder: &Path, cluster: &Cluster, node: &NodeInfo) -> Result<(), NodeError> {
     let key_path = folder.join(AUTHORITY_KEY_FILE);
     let key = KeyPair::from_pem(&read_text(&key_path)?);
-    let issuer = Issuer::new(authority(cluster), key.map_err(|error| NodeError::mistake(&key_path, error))?);
+    let issuer =
+        Issuer::new(authority(cluster.id), key.map_err(|error| NodeError::mistake(&key_path, error))?);
 
     // The certificate also names the node's hosts, which is what curl and Kafka's clients check.
     let addresses = [&node.address].into_iter().chain(&node.http).chain(&node.kafka);
@@ -219,19 +221,42 @@ pub fn write_node_files(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> R
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
 
-    let (folder, key) = (folder.join(&node.name), new_key()?);
-    let files = tls_files();
-    write_file(&folder.join(&files.key), &key.serialize_pem(), Secrecy::Secret)?;
-    write_file(&folder.join(&files.certificate), &params.signed_by(&key, &issuer)?.pem(), Secrecy::Public)?;
+    let key = new_key()?;
+    let certificate = params.signed_by(&key, &issuer)?;
+    if let Some(authority) = &cluster.authority {
+        let (authority, name) = (folder.join(authority), tls::name_of_node(node.id));
+        let verified = tls::verifier(&authority)?.verify_server_cert(
+            certificate.der(),
+            &[],
+            &name,
+            &[],
+            UnixTime::now(),
+        );
+        if let Err(error) = verified {
+            let mistake = format!(
+                "what this key signs would be refused by nodes that trust {} ({error}); put back the pair that \
+                 `sennit init` made, or list the node by hand and have your own authority sign for it",
+                authority.display()
+            );
+            return Err(NodeError::mistake(&key_path, mistake));
+        }
+    }
+    let (folder, files) = (folder.join(&node.name), tls_files());
+    write_file(&folder.join(files.key), &key.serialize_pem(), Secrecy::Secret)?;
+    write_file(&folder.join(files.certificate), &certificate.pem(), Secrecy::Public)
+}
+
+fn write_node_files(folder: &Path, cluster: &Cluster, node: &NodeInfo) -> Result<(), NodeError> {
+    write_certificate(folder, cluster, node)?;
     let config = NodeConfig {
-        tls: Some(files),
+        tls: Some(tls_files()),
         tokens: Some(Path::new("..").join(TOKENS_FILE)),
         ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), DATA_FOLDER)
     };
-    write_file(&folder.join(CONFIG_FILE), &config.to_toml(), Secrecy::Public)
+    write_file(&folder.join(&node.name).join(CONFIG_FILE), &config.to_toml(), Secrecy::Public)
 }
 
-/// What [`write_node_files`] calls a node's certificate and key.
+/// What [`write_certificate`] calls a node's certificate and key.
 pub fn tls_files() -> TlsConfig {
     TlsConfig { certificate: "node.pem".into(), key: "node.key".into() }
 }

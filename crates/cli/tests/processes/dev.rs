@@ -234,3 +234,22 @@ async fn a_fault_waits_for_a_dev_that_is_still_starting() {
         status = fault.status() => panic!("it gave up, with {status:?}"),
     }
 }
+
+/// BUG-1905.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edits_to_a_config_outlive_a_restart_of_dev_with_tls() {
+    let (_turn, scratch, folder) = (turn().await, Scratch::new(), tempfile::tempdir().unwrap());
+    let run = async || {
+        let words =
+            format!("dev --dir {}/c --tls --regions solo --nodes 1 --shards 4", folder.path().display());
+        let mut running = dev(&scratch.shell(), &words).await;
+        running.signal(Signal::INT);
+        assert_eq!(running.status().await, Some(0));
+    };
+    run().await;
+    let path = folder.path().join("c/solo-1/node.toml");
+    let edit = "# mine\nmax_clients = 77\n";
+    std::fs::write(&path, format!("{edit}{}", std::fs::read_to_string(&path).unwrap())).unwrap();
+    run().await;
+    assert!(std::fs::read_to_string(&path).unwrap().starts_with(edit));
+}

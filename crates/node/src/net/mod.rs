@@ -3,4 +3,5 @@
 pub mod acceptor;
 pub mod calling;
 pub mod client;
+pub mod listener;
 pub mod worker;

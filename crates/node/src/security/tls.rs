@@ -36,17 +36,12 @@ impl Tls {
         let (Some(authority), Some(files)) = (&settings.cluster.authority, &settings.config.tls) else {
             return Ok(None);
         };
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(authority)? {
-            roots.add(certificate).map_err(blame(authority))?;
-        }
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let (roots, provider) = (read_roots(authority)?, Arc::new(provider()));
         let chain = read_certificates(&files.certificate)?;
         let key =
             PrivateKeyDer::from_pem_slice(read_text(&files.key)?.as_bytes()).map_err(blame(&files.key))?;
 
-        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let callees = callees.build().map_err(blame(authority))?;
+        let callees = verifier(authority)?;
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let callers = callers.allow_unauthenticated().build().map_err(blame(authority))?;
         let name =
@@ -109,6 +104,20 @@ fn provider() -> CryptoProvider {
     ];
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
+}
+
+/// Checks certificates as the nodes that trust this file will.
+pub fn verifier(authority: &Path) -> Result<Arc<WebPkiServerVerifier>, NodeError> {
+    let builder = WebPkiServerVerifier::builder_with_provider(read_roots(authority)?, Arc::new(provider()));
+    builder.build().map_err(blame(authority))
+}
+
+fn read_roots(authority: &Path) -> Result<Arc<RootCertStore>, NodeError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(authority)? {
+        roots.add(certificate).map_err(blame(authority))?;
+    }
+    Ok(Arc::new(roots))
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NodeError> {

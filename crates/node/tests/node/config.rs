@@ -21,6 +21,9 @@ fn each_mistake_in_a_config_is_named() {
         (good.replace("../", ""), "cannot read"),
         (good.replace("data = 'data'", ""), "missing field `data`"),
         (good.replace("'data'", "'node.toml'"), "cannot open the data folder"),
+        (good.replace("'data'", "''"), "data is empty"),
+        (good.replace("../cluster.toml", ""), "cluster is empty"),
+        (format!("{good}tokens = ''"), "tokens is empty"),
         (format!("{good}thread = 3"), "unknown field `thread`"),
         (format!("{good}threads = 0"), "threads must be"),
         (format!("{good}listen = 'nowhere'"), "cannot listen on nowhere"),
@@ -144,4 +147,19 @@ async fn a_node_that_sets_listen_is_a_kafka_broker_only_if_it_sets_kafka_listen(
     let brokers = || Vec::from_iter(client.topology().nodes().iter().map(|node| node.kafka.is_some()));
     eventually(async || brokers() == [false, true, true]).await;
     assert!(std::net::TcpStream::connect(fixture.node("east-1").kafka.as_ref().unwrap()).is_err());
+}
+
+/// BUG-1905.
+#[test]
+fn no_node_is_added_with_a_key_that_is_not_the_authoritys() {
+    for replaced in ["authority.pem", "authority.key"] {
+        let (fixture, other) = (Fixture::secure(&[("east", 1)]), Fixture::secure(&[("east", 1)]));
+        fs::copy(other.path(replaced), fixture.path(replaced)).unwrap();
+        let cluster_file = fixture.path(provision::CLUSTER_FILE);
+        let before = fs::read(&cluster_file).unwrap();
+        let error = provision::add_node(&cluster_file, "east", &"127.0.0.1".parse().unwrap()).unwrap_err();
+        assert!(error.to_string().contains("authority.key: what this key signs"), "{error}");
+        assert_eq!(fs::read(&cluster_file).unwrap(), before);
+        assert!(!fixture.path("east-2").exists());
+    }
 }

@@ -4,7 +4,7 @@
 //! DIR/cluster.toml        what clients read
 //! DIR/shape.toml          what the folder was made for
 //! DIR/east.unfounded      only until east has been founded
-//! DIR/east-1/node.toml    written afresh each time that the node starts
+//! DIR/east-1/node.toml    brought up to date at each start, keeping any edits
 //! DIR/east-1/node.log
 //! DIR/east-1/disk-faults.json
 //! DIR/east-1/data/
@@ -195,7 +195,7 @@ impl LocalCluster {
             let (mut address, folder) = (socket_address(address)?, self.plan.dir.join(name));
             fs::create_dir_all(&folder).at(&folder)?;
             if self.at_start.authority.is_some() {
-                provision::write_node_files(&self.plan.dir, self.at_start.id, info)?;
+                provision::write_certificate(&self.plan.dir, &self.at_start, info)?;
             }
             if self.plan.proxies_all() {
                 let (clients, node) = (Endpoint::anyone_in(region), Endpoint::node(region, name));

@@ -51,7 +51,7 @@ pub enum Start {
     Offset(u64),
 }
 
-/// `beginning`, `oldest`, `end`, a bookmark, a stamp, a time in RFC 3339, or an age such as `10m ago`.
+/// `beginning`, `oldest`, `end`, a bookmark, a stamp, a date, a time in RFC 3339, or an age such as `10m ago`.
 impl FromStr for Start {
     type Err = Malformed;
 
@@ -70,19 +70,28 @@ impl FromStr for Start {
     }
 }
 
-/// A time without an offset is in UTC.
+/// A time without an offset is in UTC, and a date alone is its midnight there.
 fn parse_time(text: &str) -> Option<SystemTime> {
     if let Some(age) = text.strip_suffix("ago") {
         return SystemTime::now().checked_sub(sennit_wire::parse_duration(age.trim()).ok()?);
     }
+    if text.len() == "2027-01-31".len() {
+        return humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).ok();
+    }
     let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
     let &[sign @ (b'+' | b'-'), _, _, b':', _, _] = offset.as_bytes() else {
-        return humantime::parse_rfc3339_weak(text).ok();
+        return parse_utc(text);
     };
     let (hours, minutes): (u64, u64) = (offset[1..3].parse().ok()?, offset[4..].parse().ok()?);
-    let (local, offset) =
-        (humantime::parse_rfc3339_weak(local).ok()?, Duration::from_secs(60 * (60 * hours + minutes)));
+    let (local, offset) = (parse_utc(local)?, Duration::from_secs(60 * (60 * hours + minutes)));
     if sign == b'+' { local.checked_sub(offset) } else { local.checked_add(offset) }
+}
+
+/// The seconds may be left out.
+fn parse_utc(text: &str) -> Option<SystemTime> {
+    let text = text.strip_suffix('Z').unwrap_or(text);
+    let seconds = if text.len() == "2027-01-31T09:30".len() { ":00" } else { "" };
+    humantime::parse_rfc3339_weak(&format!("{text}{seconds}")).ok()
 }
 
 /// Where a reader stops.
@@ -308,8 +317,12 @@ mod tests {
         for text in ["2027-01-31 12:00:00", "2027-01-31T14:30:00+02:30", "2027-01-31T07:00:00.000-05:00"] {
             assert_eq!(parse_time(text), Some(noon), "{text}");
         }
+        for text in ["2027-01-31 12:00", "2027-01-31T12:00Z", "2027-01-31T14:00+02:00"] {
+            assert_eq!(parse_time(text), Some(noon), "{text}");
+        }
+        assert_eq!(parse_time("2027-01-31"), Some(noon - Duration::from_secs(12 * 3600)));
         assert!(parse_time("10m ago").unwrap().elapsed().unwrap() >= Duration::from_secs(600));
-        for text in ["", "ago", "noon", "2027-01-31", "2027-01-31T12:00:00+0é:0", "41.1250.3", "b1.damaged"]
+        for text in ["", "ago", "noon", "2027-02-31", "2027-01-31T12:00:00+0é:0", "41.1250.3", "b1.damaged"]
         {
             assert!(text.parse::<Start>().is_err(), "{text}");
         }
