@@ -10,7 +10,7 @@ pub trait HttpHost: Host {
     /// None if the node's server has stopped.
     fn report(&self) -> BoxFuture<'_, Option<Report>>;
 
-    /// Whether the node has begun to hand over its lanes.
+    /// Whether the node has begun to shut down.
     fn is_leaving(&self) -> bool;
 
     /// The page that Prometheus scrapes.

@@ -4,6 +4,7 @@
 
 mod append;
 mod caller;
+mod connection;
 mod console;
 mod cross_site;
 mod fields;
@@ -31,13 +32,12 @@ use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
 use futures::future::{AbortHandle, Abortable};
-use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use sennit_gateway::{Clients, HandshakeSlot, Permit, Pool, accept, file_limit};
 use sennit_transport::Socket;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::caller::HttpCaller;
@@ -54,7 +54,6 @@ use crate::timeouts::{
 
 pub const THREAD_NAME: &str = "http";
 
-const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_CONNECTIONS: u64 = 2048;
 
 /// Each read, and each follower, has a reader's buffers.
@@ -78,7 +77,14 @@ struct HttpState {
 }
 
 /// `aliases` are the names that the node is reached by, besides those in the cluster file.
-pub async fn serve(host: Arc<dyn HttpHost>, listener: TcpListener, aliases: Vec<String>) {
+///
+/// Once `leaving` is true, the port refuses connections. It drops its last copy of that when it has sent its last answer.
+pub async fn serve(
+    host: Arc<dyn HttpHost>,
+    listener: TcpListener,
+    aliases: Vec<String>,
+    leaving: watch::Receiver<bool>,
+) {
     let names = aliases.iter().chain(&host.me().http).chain([&host.me().address]);
     let max_connections = MAX_CONNECTIONS.min(file_limit() / 16) as usize;
     let state = Arc::new(HttpState {
@@ -94,8 +100,16 @@ pub async fn serve(host: Arc<dyn HttpHost>, listener: TcpListener, aliases: Vec<
         host,
     });
     let router = routes().with_state(state.clone());
-    let callers =
-        accept(listener, |tcp, _, place| serve_connection(state.clone(), router.clone(), tcp, place));
+    let state = &state;
+    let callers = async move {
+        let mut notice = leaving.clone();
+        let receive =
+            |tcp, _, place| serve_connection(state.clone(), router.clone(), tcp, place, leaving.clone());
+        tokio::select! {
+            () = accept(listener, receive) => {}
+            _ = notice.wait_for(|is_leaving| *is_leaving) => {}
+        }
+    };
     let upkeep = async {
         while state.host.requires_tokens() {
             sleep(TOKEN_CHECK_INTERVAL).await;
@@ -141,9 +155,19 @@ fn routes() -> Router<Arc<HttpState>> {
 
 /// A connection counts as a pending handshake until its request has shown a good token. Without one it gets a
 /// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
-async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream, place: HandshakeSlot) {
+async fn serve_connection(
+    state: Arc<HttpState>,
+    router: Router,
+    tcp: TcpStream,
+    place: HandshakeSlot,
+    mut leaving: watch::Receiver<bool>,
+) {
     let acceptor = state.host.tls();
-    let Ok(Ok(socket)) = timeout(HTTP_CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
+    let handshake = tokio::select! {
+        handshake = timeout(HTTP_CALLER_TIMEOUT, Socket::accept(tcp, acceptor)) => handshake,
+        _ = leaving.wait_for(|is_leaving| *is_leaving) => return,
+    };
+    let Ok(Ok(socket)) = handshake else { return };
     let (router, place) = (TowerToHyperService::new(router), RefCell::new(Some(place)));
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
@@ -187,10 +211,6 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
             Ok::<_, Infallible>(response)
         }
     });
-    let mut server = http1::Builder::new();
-    server.timer(TokioTimer::new()).header_read_timeout(HTTP_CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
-    // A page must not be copied out of the buffer that holds its permits.
-    server.writev(true);
     // A response that its caller does not take is never polled, and so cannot itself notice a revocation.
     let revocation = async {
         let mut revoked = None;
@@ -205,7 +225,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
     };
     tokio::select! {
         biased;
-        _ = Abortable::new(server.serve_connection(TokioIo::new(socket), service), eviction) => {}
+        _ = Abortable::new(connection::run(socket, service, leaving), eviction) => {}
         () = revocation => {}
     }
 }

@@ -141,7 +141,8 @@ pub async fn follow(
         })
     });
     let events = stream::iter([start]).chain(rest).map(Ok::<_, std::convert::Infallible>);
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    // Without this header, nginx holds events back until its buffer is full.
+    Ok(([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 /// Waits for room for the JSON of entries of this size, if it is large.
@@ -177,6 +178,9 @@ impl Reading {
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
         self.event_memory = None;
         let next = loop {
+            if self.caller.state.host.is_leaving() {
+                return Ok(None);
+            }
             let next = timeout(TOKEN_CHECK_INTERVAL, self.reader.next()).await;
             if !self.caller.state.host.is_valid(&self.caller.authorization().fingerprint) {
                 return Err(Problem::unauthenticated());

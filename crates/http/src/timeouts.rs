@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-/// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
+/// For the TLS handshake, for the first request's headers, and for each body.
 pub const HTTP_CALLER_TIMEOUT: Duration = Duration::from_secs(15);
+/// From an answer to the end of the next request's headers. A load balancer must be the one to close, or it may send a
+/// request as we do. Amazon's keeps a connection for 60 s, and Google's for 600.
+pub const HTTP_IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// How often a connection's token is checked. It is closed at the second failure, so a caller that reads is told why first.
 pub const HTTP_REVOCATION_INTERVAL: Duration = Duration::from_millis(2500);
 /// How long a request may take. Most proxies wait longer, so the caller gets our answer and not theirs.

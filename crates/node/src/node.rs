@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -33,7 +32,9 @@ use crate::shared::directory::NodeDirectory;
 use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
 use crate::shared::processes::OwnStanding;
 use crate::shared::rounds::Rounds;
-use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT};
+use crate::timeouts::{
+    FINAL_FLUSH_DELAY, HTTP_DRAIN_TIMEOUT, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT,
+};
 
 /// Makes the disk that a node uses from its opened data folder and that folder's path.
 pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
@@ -112,7 +113,7 @@ impl Node {
             file_settings,
             dev_socket: config.dev_socket,
             metrics,
-            leaving: false.into(),
+            leaving: watch::Sender::new(false),
             stopping: watch::Sender::new(false),
         });
         info!(node = shared.me.name, %address, tls = shared.tls.is_some(), run = %shared.boot_id, "starting");
@@ -138,7 +139,8 @@ impl Node {
         node.spawn_async("acceptor", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
             node.spawn_async(sennit_http::THREAD_NAME, false, move |shared| {
-                sennit_http::serve(shared, listener, config.http_hosts)
+                let leaving = shared.leaving.subscribe();
+                sennit_http::serve(shared, listener, config.http_hosts, leaving)
             })?;
         }
         if let Some(listener) = kafka_listener {
@@ -161,7 +163,11 @@ impl Node {
         let leave = async {
             shutdown.await;
             info!("leaving");
-            self.shared.leaving.store(true, Ordering::Relaxed);
+            self.shared.leaving.send_replace(true);
+            // Requests come first, since they may need this node's lanes.
+            if tokio::time::timeout(HTTP_DRAIN_TIMEOUT, self.shared.leaving.closed()).await.is_err() {
+                warn!("leaving before every HTTP request was answered");
+            }
             self.shared.inbox.send(Input::Leave);
             tokio::time::sleep(LEAVE_TIMEOUT).await;
         };

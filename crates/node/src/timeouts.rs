@@ -11,6 +11,8 @@ pub const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 // Stopping, and the engine's thread
 
+/// How long a leaving node waits for HTTP requests. With the next, it fits the 10 s that Docker and our unit allow.
+pub const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node waits for its lanes to be taken over before it stops anyway.
 pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time for the network threads to send what the engine said last.

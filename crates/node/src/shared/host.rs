@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use sennit::{ClientOptions, GroupError, GroupStatus};
@@ -72,7 +71,7 @@ impl HttpHost for Shared {
     }
 
     fn is_leaving(&self) -> bool {
-        self.leaving.load(Ordering::Relaxed)
+        *self.leaving.borrow()
     }
 
     fn render_metrics(&self, report: Report, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String {

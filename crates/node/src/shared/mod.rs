@@ -10,7 +10,7 @@ pub mod rounds;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use sennit_gateway::Pool;
 use sennit_transport::Resolver;
@@ -55,7 +55,8 @@ pub struct Shared {
     pub dev_socket: Option<PathBuf>,
     pub metrics: Metrics,
     /// Set once the node has begun to hand over its lanes.
-    pub leaving: AtomicBool,
+    /// The node hands over its lanes once every receiver of this has been dropped.
+    pub leaving: watch::Sender<bool>,
     /// Set when every thread should end.
     pub stopping: watch::Sender<bool>,
 }

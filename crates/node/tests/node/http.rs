@@ -920,3 +920,37 @@ async fn a_follower_from_the_oldest_can_resume_from_its_start() {
     resumed.next().await.unwrap();
     assert_eq!(resumed.next().await.unwrap().1["data"], "new");
 }
+
+/// BUG-1904.
+#[tokio::test]
+async fn a_leaving_node_refuses_connections_and_ends_streams_but_answers_the_request_in_hand() {
+    let mut fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let mut events = Events::of(port.get("/v1/follow?shards=1")).await;
+    events.next().await.unwrap();
+    let address = fixture.node("east-1").http.clone().unwrap();
+    let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+    let head = format!("POST /v1/append?shards=0 HTTP/1.1\r\nHost: {address}\r\nExpect: 100-continue\r\n");
+    socket.write_all(format!("{head}Content-Length: 1\r\n\r\n").as_bytes()).await.unwrap();
+    patiently(socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])).await.unwrap();
+
+    let mut node = fixture.take("east-1");
+    let finish = async {
+        eventually(async || tokio::net::TcpStream::connect(&address).await.is_err()).await;
+        socket.write_all(b"x").await.unwrap();
+        let mut answer = String::new();
+        patiently(socket.read_to_string(&mut answer)).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200") && answer.contains("connection: close"), "{answer}");
+        assert_eq!(events.next().await, None);
+    };
+    tokio::join!(finish, async move { node.serve_until(async {}).await.unwrap() });
+}
+
+/// BUG-1904.
+#[tokio::test]
+async fn a_stream_tells_proxies_not_to_buffer_it() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let response = port.get("/v1/follow?shards=1").send().await.unwrap();
+    assert_eq!(response.headers()["x-accel-buffering"], "no");
+}
