@@ -34,6 +34,10 @@ The first script for totals passed without the fix. The damage shows only if a l
 | 686 | The logs of a process test that ran out of time on a busy machine. | BUG-1822. The test passed when run again without the fix, so a script now guards this. A longer wait in place of hysteresis was rejected, since it would also delay a node that really has room. |
 | 1500 | Damage at each of a chunk's first 32 bytes, and in its entry. | BUG-1723 and 1820. |
 
+With the flapping gone, `a_full_disk_refuses_appends_and_loses_nothing` still failed 5 runs of 16, at its last step. Each of the four whose status was taken had a range of 2 to 5 MB with two copies, and no room for a third.
+That follows from the decision on BUG-686: lanes take appends on two replicas until those are full too. So a region that fills can stay a copy short until it gets room, which 0.4 avoided by refusing sooner.
+The test now replays while full, adds two nodes, and then demands every copy. Those runs also showed that `status` did not blame such a range on full disks unless they were full at that moment.
+
 `the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_place` failed in the same busy run. Its logs were not found, and it did not fail again, so the cause is unknown.
 
 From reading, and left as it is: with `--accept-loss`, a living region is not drained to anyone if one survivor is silent.

@@ -116,6 +116,14 @@ async fn a_full_disk_refuses_appends_and_loses_nothing() {
     })
     .await;
     rig.shell.run("status --excuse-full-disks --wait 60").await.succeeds();
+    let actor = rig.actor(EAST);
+    let replay = async || patiently("a replay", actor.replay(&all_shards(), Begin::Oldest)).await.unwrap().0;
+    let while_full = replay().await;
+
+    // The last entries may have been taken on two replicas, and their third copy needs room.
+    (0..2).for_each(|_| rig.apply(Fault::AddNode { region: "east".into() }));
+    rig.until_whole(EAST).await;
+    assert_eq!(replay().await, while_full);
     rig.finish().await;
 }
 

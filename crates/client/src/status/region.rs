@@ -392,7 +392,8 @@ impl<'a> RegionReports<'a> {
 
     /// Whether full disks leave too few nodes for a full set of copies.
     fn lacks_room_for_copy(&self, controller: &ControllerReport) -> bool {
-        let (full, roomy): (Vec<&Report>, Vec<_>) = self.serving(controller).partition(|it| it.disk.full);
+        let (full, roomy): (Vec<&Report>, Vec<_>) =
+            self.serving(controller).partition(|it| it.disk.full || it.disk.is_cramped);
         !full.is_empty() && roomy.len() < controller.replicas_wanted.into()
     }
 
