@@ -36,7 +36,7 @@ The first script for totals passed without the fix. The damage shows only if a l
 
 With the flapping gone, `a_full_disk_refuses_appends_and_loses_nothing` still failed 5 runs of 16, at its last step. Each of the four whose status was taken had a range of 2 to 5 MB with two copies, and no room for a third.
 That follows from the decision on BUG-686: lanes take appends on two replicas until those are full too. So a region that fills can stay a copy short until it gets room, which 0.4 avoided by refusing sooner.
-The test now replays while full, adds two nodes, and then demands every copy. Those runs also showed that `status` did not blame such a range on full disks unless they were full at that moment.
+The test now replays while full, adds two nodes, and then demands every copy. It passed 12 runs of 12. Those runs also showed that `status` did not blame such a range on full disks unless they were full at that moment.
 
 `the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_place` failed in the same busy run. Its logs were not found, and it did not fail again, so the cause is unknown.
 

@@ -228,6 +228,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
 | [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
 | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |
+| [1882](bug-1882-the-lag-alert-missed-a-home-that-was-cut-off.md) | high | fixed | The alert on lag missed a group whose home was cut off |
+| [1883](bug-1883-a-losing-creators-start-skipped-entries.md) | high | fixed | The start of a region that lost the race to create a group skipped entries |
 
 <!-- end -->
 
