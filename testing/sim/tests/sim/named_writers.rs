@@ -305,3 +305,23 @@ fn it_opens_and_fences_its_earlier_opening_after_an_overrule() {
         assert!(late.is_err(), "{late:?}");
     }
 }
+
+/// BUG-1843. The new region cannot know that the first has lost its names, unless that says so.
+#[test]
+fn it_repeats_nothing_in_a_region_that_is_added_after_its_name_was_lost() {
+    let mut world = World::with_regions(1, Shape::of(&[12, 3], 3, 4), 1);
+    world.run_for(30 * SECOND);
+    assert_eq!(bill(&mut world, EAST, 2), Ok(2));
+    lose_and_overrule(&mut world, Lane(3));
+    assert_eq!(world.add_region(), CENTRAL);
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+        world.run_for(3 * SECOND);
+    }
+    world.run_for(10 * SECOND);
+    assert_eq!([(); 2].map(|()| bill(&mut world, CENTRAL, 2)), [Err(Undecided::Restored); 2]);
+    take_over(&mut world, CENTRAL, 2);
+    world.run_for(3 * SECOND);
+    assert_eq!(bill(&mut world, CENTRAL, 3), Ok(3));
+}

@@ -92,6 +92,9 @@ pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Orig
     if !known.iter().any(|it| it.claim.has_claimant_of(&claim) && it.claim.rank >= claim.rank) {
         if let Some(rival) = known.iter().map(|it| &it.claim).max_by_key(|it| it.rank) {
             log(ctx, builder, rival);
+        } else if builder.state.name_owners.is_incomplete && claim.rank == 0 {
+            // This region may have lost an earlier claim, and so cannot confirm a first use.
+            log(ctx, builder, &NameClaim { origin: ctx.origin, is_restored: true, ..claim.clone() });
         }
         log(ctx, builder, &claim);
     }
