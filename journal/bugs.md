@@ -226,6 +226,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1840](bug-1840-a-named-writer-appended-again-after-an-overrule.md) | high | fixed | A named writer appended again after an overrule |
 | [1841](bug-1841-a-named-writer-could-not-open-after-an-overrule.md) | medium | fixed | A named writer could not open after an overrule |
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
+| [1843](bug-1843-an-added-region-took-a-lost-name-for-a-new-one.md) | medium | fixed | An added region took a lost writer's name for a new one |
 | [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
 | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |
 | [1882](bug-1882-the-lag-alert-missed-a-home-that-was-cut-off.md) | high | fixed | The alert on lag missed a group whose home was cut off |
