@@ -57,6 +57,18 @@ def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_ent
     assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: 10})
 
 
+def test_of_two_regions_that_begin_a_group_at_once_only_one_works(own_cluster):
+    cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "400ms")
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()
+    poll_until(lambda: topic in cluster.run("topic", "list", "--region", "far"))
+    members = [Member(east, topic, "billing"), Member(far, topic, "billing")]
+    poll_until(lambda: any(member.partitions for member in members), *members)
+    poll_for(2, *members)
+    assert sorted(bool(member.assignments) for member in members) == [False, True]
+    for member in members:
+        member.close()
+
+
 def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
     cluster = own_cluster(*TWO_REGIONS)
     east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()

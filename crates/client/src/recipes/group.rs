@@ -461,6 +461,12 @@ impl Client {
         self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
     }
 
+    /// The round trip of a [proposal](Claim::proposed). In a split, it waits only for the regions on this side.
+    pub async fn hear_from_regions_in_reach(&self, mark: Stamp) -> Result<(), GroupError> {
+        let hear = HearFromRegions::new(Some(mark.epoch()), None).within_reach();
+        self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
+    }
+
     /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.
     pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
         let state = self.load_group(name, Tolerance::Nothing).await?.into_state(name)?;

@@ -17,7 +17,7 @@ use tracing::{debug, warn};
 use super::log::{Log, now_ms};
 use super::membership::{Identity, Joiner, Membership, text};
 use super::stored::{Commit, PartitionName, Stored};
-use super::takeover::{Mover, move_here};
+use super::takeover::{Mover, log_claim, move_here};
 
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A group with members is logged as busy for this long, and again when two thirds of that are left.
@@ -89,9 +89,10 @@ impl Coordinator {
             ResponseError::CoordinatorLoadInProgress => ResponseError::UnknownMemberId,
             error => error,
         })?;
-        let was_busy = self.began_ms < group.activity.busy_until_ms;
+        let had_members =
+            self.began_ms < group.activity.busy_until_ms && !group.activity.protocol_type.is_empty();
         let rejoin_time =
-            if was_busy { REJOIN_TIME.saturating_sub(self.began_at.elapsed()) } else { Duration::ZERO };
+            if had_members { REJOIN_TIME.saturating_sub(self.began_at.elapsed()) } else { Duration::ZERO };
         let joiner = Joiner {
             client_id: client_id.into(),
             new_id: format!("{client_id:.200}-{:032x}", fastrand::u128(..)),
@@ -190,7 +191,12 @@ impl Coordinator {
             let read = self.log.renew().await.map_err(unavailable)?;
             match self.log.read(name, Stored::without_commits) {
                 None if self.log.bytes() > MAX_SHARD_BYTES => return Err(ResponseError::GroupMaxSizeReached),
-                None => return Ok((read, Stored::new(Claim::first(here)))),
+                None if self.log.client().cluster().regions.len() == 1 => {
+                    return Ok((read, Stored::new(Claim::first(here))));
+                }
+                None => log_claim(&self.log, &read, name, Stored::new(Claim::proposed(here)))
+                    .await
+                    .map_err(unavailable)?,
                 Some(group) if group.claim.lets_work(here) => {
                     return Ok((read, Stored { claim: group.claim.settled(), ..group }));
                 }

@@ -115,7 +115,7 @@ impl Log {
     }
 
     /// Appends an entry that counts for nothing.
-    async fn mark(&self) -> Result<Stamp> {
+    pub async fn mark(&self) -> Result<Stamp> {
         Ok(self.session.append(self.shard, "").await?)
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sennit::machine::{Home, LEASE_WAIT};
-use sennit::{Client, GroupError, TopicError};
+use sennit::{Bookmark, Client, GroupError, TopicError};
 
 use super::log::{Log, now_ms};
 use super::stored::Stored;
@@ -57,6 +57,11 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
         }
         group.claim = match mover {
             Mover::OperatorByForce => claim.forced(home),
+            _ if heard != Some(claim) && claim.is_proposed() && claim.home == home => {
+                client.hear_from_regions_in_reach(log.mark().await?).await?;
+                heard = Some(claim);
+                continue;
+            }
             _ if heard != Some(claim) => {
                 // Silence may be a split, and a request that could not be settled would stop the home when that heals.
                 let request = if claim.home == home { claim } else { claim.request(here) };
@@ -71,9 +76,13 @@ pub async fn move_here(log: &Log, name: &str, mover: Mover) -> Result<()> {
             Mover::Client => claim.settled(),
             Mover::Operator => claim.reserved(),
         };
-        group.activity.version = log.next_version(group.claim.term);
-        group.activity.busy_until_ms = now_ms() + GRACE_MS;
-        log.write(&read, name, &group).await?;
+        log_claim(log, &read, name, group).await?;
     }
     Err(GroupError::TimedOut.into())
+}
+
+pub async fn log_claim(log: &Log, read: &Bookmark, name: &str, mut group: Stored) -> Result<()> {
+    group.activity.version = log.next_version(group.claim.term);
+    group.activity.busy_until_ms = now_ms() + GRACE_MS;
+    log.write(read, name, &group).await
 }
