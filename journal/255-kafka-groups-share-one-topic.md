@@ -33,12 +33,14 @@ The rule is that of [native groups](230-a-group-works-in-one-region.md). A group
 ## What failed
 
 - **A read to the end does not renew a lease.** An idle lane's clock stands still, and a lease needs a bookmark beyond a recent sample of it. So every commit after a pause of 2 s was refused for good.
-  A coordinator now appends an empty entry and reads it back, at most twice a second, and only before a write.
+  A coordinator now appends an empty entry and reads it back, at most twice a second, and only before a write. It does so again after any failed write, since a lane ends its leases
+  when its replicas change, and librdkafka used up its retries of a commit within that half second.
 - **`COORDINATOR_LOAD_IN_PROGRESS` for a member that must stand by.** Four clients waited out 25 s. sarama gave up, as it does after four such answers. All five go on after `UNKNOWN_MEMBER_ID`, which the broker delays by a second.
 - **A new group that worked at once.** Two regions that began it within one trip of each other both got its partitions. It now begins with a proposal, as native groups do.
 
 ## Not built
 
 - Fetch does not leave out what another region's bookmark covers, so a move repeats records of partitions that regions wrote concurrently.
+- A coordinator follows its head even when the controller only evens out load, and each such move rebalances its groups.
 - A commit searches for its bookmark from scratch, unless its offset is unchanged.
 - No test waits for the daily snapshot or the expiry, and none shows the guard alone refusing an old coordinator's write.

@@ -3,7 +3,7 @@
 import time
 import uuid
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer
 from confluent_kafka.admin import AdminClient
 
 from clients import PATIENCE_S
@@ -21,16 +21,28 @@ def send(bootstrap, topic, numbers, partitions=1):
     assert producer.flush(PATIENCE_S) == 0 and not any(errors), errors
 
 
+def ask_coordinator(ask):
+    """A coordinator may move at any time, and librdkafka's admin client does not follow it."""
+    deadline = time.monotonic() + 5
+    while True:
+        try:
+            return ask().result()
+        except KafkaException as error:
+            if error.args[0].code() != KafkaError.NOT_COORDINATOR or time.monotonic() > deadline:
+                raise
+        time.sleep(0.1)
+
+
 def committed(bootstrap, group, **settings):
     """The group's offset of each partition, by its index."""
     admin = AdminClient({"bootstrap.servers": bootstrap} | settings)
-    found = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])[group].result()
+    found = ask_coordinator(lambda: admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])[group])
     return {it.partition: it.offset for it in found.topic_partitions}
 
 
 def describe(bootstrap, group):
     admin = AdminClient({"bootstrap.servers": bootstrap})
-    return admin.describe_consumer_groups([group])[group].result()
+    return ask_coordinator(lambda: admin.describe_consumer_groups([group])[group])
 
 
 class Member:

@@ -167,8 +167,13 @@ impl Log {
     /// Logs a change that was decided after a renewal gave `read`. It is leased, so it is refused once another region's
     /// claim could have gone unnoticed for long enough to be settled.
     pub async fn write(&self, read: &Bookmark, name: &str, change: &Stored) -> Result<()> {
-        self.append(self.encode(name, change), Conditions::new().guard(TAG).unless_changed(read).leased())
-            .await
+        let conditions = Conditions::new().guard(TAG).unless_changed(read).leased();
+        let outcome = self.append(self.encode(name, change), conditions).await;
+        if outcome.is_err() {
+            // A lane ends its leases whenever its replicas change, and some clients retry for only 300 ms.
+            *self.marked_at.lock().await = None;
+        }
+        outcome
     }
 
     /// Waits until this region has all that those had logged when they got all that is here now, and then for `linger`.
