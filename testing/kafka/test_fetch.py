@@ -1,6 +1,8 @@
 """Where a consumer starts, and that no partition keeps it from another."""
 
 import json
+import os
+import signal
 import time
 
 from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
@@ -80,6 +82,10 @@ def test_a_dead_lane_holds_up_only_its_own_partitions(own_cluster):
     dead = next(index for index, nodes in holders.items() if all(len(nodes & group) <= 1 for group in vital))
     alive = next(index for index, nodes in holders.items() if not nodes & holders[dead])
     broker = Connection(brokers[min(holders[alive])])
+    # They are frozen together, or the lane would be repaired between the kills.
+    for node in status["nodes"]:
+        if node["name"] in holders[dead]:
+            os.kill(node["pid"], signal.SIGSTOP)
     for node in holders[dead]:
         cluster.run("fault", "kill", node)
 
