@@ -72,12 +72,12 @@ def test_a_dead_lane_holds_up_only_its_own_partitions(own_cluster):
     topic, brokers = cluster.create_topic(18), cluster.brokers()
     for partition in range(18):
         assert Connection(brokers["east-1"]).produce(topic, batch([b"x"]), partition) == (0, 0)
+    status = json.loads(cluster.run("status", "--json", "--wait", PATIENCE_S))
     metadata = AdminClient({"bootstrap.servers": cluster.bootstrap()}).list_topics(topic)
     by_address = {address: name for name, address in brokers.items()}
     names = {id: by_address[f"{it.host}:{it.port}"] for id, it in metadata.brokers.items()}
     holders = {index: {names[id] for id in it.replicas} for index, it in metadata.topics[topic].partitions.items()}
     # The controller and the epoch lane must outlive it.
-    status = json.loads(cluster.run("status", "--json"))
     vital = [set(status["regions"][0]["controller"]), set(status["epoch_lanes"][0]["replicas"])]
     dead = next(index for index, nodes in holders.items() if all(len(nodes & group) <= 1 for group in vital))
     alive = next(index for index, nodes in holders.items() if not nodes & holders[dead])
