@@ -17,3 +17,18 @@
 A proposal is a request that awaits nobody yet, so the join of claims and their encoding are unchanged.
 In a split the first member waits 1 s, since a cluster that has just started looks the same. A region that is in reach but silent gets 10 s.
 If a split falls between the two halves of a race, the group waits for the link or for `move --force`, as any move does.
+
+## What was tried, fix by fix
+
+| Fix | Tried | Found |
+|---|---|---|
+| BUG-1604, creation | One worker started in three regions at once: in the simulator at six gaps, and on a real cluster from the command line, HTTP and Python. Two regions with a third cut off. Two different starts. | BUG-1880 and [1883](bug-1883-a-losing-creators-start-skipped-entries.md). After their fixes, one region did all 60, 60 and 50,060 orders. |
+| BUG-1604, moves | The existing scripts, 20 seeds and process test of standing by, takeover, force, every region and retirement. A takeover, and a second force, before the heal. | What is named was wrong in three ways: [1884](bug-1884-a-takeover-hid-what-a-forced-move-repeated.md), and [1885](bug-1885-a-second-forced-move-hides-repeats.md) and [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md), which are open. Groups that 0.4.0 stored were only read about, not run. |
+| BUG-349 | Its scripts, and a member that names the other order. | Nothing. |
+| BUG-1606 | Every byte that a reader of the group's log is sent. Results committed over HTTP, with the log read in three regions. | Nothing. No response carries a record's changes. The decision's copy is still on disk. |
+| BUG-1608 | A lag of 50,000 in three regions. Atomic entries. The alert, with the lag on each side of a split. | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) and [1882](bug-1882-the-lag-alert-missed-a-home-that-was-cut-off.md). |
+| BUG-1609 | `--from beginning`, `end` and `oldest`, and `--last`; after a deletion; in three regions at once. | The loser of a race was not told (BUG-1883). |
+
+The tests that those fixes changed are as strict as before. They ask for `per-key`, or force a move, to get what used to be the default, and keep their assertions. The audit's changes were read, and not run.
+
+A wrong guess: the first script for BUG-1884 had no backlog when the split began, and showed nothing.

@@ -9,6 +9,7 @@ use sennit_wire::{Origin, Request, Stamp};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
+const FAR: Origin = Origin(2);
 const PAYMENTS: u32 = 1;
 
 struct Shop {
@@ -79,6 +80,13 @@ impl Shop {
         process
     }
 
+    fn split_with_a_backlog(&mut self, worker: &Process, cut_off: Origin) {
+        self.world.pause_client(worker.id);
+        self.trade(1);
+        self.world.isolate(cut_off);
+        self.world.resume_client(worker.id);
+    }
+
     fn move_to(&mut self, region: Origin, to: GroupMove) -> Result<(), GroupError> {
         self.run(region, async move |client| client.move_group("pay", to).await)
     }
@@ -119,7 +127,7 @@ impl Shop {
             Vec::from_iter(self.orders.iter().zip(payers).filter(|it| it.1.len() > 1).map(|it| *it.0));
         assert!(!twice.is_empty());
         for region in [EAST, WEST] {
-            let ranges = self.describe(region).repeated.remove(0).entries;
+            let ranges = Vec::from_iter(self.describe(region).repeated.into_iter().flat_map(|it| it.entries));
             let is_named = |order: &Stamp| {
                 ranges.iter().any(|range| {
                     let through: Stamp = range.through.parse().unwrap();
@@ -127,7 +135,10 @@ impl Shop {
                     through.origin() == order.origin() && after < *order && *order <= through
                 })
             };
-            assert!(twice.iter().all(is_named) && !self.orders[healed..].iter().any(is_named), "{ranges:?}");
+            assert!(
+                twice.iter().all(is_named) && !self.orders[healed..].iter().any(is_named),
+                "the wrong orders are named: {ranges:?}"
+            );
         }
     }
 }
@@ -218,6 +229,55 @@ fn a_group_that_two_regions_create_in_a_split_goes_on_in_one() {
     shop.heal_and_assert_that_repeats_are_named(EAST);
 }
 
+/// BUG-1884. The group goes on to a third region, from either side of the split.
+#[test]
+fn what_a_forced_move_repeated_is_named_though_a_takeover_came_before_the_heal() {
+    for (cut_off, dying) in [(EAST, FAR), (FAR, EAST)] {
+        let mut shop = Shop::open(3, 1);
+        let eastern = shop.hire(EAST);
+        shop.trade(2);
+        shop.split_with_a_backlog(&eastern, cut_off);
+        let workers = [eastern, shop.hire(WEST), shop.hire(FAR)];
+        shop.move_to(FAR, GroupMove::HereByForce).unwrap();
+        shop.trade(4);
+        shop.world.kill_client(workers[usize::from(dying.0)].id);
+        shop.trade(10);
+        shop.heal_and_assert_that_repeats_are_named(WEST);
+    }
+}
+
+#[test]
+#[ignore = "open bug: BUG-1885"]
+#[should_panic(expected = "the wrong orders are named")]
+fn open_bug_what_two_forced_moves_in_one_split_repeated_is_named() {
+    let mut shop = Shop::open(3, 1);
+    let eastern = shop.hire(EAST);
+    shop.trade(2);
+    shop.split_with_a_backlog(&eastern, EAST);
+    for region in [WEST, FAR] {
+        shop.hire(region);
+        shop.move_to(region, GroupMove::HereByForce).unwrap();
+        shop.wait(4);
+    }
+    shop.heal_and_assert_that_repeats_are_named(FAR);
+}
+
+#[test]
+#[ignore = "open bug: BUG-1886"]
+#[should_panic(expected = "orders from before the split are named")]
+fn open_bug_a_forced_move_names_nothing_that_both_regions_knew_was_done() {
+    let mut shop = Shop::open(2, 1);
+    shop.hire(EAST);
+    shop.trade(3);
+    shop.world.isolate(EAST);
+    shop.move_to(WEST, GroupMove::HereByForce).unwrap();
+    shop.trade(1);
+    shop.world.mend_all();
+    shop.wait(3);
+    let ranges = shop.describe(WEST).repeated.remove(0).entries;
+    assert!(ranges.iter().all(|it| it.after.is_some()), "orders from before the split are named");
+}
+
 /// BUG-1880. The same worker is rolled out to every region.
 #[test]
 fn regions_that_create_a_group_at_nearly_the_same_moment_pay_each_order_once() {
@@ -236,7 +296,7 @@ fn regions_that_create_a_group_at_nearly_the_same_moment_pay_each_order_once() {
 #[test]
 fn regions_that_create_a_group_wait_for_each_other_but_not_for_one_that_is_cut_off() {
     let mut shop = Shop::open(3, 1);
-    shop.world.isolate(Origin(2));
+    shop.world.isolate(FAR);
     shop.trade(3);
     let _workers = [EAST, WEST].map(|region| shop.hire(region));
     shop.trade(6);

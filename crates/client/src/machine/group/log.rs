@@ -437,7 +437,8 @@ impl GroupLog {
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
     pub fn plan(&self, author: MemberId, state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
         let (mut terms, places) = (state.terms, Framed(state.places.bookmark()));
-        if claim.term != terms.claim.term || terms.claim.is_requested() {
+        let is_forced = claim.term != terms.claim.term && !claim.is_requested();
+        if is_forced {
             terms.taken_at = places.clone();
         }
         terms.claim = claim;

@@ -48,7 +48,8 @@ impl fmt::Display for GroupOrder {
 pub struct Terms {
     pub order: GroupOrder,
     pub claim: Claim,
-    /// The group's places when its home took it.
+    /// The group's places when it was created, or last moved by force. Any other move repeats nothing itself, and
+    /// must not hide what a region beyond a split has been repeating since.
     pub taken_at: Framed,
     /// The latest of each region.
     pub overlaps: Vec<Overlap>,
@@ -100,8 +101,11 @@ impl Terms {
         match loser.home {
             _ if loser.is_requested() => {}
             Home::Region(region) if is_beaten => self.note_work(region, &places(), time_ms),
-            Home::Region(region) => self.note_work(region, theirs, time_ms),
-            Home::EveryRegion => {}
+            // A member that wakes after a takeover may log a plan with no new work in it.
+            Home::Region(region) if loser != self.claim && !places().covers(theirs) => {
+                self.note_work(region, theirs, time_ms)
+            }
+            _ => {}
         }
     }
 
