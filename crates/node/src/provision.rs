@@ -21,6 +21,7 @@ use rustls::pki_types::{DnsName, UnixTime};
 use sennit::{AdminCommand, Client, ClientOptions};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region, RegionSettings};
 
+use crate::bucket::{self, Retries};
 use crate::config::{NodeConfig, RegionConfig, TlsConfig, read_cluster};
 use crate::error::{NodeError, read_text};
 use crate::files::{Secrecy, lock_file, write_file};
@@ -137,9 +138,11 @@ pub fn write_cluster(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeErr
 /// Checks the form of a bucket's URL, as a region's settings will have it. A folder is made absolute.
 pub fn bucket_url(given: &str) -> Result<String, NodeError> {
     let resolved =
-        crate::bucket::open(&given.replace("{region}", "region")).and_then(|_| match given.contains("://") {
-            true => Ok(given.into()),
-            false => std::path::absolute(given).map(|path| path.to_string_lossy().into_owned()),
+        bucket::open(&given.replace("{region}", "region"), Retries::Brief).and_then(|_| {
+            match given.contains("://") {
+                true => Ok(given.into()),
+                false => std::path::absolute(given).map(|path| path.to_string_lossy().into_owned()),
+            }
         });
     resolved.map_err(|cause| NodeError::Bucket { location: given.into(), cause })
 }

@@ -224,7 +224,7 @@ fn describe(losses: &[Lost], backup: &Backup) -> Vec<String> {
 }
 
 fn open(location: &str) -> Result<Arc<dyn Bucket>, NodeError> {
-    bucket::open(location).map_err(about(location))
+    bucket::open(location, bucket::Retries::Patient).map_err(about(location))
 }
 
 fn about(location: &str) -> impl FnOnce(io::Error) -> NodeError {

@@ -88,6 +88,12 @@ pub const TWIN_REPORT_AGE: Duration = Duration::from_secs(3600);
 
 // Object storage
 
+/// How long a bucket may take to answer, besides the time for what is sent to it, and how long its answer may stall.
+pub const BUCKET_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a restore repeats one request, from its first failure.
+pub const RESTORE_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Its pauses double from the first of these to the second.
+pub const RESTORE_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
 /// How long a request to the bucket is retried.
 pub const BUCKET_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a restore reports its progress.

@@ -2,6 +2,7 @@
 
 mod folder;
 mod s3;
+mod s3_http;
 
 use std::io;
 use std::ops::Range;
@@ -13,11 +14,12 @@ use sennit_storage::{Bucket, FileIdentity};
 
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
+pub use self::s3_http::Retries;
 
 /// Opens `s3://BUCKET/PREFIX`, or a folder. It makes no request.
-pub fn open(location: &str) -> io::Result<Arc<dyn Bucket>> {
+pub fn open(location: &str, retries: Retries) -> io::Result<Arc<dyn Bucket>> {
     match location.split_once("://") {
-        Some(("s3", _)) => Ok(Arc::new(S3Bucket::open(location)?)),
+        Some(("s3", _)) => Ok(Arc::new(S3Bucket::open(location, retries)?)),
         None if !location.is_empty() => Ok(Arc::new(FolderBucket::new(location.into()))),
         _ => Err(io::Error::other("a bucket is a folder, or looks like s3://BUCKET/PREFIX")),
     }
@@ -38,7 +40,7 @@ impl RegionBucket {
     fn opened(&self) -> io::Result<Arc<dyn Bucket>> {
         let location = self.location.as_ref().ok_or_else(|| io::Error::other("the region has no bucket"))?;
         let mut opened = self.opened.lock();
-        let bucket = opened.clone().map_or_else(|| open(location), Ok)?;
+        let bucket = opened.clone().map_or_else(|| open(location, Retries::Brief), Ok)?;
         Ok(opened.insert(bucket).clone())
     }
 }

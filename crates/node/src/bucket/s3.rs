@@ -2,16 +2,19 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
 use sennit_storage::Bucket;
 use tokio::runtime::{Builder, Runtime};
 
+use super::s3_http::{Connector, RegionHint, Retries};
 use crate::timeouts::BUCKET_RETRY_TIMEOUT;
 
 /// The protocol tries everything again, so these only ride out a lost connection or a throttled request.
@@ -20,8 +23,20 @@ const RETRIES: usize = 2;
 /// The library has two settings for the endpoint, and this one outranks the other.
 const ENDPOINT: AmazonS3ConfigKey = AmazonS3ConfigKey::S3Endpoint;
 
+type Store = PrefixStore<AmazonS3>;
+
+/// A store signs for one region, so it is made anew when the server names another.
+struct RegionalStore {
+    hint: Option<String>,
+    store: Store,
+}
+
 pub struct S3Bucket {
-    store: PrefixStore<AmazonS3>,
+    builder: AmazonS3Builder,
+    prefix: Path,
+    /// It stays empty if the URL names a region.
+    region_hint: RegionHint,
+    current: Mutex<Arc<RegionalStore>>,
     /// It is None only while this is being dropped.
     runtime: Option<Runtime>,
 }
@@ -29,11 +44,11 @@ pub struct S3Bucket {
 impl S3Bucket {
     /// The URL is `s3://BUCKET/PREFIX?endpoint=URL&region=NAME`, where only the bucket is needed. Credentials, and
     /// whatever else it leaves out, come from the usual `AWS_` variables or the machine's role.
-    pub fn open(url: &str) -> io::Result<Self> {
-        Self::open_with(url, AmazonS3Builder::from_env())
+    pub fn open(url: &str, retries: Retries) -> io::Result<Self> {
+        Self::open_with(url, retries, AmazonS3Builder::from_env())
     }
 
-    fn open_with(url: &str, environment: AmazonS3Builder) -> io::Result<Self> {
+    fn open_with(url: &str, retries: Retries, environment: AmazonS3Builder) -> io::Result<Self> {
         let (location, query) =
             url.trim_start_matches("s3://").split_once('?').unwrap_or((&url["s3://".len()..], ""));
         let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
@@ -45,10 +60,20 @@ impl S3Bucket {
             retry_timeout: BUCKET_RETRY_TIMEOUT,
             ..RetryConfig::default()
         };
-        let mut builder = environment.with_bucket_name(name).with_retry(retry);
+        let region_hint = RegionHint::default();
+        let mut connector = Connector { retries, region_hint: region_hint.clone() };
+        // We delete one object at a time, and some stores lack DeleteObjects.
+        let mut builder = environment.with_bucket_name(name).with_retry(retry).with_disable_bulk_delete(true);
+        // Object Lock refuses a PUT without a checksum. This one is free, since the signature needs it too.
+        if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
         for option in query.split('&').filter(|option| !option.is_empty()) {
             builder = match option.split_once('=') {
-                Some(("region", region)) => builder.with_region(region),
+                Some(("region", region)) => {
+                    connector.region_hint = RegionHint::default();
+                    builder.with_region(region)
+                }
                 Some(("endpoint", endpoint)) if endpoint.starts_with("https://") => {
                     builder.with_config(ENDPOINT, endpoint)
                 }
@@ -72,14 +97,37 @@ impl S3Bucket {
         // The HTTP client takes its cryptography from the process. It is no error if that has been set already.
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
         rustls::crypto::ring::default_provider().install_default().ok();
-        let store = PrefixStore::new(builder.build()?, Path::parse(prefix).map_err(io::Error::other)?);
+        let builder = builder.with_http_connector(connector);
+        let prefix = Path::parse(prefix).map_err(io::Error::other)?;
+        let store = PrefixStore::new(builder.clone().build()?, prefix.clone());
+        let current = Mutex::new(Arc::new(RegionalStore { hint: None, store }));
         let runtime =
             Builder::new_multi_thread().worker_threads(2).thread_name("bucket-net").enable_all().build()?;
-        Ok(Self { store, runtime: Some(runtime) })
+        Ok(Self { builder, prefix, region_hint, current, runtime: Some(runtime) })
     }
 
-    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        Ok(self.runtime.as_ref().expect("it has not been dropped").block_on(request)?)
+    fn store(&self) -> io::Result<Arc<RegionalStore>> {
+        let mut current = self.current.lock();
+        let hint = self.region_hint.lock().clone();
+        if let Some(region) = &hint
+            && hint != current.hint
+        {
+            let store =
+                PrefixStore::new(self.builder.clone().with_region(region).build()?, self.prefix.clone());
+            *current = Arc::new(RegionalStore { hint, store });
+        }
+        Ok(current.clone())
+    }
+
+    /// Makes the request, and once more if it went to the wrong region.
+    fn wait<T>(&self, request: impl AsyncFn(&Store) -> object_store::Result<T>) -> io::Result<T> {
+        let (runtime, tried) = (self.runtime.as_ref().expect("it has not been dropped"), self.store()?);
+        let mut outcome = runtime.block_on(request(&tried.store));
+        let newest = self.store()?;
+        if outcome.is_err() && newest.hint != tried.hint {
+            outcome = runtime.block_on(request(&newest.store));
+        }
+        Ok(outcome?)
     }
 }
 
@@ -92,40 +140,44 @@ impl Drop for S3Bucket {
 
 impl Bucket for S3Bucket {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
-        self.wait(self.store.put(&path.into(), bytes.into())).map(drop)
+        self.wait(async |store| store.put(&path.into(), bytes.clone().into()).await).map(drop)
     }
 
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         match range {
             // S3 refuses a range that begins beyond the object's end, with an error like any other.
-            Some(range) => self.wait(self.store.get_range(&path.into(), range.clone())).map_err(|error| {
-                let is_short =
-                    || self.wait(self.store.head(&path.into())).is_ok_and(|it| it.size < range.end);
-                match error.kind() != io::ErrorKind::NotFound && is_short() {
-                    true => io::Error::new(io::ErrorKind::UnexpectedEof, error),
-                    false => error,
-                }
-            }),
-            None => self.wait(async { self.store.get(&path.into()).await?.bytes().await }),
+            Some(range) => {
+                self.wait(async |store| store.get_range(&path.into(), range.clone()).await).map_err(|error| {
+                    let is_short = || {
+                        self.wait(async |store| store.head(&path.into()).await)
+                            .is_ok_and(|it| it.size < range.end)
+                    };
+                    match error.kind() != io::ErrorKind::NotFound && is_short() {
+                        true => io::Error::new(io::ErrorKind::UnexpectedEof, error),
+                        false => error,
+                    }
+                })
+            }
+            None => self.wait(async |store| store.get(&path.into()).await?.bytes().await),
         }
     }
 
     fn delete(&self, path: &str) -> io::Result<()> {
-        let deleted = self.wait(self.store.delete(&path.into()));
+        let deleted = self.wait(async |store| store.delete(&path.into()).await);
         deleted.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
     /// S3 lists in order, so this reads no page beyond the one with `end`.
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
-        self.wait(async {
-            let names = self.store.list(Some(&folder.into())).map_ok(|object| name_of(&object.location));
+        self.wait(async |store| {
+            let names = store.list(Some(&folder.into())).map_ok(|object| name_of(&object.location));
             names.try_take_while(|name| future::ok(name.as_str() < end)).try_collect().await
         })
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
         // The library gives a listing's 404 no kind of its own.
-        let listed = self.wait(self.store.list_with_delimiter(None)).map_err(|error| {
+        let listed = self.wait(async |store| store.list_with_delimiter(None).await).map_err(|error| {
             match error.to_string().contains("NoSuchBucket") {
                 true => io::Error::new(io::ErrorKind::NotFound, error),
                 false => error,
@@ -168,6 +220,57 @@ mod tests {
         url
     }
 
+    /// Opens a bucket on a server that gives each request's head to `status`, for the start of its answer.
+    fn bucket_on(options: &str, status: fn(&str) -> &'static str) -> S3Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("s3://log?endpoint=http://{}{options}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for mut socket in listener.incoming().map(Result::unwrap) {
+                let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+                let status = status(&String::from_iter(lines.take_while(|line| !line.is_empty())));
+                write!(
+                    socket,
+                    "HTTP/1.1 {status}\r\nETag: 0\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+                )
+                .unwrap();
+            }
+        });
+        let environment =
+            AmazonS3Builder::new().with_access_key_id("sennit").with_secret_access_key("not-a-secret");
+        S3Bucket::open_with(&url, Retries::Brief, environment).unwrap()
+    }
+
+    /// BUG-1903.
+    #[test]
+    fn a_store_needs_no_delete_objects() {
+        let bucket =
+            bucket_on("", |head| if head.starts_with("DELETE /log/a ") { "204 OK" } else { "400 No" });
+        bucket.delete("a").unwrap();
+    }
+
+    /// BUG-1903.
+    #[test]
+    fn a_put_has_the_checksum_that_object_lock_asks_for() {
+        let bucket =
+            bucket_on("", |head| if head.contains("x-amz-checksum-sha256: ") { "200 OK" } else { "400 No" });
+        bucket.put("a", Bytes::new()).unwrap();
+    }
+
+    /// BUG-1903.
+    #[test]
+    fn a_buckets_region_is_learned_unless_its_url_names_one() {
+        let status = |head: &str| {
+            if head.contains("/eu-west-1/s3/") {
+                "200 OK"
+            } else {
+                "301 Moved\r\nx-amz-bucket-region: eu-west-1"
+            }
+        };
+        bucket_on("", status).put("a", Bytes::new()).unwrap();
+        let error = bucket_on("&region=us-east-2", status).put("a", Bytes::new()).unwrap_err();
+        assert!(error.to_string().contains("region"), "{error}");
+    }
+
     /// BUG-1607.
     #[test]
     fn all_that_a_buckets_url_names_beats_the_environment() {
@@ -187,8 +290,11 @@ mod tests {
         for (name, value) in variables {
             environment = environment.with_config(name.parse().unwrap(), value);
         }
-        let bucket =
-            S3Bucket::open_with(&format!("s3://log/prod?endpoint={named}&region=north"), environment);
+        let bucket = S3Bucket::open_with(
+            &format!("s3://log/prod?endpoint={named}&region=north"),
+            Retries::Brief,
+            environment,
+        );
         let request = String::from_utf8(bucket.unwrap().get("object", None).unwrap().into()).unwrap();
         assert!(request.starts_with("named: GET /log/prod/object "), "{request}");
         assert!(request.contains("/north/s3/"), "{request}");
