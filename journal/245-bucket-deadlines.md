@@ -16,3 +16,6 @@ The cost is that a server which takes a whole 32 MiB object and then hangs is no
 
 **A restore's retries** are in the same layer: two minutes from a request's first failure. The library's own count from the start of the first try, which a slow upload
 uses up. They would also wait out a mistyped endpoint, whereas ours repeat a failed connection only to a server that has answered before.
+
+**Measured,** against a mock with a limited uplink, on a busy machine. With the deadlines, a backlog of 288 MiB at 24 Mbit/s was verified within 120 s with nothing sent twice,
+and the restore at 50 Mbit/s took 46 s, which is the link's own time. With the retries, a restore ended 2 s after a minute of 503s did.
