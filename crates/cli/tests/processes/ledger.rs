@@ -141,7 +141,11 @@ async fn no_account_is_overdrawn_while_workers_and_nodes_are_killed_and_the_regi
         // A new worker has only a snapshot and the entries after it to go on.
         let topic = session.client().topic("transfers").await.unwrap();
         let mut reader = session.read([&topic], Start::Beginning, Until::End).await.unwrap();
-        assert!(matches!(reader.next().await, Some(Err(ReadError::Trimmed { .. }))), "nothing was trimmed");
+        let first = reader.next().await;
+        assert!(
+            matches!(first, Some(Err(ReadError::Trimmed { .. }))),
+            "nothing was trimmed in {region}: {first:?}"
+        );
         let mut fresh = Command::new(program());
         let printed =
             fresh.arg(region).current_dir(&rig.shell.0).stdin(Stdio::null()).output().await.unwrap();
