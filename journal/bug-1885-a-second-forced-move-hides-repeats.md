@@ -2,6 +2,8 @@
 
 2027-01-08. Severity: medium. Status: **open**.
 
+**Kind.** Lost data and wrong answers.
+
 **What happens.** A group is moved by force twice while its first home is cut off. If that home did only entries that were also done before the second move, `status` names none of them.
 
 **How to avoid it.** Use `--force` once in an outage. Between regions that reach each other, move the group without it.

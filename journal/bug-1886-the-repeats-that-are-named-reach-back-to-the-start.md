@@ -2,6 +2,8 @@
 
 2027-01-08. Severity: medium. Status: **open**.
 
+**Kind.** Lost data and wrong answers.
+
 **What happens.** After a forced move, the ranges that `status` and `group describe` name begin at the group's start, and not where the regions parted. So they hold far more than was done twice.
 
 **How to avoid it.** Compare the two regions' results from the time of the split.
