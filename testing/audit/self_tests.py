@@ -157,7 +157,12 @@ def members_take_over(record):
 
 def dead_clients_appends_finish(record):
     delay_deliveries(record, 0, 3)
-    last_acknowledged(record, "-v").attempts[0].stamp = None
+    # On a slow machine a victim dies before any of its own appends is acknowledged.
+    death = record.marks["death"][0]
+    orphan = max((each for each in record.appends.values() if each.sent < death["at"] and each.acknowledged < inf), key=lambda each: each.sent)
+    orphan.process = death["process"]
+    for attempt in orphan.attempts:
+        attempt.stamp = None
 
 
 def dead_clients_block_nobody(record):

@@ -95,7 +95,8 @@ class Trespasses:
         file = tomllib.loads(self.cluster.file.read_text())
         name = self.random.choice(self.nodes(self.region))
         node, = (each for each in self.cluster.status()["nodes"] if each["name"] == name)
-        layout = varints(file["shards"], file["lanes"], file["max_entry_bytes"], file.get("stagger", 0), 0)
+        origin = [region["name"] for region in file["regions"]].index(self.region)
+        layout = varints(file["shards"], file["lanes"], file["max_entry_bytes"], file.get("stagger", 0), origin)
         node_id, = (each["id"] for region in file["regions"] for each in region["nodes"] if each["name"] == name)
         hello = varints(*VERSIONS, int(file["id"], 16)) + layout + varints(node_id, 0, 1, len(token)) + token
         request, before = frame(varints(13, 1, 0, 520_000) + bytes(2 * 520_000)), peak_megabytes(node["pid"])
