@@ -41,6 +41,6 @@ The rule is that of [native groups](230-a-group-works-in-one-region.md). A group
 ## Not built
 
 - Fetch does not leave out what another region's bookmark covers, so a move repeats records of partitions that regions wrote concurrently.
-- A coordinator follows its head even when the controller only evens out load, and each such move rebalances its groups.
+- A coordinator was at first its shard's head. Then each move that only evened out load rebalanced its groups, which failed a test of franz-go. It is now chosen by rendezvous hashing over the nodes that hold lanes, which costs a commit one more hop.
 - A commit searches for its bookmark from scratch, unless its offset is unchanged.
 - No test waits for the daily snapshot or the expiry, and none shows the guard alone refusing an old coordinator's write.

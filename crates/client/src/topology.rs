@@ -31,6 +31,11 @@ impl Topology {
         &self.nodes
     }
 
+    /// A node that is dead, hung or drained soon holds none.
+    pub fn has_lanes(&self, node: NodeId) -> bool {
+        self.lanes.iter().any(|route| route.replicas.contains(&node))
+    }
+
     /// The nodes that hold a shard, its head first. It is empty until the region has placed its lanes.
     pub fn replicas_of(&self, shard: Shard) -> &[NodeId] {
         self.lanes.get(usize::from(self.layout.lane_of(shard).0)).map_or(&[], |route| &route.replicas)

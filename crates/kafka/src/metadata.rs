@@ -7,6 +7,7 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
+use ring::digest::{SHA256, digest};
 use sennit::{Client, NodeId, NodeInfo, Shard, Topic, TopicError, Topology};
 use sennit_gateway::KAFKA_GROUPS_TOPIC;
 
@@ -78,11 +79,16 @@ async fn find(client: &Client, name: Option<&TopicName>, may_create: bool) -> Re
     Ok(Listed::of(&found?))
 }
 
-/// The broker that is advertised as the shard's leader.
-pub fn leader_of(client: &Client, me: &NodeInfo, shard: Shard) -> MetadataResponseBroker {
-    let brokers = Brokers::new(client.topology(), me);
-    let leader = brokers.describe_partition(shard).leader_id;
-    brokers.up.into_iter().find(|broker| broker.node_id == leader).expect("a leader is up")
+/// The broker that coordinates a shard's groups, by rendezvous hashing over those that hold lanes. It is not the shard's
+/// head, since heads move to even out load, and each change of coordinator rebalances the groups.
+pub fn choose_coordinator(client: &Client, me: &NodeInfo, shard: Shard) -> MetadataResponseBroker {
+    let Brokers { topology, up } = Brokers::new(client.topology(), me);
+    let rank = |broker: &MetadataResponseBroker| {
+        let node = NodeId(broker.node_id.0 as u16);
+        let hash = digest(&SHA256, format!("{node} {}", shard.number()).as_bytes());
+        (topology.has_lanes(node), hash.as_ref().to_vec())
+    };
+    up.into_iter().max_by_key(rank).expect("this broker is up")
 }
 
 struct Brokers {

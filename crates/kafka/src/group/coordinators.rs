@@ -1,4 +1,4 @@
-//! Which shards of groups this broker coordinates: those whose head it is. Each is loaded when it is first needed.
+//! Which shards of groups this broker coordinates. Each is loaded when it is first needed.
 //!
 //! Brokers may disagree on that for a moment. The log then fences all but the last to begin.
 
@@ -20,7 +20,7 @@ use super::log::{Log, SNAPSHOT_AFTER};
 use super::stored::EXPIRY;
 use super::{SHARDS, TOPIC, shard_numbered};
 use crate::broker::adjust;
-use crate::metadata::leader_of;
+use crate::metadata::choose_coordinator;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often it loads the shards that no client has asked for, since their snapshots must be renewed too.
@@ -39,7 +39,7 @@ impl Coordinators {
     }
 
     pub async fn locate(&self, shard: Shard) -> Result<MetadataResponseBroker> {
-        Ok(leader_of(&self.client().await?, self.host.me(), shard))
+        Ok(choose_coordinator(&self.client().await?, self.host.me(), shard))
     }
 
     pub async fn get(&self, shard: Shard) -> Result<Arc<Coordinator>, ResponseError> {
@@ -97,7 +97,7 @@ async fn serve(host: Arc<dyn Host>, shard: Shard, coordinator: Arc<Coordinator>)
             coordinator.tick();
             sleep(TICK_INTERVAL).await;
         }
-        bail!("their shard has another head")
+        bail!("their shard has another coordinator")
     };
     if let Err(reason) = tokio::try_join!(ticks, coordinator.keep_up()).map(|((), ())| ()) {
         info!(shard = shard.number(), "no longer coordinating Kafka groups: {reason:#}");
@@ -106,7 +106,7 @@ async fn serve(host: Arc<dyn Host>, shard: Shard, coordinator: Arc<Coordinator>)
 }
 
 fn leads(client: &Client, host: &dyn Host, shard: Shard) -> bool {
-    leader_of(client, host.me(), shard).node_id.0 == host.me().id.0 as i32
+    choose_coordinator(client, host.me(), shard).node_id.0 == host.me().id.0 as i32
 }
 
 async fn has_topic(client: &Client) -> Result<bool, ResponseError> {

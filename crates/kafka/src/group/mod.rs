@@ -1,6 +1,6 @@
 //! Consumer groups, by Kafka's classic protocol. See journal/255.
 //!
-//! Groups hash to the shards of one topic, and the head of a shard coordinates its groups. It reads and writes that topic as
+//! Groups hash to the shards of one topic, and one broker coordinates each shard's groups. It reads and writes that topic as
 //! the node itself, so **it must check each caller's grants**. [`coordinator_of`] does.
 //!
 //! | Module | Its question |
