@@ -38,7 +38,7 @@ fn names(change: &Change) -> Vec<String> {
         Change::Agreements(batch) => {
             batch.changes().map(|it| name(&it.unwrap()).replace("InPlace", "")).collect()
         }
-        Change::Follows(_) | Change::FollowsFurther(..) => Vec::new(),
+        Change::Follows(_) | Change::FollowsFurther(..) | Change::OutlineSum(..) => Vec::new(),
         change => vec![name(change)],
     }
 }
