@@ -151,6 +151,7 @@ Older entries use earlier words:
 | 171 | [A restore goes on to the last point before a loss](171-a-restore-goes-on-to-the-last-point-before-a-loss.md) | In use |
 | 172 | [Only an operator marks a bucket that had objects](172-only-an-operator-marks-a-bucket.md) | In use |
 | 221 | [A region that was copied or moved leaves its bucket alone](221-a-copied-region-leaves-its-bucket-alone.md) | In use |
+| 245 | [245. Deadlines and retries for a bucket's requests](245-bucket-deadlines.md) | In use |
 
 ## Topics, groups and snapshots
 
@@ -169,6 +170,8 @@ Older entries use earlier words:
 | 226 | [Programs name keys, and only the client turns them into shards](226-programs-name-keys.md) | In use |
 | 230 | [A group works in one region, and a lease fences the old one](230-a-group-works-in-one-region.md) | In use |
 | 238 | [New topics place keys by murmur2, and a topic can be lax](238-murmur2-and-lax-topics.md) | In use |
+| 250 | [In a Kafka fetch, no partition waits for another](250-no-partition-waits-for-another.md) | In use |
+| 255 | [Kafka's groups share one topic, whose records are a join](255-kafka-groups-share-one-topic.md) | In use |
 
 ## Security
 
@@ -222,6 +225,8 @@ Older entries use earlier words:
 | 31 | [The benchmark checks every delivery by sequence numbers](31-checking-at-full-speed.md) | In use |
 | 216 | [Tests that do not depend on luck](216-tests-that-do-not-depend-on-luck.md) | In use |
 | 262 | [An independent check of groups](262-an-independent-check-of-groups.md) | A review |
+| 260 | [Breaking the fixes of disks, buckets and retirement](260-breaking-the-fixes-of-disks-buckets-and-retirement.md) | A review |
+| 261 | [An application's author reviews the fixes of wrong answers](261-an-applications-author-reviews-the-fixes.md) | A review |
 
 ## Baselines
 

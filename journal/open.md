@@ -42,6 +42,9 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | Two heals took just over a second |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | With two regions, parts of a large record keep a gateway on a bad link |
+| [1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md) | low | The ledger's brief workers trimmed nothing on a starved machine |
+| [1885](bug-1885-a-second-forced-move-hides-repeats.md) | medium | A second forced move in one split can hide what the first repeated |
+| [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md) | medium | The entries that may have been done twice reach back to the group's start |
 
 <!-- end -->
 
@@ -110,7 +113,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - Some checks were loosened after a failure, and still are ([BUG-307](bug-307-checks-were-loosened-after-failures.md)). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
 - [The last checks](202-the-last-checks-of-0.4.0.md) ran fewer than the 50,000 seeds that were planned. The large model searches and most planted bugs ran before the last fixes.
 - The audit of 0.3.0's final code found no wrong answer, but nine of its 14 runs missed a time, on a machine that was short of CPU. One local wait in a split took 10 s. Its times need a quiet machine
-  ([results](../testing/audit/README.md#version-030)).
+  ([results](audits-before-0.5.md#version-030)).
 - In two of its runs, a heal delivered a few entries to one region and then none for over a second, while another was on time. That may be Sennit's fault, and the cause is not known.
 - No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
