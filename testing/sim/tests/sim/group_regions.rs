@@ -318,6 +318,22 @@ fn a_region_that_loses_the_race_to_create_a_group_moves_no_place_and_is_told() {
     assert_eq!(joined, Err(GroupError::Exists));
 }
 
+/// BUG-1860. Each pause outlasts the lease of the plan that settles the group's home.
+#[test]
+fn a_member_whose_plan_is_refused_as_stale_tries_again() {
+    let mut shop = Shop::open(3, 1);
+    let worker = shop.hire(EAST);
+    shop.world.run_for(Duration::from_millis(50));
+    for _ in 0..20 {
+        shop.world.pause_client(worker.id);
+        shop.wait(2);
+        shop.world.resume_client(worker.id);
+        shop.world.run_for(Duration::from_micros(200));
+    }
+    shop.trade(6);
+    shop.assert_paid_once();
+}
+
 /// BUG-1881.
 #[test]
 fn an_atomic_entry_adds_as_much_to_a_short_lag_as_to_a_long_one() {
