@@ -2,7 +2,7 @@
 
 **The question.** Much of the server and client changed after 0.4.0. Do [the promises](../docs/PROMISES.md) still hold under faults? The auditor wrote none of Sennit.
 
-**The answer.** No run found a lost entry or a wrong answer. One found [a stall](bug-1860-a-member-never-joined-a-new-group.md). The times are not shown to hold.
+**The answer.** No run found a lost entry or a wrong answer. One found [a hang](bug-1860-a-member-never-joined-a-new-group.md), which is fixed. The times are not shown to hold.
 
 ## What ran
 
@@ -25,6 +25,7 @@ Scenarios had `--rate 50 --excuse-slow-nodes`. A run marked † used a second re
 | `c7a90be` | `chaos`†, seed 21 | 127,130 | No promise was broken, but two named writers crashed on the documented error for a new name that a region has yet to answer for. The recorder now opens such a name again. |
 | `c7a90be` | The probes, the test of offsets | | Held. |
 | `c7a90be` | `restores`, cut to three restores | | **It did not begin:** BUG-1860. |
+| `c7a90be` | The same, while we traced that bug | 63,343 | Held. **Late:** heal 3.0 s, backlog 5.6 s, local wait 1.03 s, median append 163 ms. |
 
 **Not run:** seeds 1 to 3, whose faults `applications` has; `tls`, `catch_up`, `overload`, `moves`, `isolation`, `bucket`, `bucket_losses`; every scenario of retention, links or names; `new_region`, `many_writers`, `missing_nodes`; `--upgraded`; and any Kafka client.
 
