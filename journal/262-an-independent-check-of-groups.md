@@ -1,6 +1,6 @@
 # 262: An independent check of groups
 
-2027-01-08. Status: in use. Code: `crates/client/src/machine/group/home.rs`, `crates/client/src/machine/group/takeover.rs`.
+2027-01-08. Status: in use. Code: `crates/client/src/machine/group/home.rs`, `crates/client/src/machine/group/takeover.rs`, `crates/client/src/machine/group/forks.rs`.
 
 ## A new group is proposed
 
@@ -18,12 +18,25 @@ A proposal is a request that awaits nobody yet, so the merging of claims and the
 In a split the first member waits 1 s, since a cluster that has just started looks the same. A region that is in reach but silent gets 10 s.
 If a split falls between the two halves of a race, the group waits for the link or for `move --force`, as any move does.
 
+## Repeats count from where two regions parted
+
+For BUG-1885 these were reasoned about, and the last was built.
+
+| Option | Cost |
+|---|---|
+| A place for each region that the group was forced away from | Wrong when both sides of a split force it: the loser's place is then that of its own move. |
+| A list of forced moves, each with the regions that know of it | A standby logs no plan, so nobody learns what it knows. And a home can know of a rival's move before it has that rival's commits. |
+| **A tree of creations and forced moves, and the branch that each region was last on** | A plan has up to four sets of places more, where it had one. Past that, a range begins at the beginning, which hides nothing. |
+
+Work is now named even while the winner is only a request, and a later split no longer replaces an earlier one's ranges.
+The first version took a region that worked under a claim for every region to be on its old branch, and so named the commits that crossed an ordinary move.
+
 ## What was tried, fix by fix
 
 | Fix | Tried | Found |
 |---|---|---|
 | BUG-1604, creation | One worker started in three regions at once: in the simulator at six gaps, and on a real cluster from the command line, HTTP and Python. Two regions with a third cut off. Two different starts. | BUG-1880 and [1883](bug-1883-a-losing-creators-start-skipped-entries.md). After their fixes, one region did all 60, 60 and 50,060 orders. |
-| BUG-1604, moves | The existing scripts, 20 seeds and process test of standing by, takeover, force, every region and retirement. A takeover, and a second force, before the heal. | What is named was wrong in three ways: [1884](bug-1884-a-takeover-hid-what-a-forced-move-repeated.md), and [1885](bug-1885-a-second-forced-move-hides-repeats.md) and [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md), which are open. Groups that 0.4.0 stored were only read about, not run. |
+| BUG-1604, moves | The existing scripts, 20 seeds and process test of standing by, takeover, force, every region and retirement. A takeover, and a second force, before the heal. | What is named was wrong in three ways: [1884](bug-1884-a-takeover-hid-what-a-forced-move-repeated.md), and [1885](bug-1885-a-second-forced-move-hides-repeats.md) and [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md). Groups that 0.4.0 stored were only read about, not run. |
 | BUG-349 | Its scripts, and a member that names the other order. | Nothing. |
 | BUG-1606 | Every byte that a reader of the group's log is sent. Results committed over HTTP, with the log read in three regions. | Nothing. No response carries a record's changes. The decision's copy is still on disk. |
 | BUG-1608 | A lag of 50,000 in three regions. Atomic entries. The alert, with the lag on each side of a split. | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) and [1882](bug-1882-the-lag-alert-missed-a-home-that-was-cut-off.md). |

@@ -1,13 +1,13 @@
 # BUG-1885: a second forced move in one split can hide what the first repeated
 
-2027-01-08. Severity: medium. Status: **open**.
+2027-01-08. Severity: medium. Status: **fixed**.
 
 **Kind.** Lost data and wrong answers.
 
-**What happens.** A group is moved by force twice while its first home is cut off. If that home did only entries that were also done before the second move, `status` names none of them.
+**How it showed.** A group was moved by force twice while its first home was cut off. That home did only entries that were also done before the second move, and `status` named none of them.
 
-**How to avoid it.** Use `--force` once in an outage. Between regions that reach each other, move the group without it.
+**The cause.** A group kept one place from which repeats count, and each forced move replaced it.
 
-**The cause.** A group keeps one place from which repeats count, `Terms::taken_at`. It needs one for each region that it was forced away from.
+**The fix.** It keeps a tree of its forced moves, and counts from where two regions' branches part ([journal 262](262-an-independent-check-of-groups.md)).
 
-**The test.** `open_bug_what_two_forced_moves_in_one_split_repeated_is_named`.
+**The tests.** `what_two_forced_moves_in_one_split_repeated_is_named` and `what_forced_moves_on_both_sides_of_a_split_repeated_is_named`.

@@ -290,7 +290,7 @@ pub struct GroupStatus {
     pub home: Option<String>,
     /// Its home awaits the last commits from elsewhere, and no member works meanwhile.
     pub is_moving: bool,
-    /// What two regions may both have processed, after a forced move or a creation in both. It is each region's latest.
+    /// What two regions may both have processed, after a forced move or a creation in both. The latest 16 are kept.
     pub repeated: Vec<RepeatedWork>,
     /// A member with no shards stands by.
     /// Those in this region's last plan. If all have died, they stay there until another joins.

@@ -205,6 +205,20 @@ fn a_moved_group_waits_for_a_member_in_its_new_home_and_can_be_let_run_in_every_
 }
 
 #[test]
+fn commits_that_cross_a_move_from_every_region_to_one_are_no_repeats() {
+    let mut shop = Shop::open(2, 1);
+    shop.run(EAST, async |client| join(&client).await.leave().await);
+    shop.move_to(EAST, GroupMove::EveryRegion).unwrap();
+    (0..600).for_each(|_| shop.order(WEST));
+    shop.wait(1);
+    shop.hire(WEST);
+    shop.move_to(EAST, GroupMove::Here).unwrap();
+    let payers = shop.payers();
+    assert!(payers.contains(&vec![WEST]) && payers.contains(&vec![]), "the move did not interrupt the west");
+    assert_eq!((shop.describe(EAST).repeated, shop.describe(WEST).repeated), (vec![], vec![]));
+}
+
+#[test]
 fn after_a_forced_move_the_old_members_stop_and_what_was_done_twice_is_named() {
     let mut shop = Shop::open(2, 1);
     let eastern = shop.hire(EAST);
@@ -246,10 +260,9 @@ fn what_a_forced_move_repeated_is_named_though_a_takeover_came_before_the_heal()
     }
 }
 
+/// BUG-1885.
 #[test]
-#[ignore = "open bug: BUG-1885"]
-#[should_panic(expected = "the wrong orders are named")]
-fn open_bug_what_two_forced_moves_in_one_split_repeated_is_named() {
+fn what_two_forced_moves_in_one_split_repeated_is_named() {
     let mut shop = Shop::open(3, 1);
     let eastern = shop.hire(EAST);
     shop.trade(2);
@@ -262,10 +275,29 @@ fn open_bug_what_two_forced_moves_in_one_split_repeated_is_named() {
     shop.heal_and_assert_that_repeats_are_named(FAR);
 }
 
+/// BUG-1885. The side that wins was forced only after it had done the backlog.
 #[test]
-#[ignore = "open bug: BUG-1886"]
-#[should_panic(expected = "orders from before the split are named")]
-fn open_bug_a_forced_move_names_nothing_that_both_regions_knew_was_done() {
+fn what_forced_moves_on_both_sides_of_a_split_repeated_is_named() {
+    // With six, the place at which the sides parted is no longer kept.
+    for moves in [2, 6] {
+        let mut shop = Shop::open(3, 1);
+        let eastern = shop.hire(EAST);
+        shop.trade(2);
+        shop.split_with_a_backlog(&eastern, FAR);
+        shop.hire(FAR);
+        shop.move_to(FAR, GroupMove::HereByForce).unwrap();
+        shop.wait(4);
+        for region in [WEST, EAST].into_iter().cycle().take(moves) {
+            shop.move_to(region, GroupMove::HereByForce).unwrap();
+            shop.wait(1);
+        }
+        shop.heal_and_assert_that_repeats_are_named(EAST);
+    }
+}
+
+/// BUG-1886.
+#[test]
+fn a_forced_move_names_nothing_that_both_regions_knew_was_done() {
     let mut shop = Shop::open(2, 1);
     shop.hire(EAST);
     shop.trade(3);
@@ -274,8 +306,14 @@ fn open_bug_a_forced_move_names_nothing_that_both_regions_knew_was_done() {
     shop.trade(1);
     shop.world.mend_all();
     shop.wait(3);
-    let ranges = shop.describe(WEST).repeated.remove(0).entries;
-    assert!(ranges.iter().all(|it| it.after.is_some()), "orders from before the split are named");
+    let last_shared = Vec::from_iter(shop.orders[4..6].iter().map(|it| Some(it.to_string())));
+    for region in [EAST, WEST] {
+        let ranges = Vec::from_iter(shop.describe(region).repeated.into_iter().flat_map(|it| it.entries));
+        assert!(
+            !ranges.is_empty() && ranges.iter().all(|it| last_shared.contains(&it.after)),
+            "orders from before the split are named: {ranges:?}"
+        );
+    }
 }
 
 /// BUG-1880. The same worker is rolled out to every region.

@@ -437,11 +437,7 @@ impl GroupLog {
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
     pub fn plan(&self, author: MemberId, state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
         let (mut terms, places) = (state.terms, Framed(state.places.bookmark()));
-        let is_forced = claim.term != terms.claim.term && !claim.is_requested();
-        if is_forced {
-            terms.taken_at = places.clone();
-        }
-        terms.claim = claim;
+        terms.set_claim(claim, &places.0);
         Assignment {
             author,
             generation: self.generation,

@@ -1,13 +1,18 @@
 //! What a plan says of its group as a whole: its order, its region, and what two regions may both have done.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
 
 use sennit_wire::{Bookmark, MAX_ORIGINS, Malformed, Origin, PerOrigin, Stamp, Wire};
 use serde::Serialize;
 
+use super::forks::Forks;
 use super::home::{Claim, Home};
-use crate::machine::Framed;
+use super::places::Places;
+
+/// How many of the latest overlaps a group keeps.
+const MAX_OVERLAPS: usize = 16;
 
 /// What order a group keeps. It is fixed when the group is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Wire)]
@@ -48,10 +53,7 @@ impl fmt::Display for GroupOrder {
 pub struct Terms {
     pub order: GroupOrder,
     pub claim: Claim,
-    /// The group's places when it was created, or last moved by force. Any other move repeats nothing itself, and
-    /// must not hide what a region beyond a split has been repeating since.
-    pub taken_at: Framed,
-    /// The latest of each region.
+    forks: Forks,
     pub overlaps: Vec<Overlap>,
 }
 
@@ -59,6 +61,8 @@ pub struct Terms {
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Overlap {
     pub region: Origin,
+    /// That of the region's claim. It tells one split's work from another's.
+    term: u64,
     pub after: PerOrigin<Stamp>,
     pub through: PerOrigin<Stamp>,
     /// The time of the last record that showed it.
@@ -67,7 +71,20 @@ pub struct Overlap {
 
 impl Terms {
     pub fn new(order: GroupOrder, claim: Claim, places: Bookmark) -> Self {
-        Self { order, claim, taken_at: Framed(places), overlaps: Vec::new() }
+        let mut forks = Forks::default();
+        forks.fork(None, claim, places);
+        Self { order, claim, forks, overlaps: Vec::new() }
+    }
+
+    /// Puts in the claim that this region is about to log, with the group at `places`.
+    pub fn set_claim(&mut self, claim: Claim, places: &Bookmark) {
+        let is_move = claim.term != self.claim.term;
+        if is_move && claim.is_requested() {
+            self.forks.follow(self.claim.home, claim);
+        } else if is_move {
+            self.forks.fork(Some(self.claim.home), claim, places.clone());
+        }
+        self.claim = claim;
     }
 
     /// Those of a plan that was stored with none. An epoch exceeds all that it follows, so the region that ran the group
@@ -79,7 +96,8 @@ impl Terms {
     pub fn is_sound(&self, last_term: u64) -> bool {
         self.claim.is_sound()
             && self.claim.term <= last_term
-            && self.overlaps.len() <= MAX_ORIGINS
+            && self.forks.is_sound(self.claim.term)
+            && self.overlaps.len() <= MAX_OVERLAPS
             && self.overlaps.iter().all(|it| usize::from(it.region.0) < MAX_ORIGINS)
     }
 
@@ -94,41 +112,59 @@ impl Terms {
         let (mine, is_beaten) = (self.claim, other.claim.beats(self.claim));
         self.claim = mine.merged(other.claim);
         other.overlaps.iter().for_each(|overlap| self.add(overlap.clone()));
+        self.forks.merge(&other.forks);
         if is_beaten {
-            (self.order, self.taken_at) = (other.order, other.taken_at.clone());
+            self.order = other.order;
         }
         let loser = if is_beaten { mine } else { other.claim };
-        match loser.home {
-            _ if loser.is_requested() => {}
-            Home::Region(region) if is_beaten => self.note_work(region, &places(), time_ms),
-            // A member that wakes after a takeover may log a plan with no new work in it.
-            Home::Region(region) if loser != self.claim && !places().covers(theirs) => {
-                self.note_work(region, theirs, time_ms)
-            }
-            _ => {}
+        if let Home::Region(region) = loser.home
+            && !loser.is_creating()
+            && !self.claim.lets_work(region)
+            && let Some(parted_at) = self.forks.parted_at(loser.home, self.claim.home)
+        {
+            let reached = if is_beaten { &places() } else { theirs };
+            self.note_overlap(region, &parted_at, reached, time_ms);
         }
     }
 
     /// Notes that a region has committed up to `place`, which is an overlap if another took the group before there.
     pub fn note_work(&mut self, region: Origin, place: &Bookmark, time_ms: u64) {
-        if self.claim.is_requested() || self.claim.lets_work(region) || self.taken_at.0.covers(place) {
+        if self.claim.lets_work(region) {
             return;
         }
-        let (after, through) = (self.taken_at.0.lowest_place(), place.context().seen);
+        // On one fork, a commit follows a settled move only if a clock's rate broke the lease.
+        let unfenced = || self.forks.newest().filter(|_| !self.claim.is_requested()).cloned();
+        if let Some(parted_at) = self.forks.parted_at(Home::Region(region), self.claim.home).or_else(unfenced)
+        {
+            self.note_overlap(region, &parted_at, place, time_ms);
+        }
+    }
+
+    /// Only shards on which the region got further count. Others, such as those that the topic lacks, may be far behind.
+    fn note_overlap(&mut self, region: Origin, parted_at: &Bookmark, reached: &Bookmark, time_ms: u64) {
+        let Some(topic) = parted_at.shards.first().and_then(|(first, _)| first.topic()) else { return };
+        let shared = Places::new(topic, parted_at);
+        let further = reached.parts().into_iter().filter(|part| !shared.covers(part));
+        let Ok(from) = parted_at.split_ranges(&Vec::from_iter(further.flat_map(|part| part.shards))) else {
+            return;
+        };
+        let (after, through) = (from.lowest_place(), reached.context().seen);
         if !after.covers(&through) {
-            self.add(Overlap { region, after, through, time_ms });
+            let term = self.forks.last_term(Home::Region(region));
+            self.add(Overlap { region, term, after, through, time_ms });
         }
     }
 
     fn add(&mut self, new: Overlap) {
-        match self.overlaps.iter_mut().find(|it| it.region == new.region) {
+        match self.overlaps.iter_mut().find(|it| (it.region, it.term) == (new.region, new.term)) {
             None => self.overlaps.push(new),
-            Some(known) if known.after == new.after => {
+            Some(known) => {
+                known.after = known.after.lowest(&new.after);
                 known.through.merge(&new.through);
                 known.time_ms = known.time_ms.max(new.time_ms);
             }
-            Some(known) if known.time_ms < new.time_ms => *known = new,
-            Some(_) => {}
         }
+        self.overlaps.sort_by_key(|it| Reverse(it.time_ms));
+        self.overlaps.truncate(MAX_OVERLAPS);
     }
 }
