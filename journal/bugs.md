@@ -228,13 +228,14 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
 | [1843](bug-1843-an-added-region-took-a-lost-name-for-a-new-one.md) | medium | fixed | An added region took a lost writer's name for a new one |
 | [1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md) | low | **open** | The ledger's brief workers trimmed nothing on a starved machine |
+| [1860](bug-1860-a-member-never-joined-a-new-group.md) | high | fixed | A member never finished joining a new group |
 | [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
 | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |
 | [1882](bug-1882-the-lag-alert-missed-a-home-that-was-cut-off.md) | high | fixed | The alert on lag missed a group whose home was cut off |
 | [1883](bug-1883-a-losing-creators-start-skipped-entries.md) | high | fixed | The start of a region that lost the race to create a group skipped entries |
 | [1884](bug-1884-a-takeover-hid-what-a-forced-move-repeated.md) | high | fixed | A takeover during a split hid what a forced move had repeated |
-| [1885](bug-1885-a-second-forced-move-hides-repeats.md) | medium | **open** | A second forced move in one split can hide what the first repeated |
-| [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md) | medium | **open** | The entries that may have been done twice reach back to the group's start |
+| [1885](bug-1885-a-second-forced-move-hides-repeats.md) | medium | fixed | A second forced move in one split can hide what the first repeated |
+| [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md) | medium | fixed | The entries that may have been done twice reach back to the group's start |
 | [1901](bug-1901-bucket-needed-a-fast-link.md) | high | fixed | Uploads and restores failed on modest links, and a restore in five seconds of 503s |
 | [1903](bug-1903-some-buckets-did-not-work.md) | medium | fixed | Three kinds of bucket did not work |
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |

@@ -43,8 +43,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | With two regions, parts of a large record keep a gateway on a bad link |
 | [1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md) | low | The ledger's brief workers trimmed nothing on a starved machine |
-| [1885](bug-1885-a-second-forced-move-hides-repeats.md) | medium | A second forced move in one split can hide what the first repeated |
-| [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md) | medium | The entries that may have been done twice reach back to the group's start |
 
 <!-- end -->
 
