@@ -28,7 +28,7 @@ Four things are as designed, but may surprise.
 ## Programs that follow the documents of 0.4.0
 
 - Its 89 Python tests, which run its documents' snippets, were run unchanged on today's package and program. 84 pass. Three expect the refusal of names that are now valid. Two compare or hash `shard_for`, and get the error that the changelog describes.
-- Its examples have not changed, and build in this tree. The ledger does what its guide says, but its test with faults failed: see [BUG-1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md). The marketplace was not run.
+- Its examples have not changed, and build in this tree. The ledger does what its guide says, but its test with faults failed: see [BUG-1844](bug-1844-the-ledgers-test-ran-a-stale-program.md). The marketplace was not run.
 - Nine of its other fenced snippets differ from today's, and the rest are the ones that today's tests run. Only `admin retire` can now fail, and it has its step. So has the Rust recipe of a named writer, which no longer compiles.
 - Steps were missing for new fields and variants in Rust, for storing what `shard_for` gives, and for programs that looked for Sennit's own headers. No break was without a gain.
 

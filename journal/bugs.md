@@ -227,7 +227,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1841](bug-1841-a-named-writer-could-not-open-after-an-overrule.md) | medium | fixed | A named writer could not open after an overrule |
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
 | [1843](bug-1843-an-added-region-took-a-lost-name-for-a-new-one.md) | medium | fixed | An added region took a lost writer's name for a new one |
-| [1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md) | low | **open** | The ledger's brief workers trimmed nothing on a starved machine |
+| [1844](bug-1844-the-ledgers-test-ran-a-stale-program.md) | low | fixed | The ledger's test ran a stale program, which trimmed nothing |
+| [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | **open** | Brief replicas trim nothing behind another region's snapshots |
 | [1860](bug-1860-a-member-never-joined-a-new-group.md) | high | fixed | A member never finished joining a new group |
 | [1880](bug-1880-regions-that-created-a-group-at-once-all-worked.md) | critical | fixed | Regions that created a group at the same moment all worked, with no split |
 | [1881](bug-1881-a-long-lag-counted-atomic-entries-differently.md) | medium | fixed | A long lag counted atomic entries differently from a short one |

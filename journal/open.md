@@ -42,7 +42,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | Two heals took just over a second |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | With two regions, parts of a large record keep a gateway on a bad link |
-| [1844](bug-1844-the-ledger-trimmed-nothing-on-a-starved-machine.md) | low | The ledger's brief workers trimmed nothing on a starved machine |
+| [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 
 <!-- end -->
 

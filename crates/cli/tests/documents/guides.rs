@@ -1,8 +1,6 @@
 //! The guides, and the page on snapshots.
 
-use std::path::Path;
-
-use crate::terminal::{Dev, SENNIT, Terminal, snippets};
+use crate::terminal::{Dev, Terminal, snippets};
 
 #[test]
 fn the_snapshot_and_handover_snippets_do_what_their_pages_say() {
@@ -31,8 +29,7 @@ fn the_ledger_guide_shows_the_example() {
 fn the_ledger_does_what_its_guide_says() {
     let terminal = Terminal::new();
     let _dev = Dev::start(&terminal, "dev --nodes 3 --lanes 4");
-    let program = Path::new(SENNIT).with_file_name("ledger");
-    assert!(program.exists(), "the example is not built; test with --workspace");
+    let program = crate::ledger_program::program();
     terminal
         .add_program("target/release/ledger", &format!("#!/bin/sh\nexec '{}' \"$@\"\n", program.display()));
     let [tour] = snippets("docs/guides/ledger.md", "sh");

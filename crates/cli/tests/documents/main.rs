@@ -12,6 +12,8 @@
 mod generated;
 mod guides;
 mod layers;
+#[path = "../processes/ledger_program.rs"]
+mod ledger_program;
 mod links;
 mod openapi;
 mod operations;

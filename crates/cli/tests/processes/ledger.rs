@@ -5,7 +5,6 @@
 mod example;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -18,15 +17,10 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use crate::rig::{BINARY, CENTRAL, EAST, FAR, Rig, Running, patiently, until};
+use crate::ledger_program::program;
+use crate::rig::{CENTRAL, EAST, FAR, Rig, Running, patiently, until};
 
 const REGIONS: [&str; 3] = ["east", "central", "far"];
-
-fn program() -> PathBuf {
-    let path = Path::new(BINARY).with_file_name("ledger");
-    assert!(path.exists(), "the example is not built; test with --workspace");
-    path
-}
 
 #[derive(Default)]
 struct Progress {

@@ -15,6 +15,7 @@ mod failover;
 mod files;
 mod groups;
 mod ledger;
+mod ledger_program;
 mod offsets;
 mod operations;
 mod regions;

@@ -933,6 +933,32 @@ fn replicas_that_live_for_less_than_a_round_trip_still_trim() {
 }
 
 #[test]
+#[ignore = "open bug: BUG-1845"]
+#[should_panic(expected = "east has trimmed nothing")]
+fn open_bug_brief_replicas_trim_although_another_region_saves_every_snapshot() {
+    let (mut world, processes) = start(2, |_| {});
+    for total in 1..=5 {
+        run(&mut world, &processes[1], async move |session| {
+            append(&session).await;
+            save(&session, total.to_string()).await;
+        });
+        world.run_for(ms(2000));
+        let worker = world.new_process(EAST);
+        let _replica = run(&mut world, &worker, async move |session| {
+            let options = StateOptions { snapshot_every: Some(1), trim: true };
+            let apply = |count: &mut u64, _: &Entry| *count += 1;
+            let mut replica =
+                session.state_machine("count", &topic(&session).await, 0, apply, options).await.unwrap();
+            assert_eq!(*replica.catch_up().await.unwrap(), total);
+            replica
+        });
+        world.run_for(ms(2000));
+        world.kill_client(worker.id);
+    }
+    assert!(entries_left(&mut world, &processes[0]) < 5, "east has trimmed nothing");
+}
+
+#[test]
 fn a_replica_that_finishes_anothers_trim_passes_no_group_that_began_in_the_split() {
     for has_group in [false, true] {
         let (mut world, processes) = start_with_unfinished_trims();
