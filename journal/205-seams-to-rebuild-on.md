@@ -24,6 +24,7 @@ The division of `NodeContext` was checked by running six seeds before and after 
 ## Options not taken
 
 - **Traits for the four interfaces.** Each has one implementation, and the simulator already replaces everything below `Input` and `Output`. A trait would have added generics to hundreds of functions and hidden nothing more.
-- **Passing each function only what it uses.** That is the right end, and new code does it. Doing it to old code first would have rewritten functions that are about to be deleted. So `NodeContext` still has about two dozen fields, where twelve would do.
+- **Passing each function only what it uses.** That is the right end, and new code does it. Doing it to old code first would have rewritten functions that are about to be deleted. So `NodeContext` still has 26 fields, where twelve would do.
 - **Having `cli` compose the node with its gateways.** `Node::start` would then serve no HTTP, and every test that embeds a node would need to repeat the wiring. `node` depends on the gateways instead.
+- **Moving the framing of messages to `link`.** `Framer` writes into the encoder's own buffers, and would have needed them public. It stays in `wire`, and `link` begins with striping alone.
 - **A crate for the recipes.** Their documented methods are on the SDK's own types, such as `Client::join_group`. Moving them out would have broken every program that uses one, so they are a module of the SDK.

@@ -227,6 +227,7 @@ Older entries use earlier words:
 | 262 | [An independent check of groups](262-an-independent-check-of-groups.md) | A review |
 | 260 | [Breaking the fixes of disks, buckets and retirement](260-breaking-the-fixes-of-disks-buckets-and-retirement.md) | A review |
 | 261 | [An application's author reviews the fixes of wrong answers](261-an-applications-author-reviews-the-fixes.md) | A review |
+| 263 | [The audit of 0.5](263-the-audit-of-0.5.md) | A review |
 
 ## Baselines
 

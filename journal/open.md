@@ -3,6 +3,27 @@
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) also has what was fixed.
 [The known issues](../docs/KNOWN_ISSUES.md) give the bugs in a user's words.
 
+## The work toward 0.5
+
+| Part | Done | Left |
+|---|---|---|
+| Losses and wrong answers | All that 0.4.0 listed, and BUG-1601 to 1610. Each had an independent attempt to break it ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)). | That attempt was only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that those attempts led to (BUG-1820 to 1886) have had none. |
+| Formats | One version on the wire, stores of formats 4 to 6, recordings of both releases, and an upgrade from the real 0.4.0 | Record format 6 when it is released. No test raises the peer version alone. |
+| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md) | `NodeContext` has 26 fields, and should have 12. `link` has only striping, since framing writes into the encoder's buffers. The pure part of groups is still in `client/src/machine`. |
+| Data path, links, shipping, placement, readers | Nothing but the seams | All of it. The main job is [as fast as it was](206-what-the-fixes-since-0.4.0-cost.md). |
+| Kafka | Produce, fetch, idempotence, the barrier, SASL, merged topics, admin, and groups with a home region. Five clients, Connect and Streams run in CI. | Speed, which is unmeasured: a node has one Kafka thread. The checker on Kafka's histories, the same scripts against a real Kafka, copying topics from one, kcat in CI, the fetch filter after a move, and planted bugs. Cursors are limited by count and not by bytes. |
+| Groups and topics | Orders, homes and exact lag | Several topics, steering, scale, and deleting or resizing a topic |
+| Operations | BUG-1611 to 1616, 1901 and 1903 to 1905 | A bucket's cost, resuming a failed restore, BUG-361, the chart and renewals. Turning TLS on or off cannot roll. |
+| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new ones were run in batches by hand, and some not at all. |
+
+A redesign must keep these:
+
+- A head whose disk hangs in a large checkpoint blames itself (BUG-1620).
+- Each node has one process: see `node/src/shared/processes.rs` (BUG-1611).
+- A record's `OutlineSum` lets start-up salvage it with its totals (BUG-1820).
+- A group's lease rests on its head's monotonic clock ([230](230-a-group-works-in-one-region.md)).
+- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. The script of BUG-395 fails under salt 2.
+
 ## Bugs
 
 Some are fixed in part. Each one's file says what is left, and which test shows it.
@@ -48,6 +69,14 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
+- What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
+- A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
+- A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
+- `retire --accept-loss` skips the drain if any survivor is silent. That is from reading.
+- A new group waits 10 s if another region can be reached but its disks are full.
+- A client whose cluster file swaps two other regions shows their names swapped.
+- If regions change a topic's configs concurrently, only one region's changes survive.
+- Once a Kafka group exists, a bucket keeps its objects for at least 31 days.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
 - A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
@@ -61,7 +90,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Missed targets
 
-- The fixes since 0.3.0 [cost the main job about 7% more CPU](201-what-the-fixes-since-0.3.0-cost.md#the-release-at-c4280b30). Before them it cost what it did in 0.2: about 62,000 appends a second a core in three regions. 30,000 a second cost as much as a million.
+- The main job makes [about 58,000 appends a second for each core](206-what-the-fixes-since-0.4.0-cost.md), at a p99 of over 20 ms. The goal is 150,000 at 10 ms. 30,000 a second cost as much as a million.
 - With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
 - Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
 - Atomic appends, at 2% of the load, double or triple local delivery.
@@ -99,14 +128,15 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Not checked
 
-- The last audit checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.
+- [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
+- Object Lock and a bucket's redirect to its region have run only against mocks.
+- The audit of 0.4.0 checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.
 - With no processor time to spare, one of its runs was unhealthy before any fault, and one a minute after an S3 bucket was emptied. Heals took up to 12 s. Neither run failed so again, and none of this was traced.
 - If one region's clocks are minutes apart, `status` reports that as lag, and is unhealthy while anything is written.
 - In the audit before it, with no processor time to spare, three runs were unhealthy a minute after a fault. In a fourth, a full region took no appends for 90 s after a heal. None recurred in one more run each, and none was traced. But both regions that were full resumed together, as they would once the third had their 88 MB. That is about the pacer's floor of 1 MiB/s, to which a starved machine's delays would push it.
 - The fix of BUG-1570 has had no review, and that of 1460 only a reading. No run of an attack has reached those of BUG-346's second part, 394, 461, 592, 610, 631, 641, 682, 1004, 1005, 1048, 1083 and 1181. Real reads ran beside new holes, but may not have met one (BUG-1184).
 - Compacting by holes (BUG-366) has run on tmpfs and ext4, with kills, power cuts and rollbacks to 0.3.0, but only by hand. No test does that, and XFS and Btrfs have not been tried.
 - The fixes of BUG-530 and 611, and of BUG-331's second part, 338, 371, 460, 570, 580, 590, 591, 622, 623, 630, 652, 470, 471, 481, 482, 484, 485, 490, 491, 493, 500, 510, 512, 520 and 521 were reviewed only by reading.
-- Random seeds deliver only version 5's messages. Version 4's are encoded and decoded there, but only scripts act on them.
 - With lookups of 100 ms, one heal took 17 s after the fix of BUG-362, at a load average near 90. It was not traced. Other runs took 0.3 to 1.1 s.
 - Some checks were loosened after a failure, and still are ([BUG-307](bug-307-checks-were-loosened-after-failures.md)). Seeds time a heal after one node's fault or full disk only in a world of their own, under a light load. Among their other faults they stop timing, and they excuse floods.
 - [The last checks](202-the-last-checks-of-0.4.0.md) ran fewer than the 50,000 seeds that were planned. The large model searches and most planted bugs ran before the last fixes.
@@ -116,11 +146,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
-- Since 3175872, only [the main job at a sixth of its load](201-what-the-fixes-since-0.3.0-cost.md) has been benchmarked.
+- Since 3175872, only [the main job at a third of its load](206-what-the-fixes-since-0.4.0-cost.md) has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
 - A seed whose client or node spins never ends, and the simulator does not name it. Only BUG-290's script has a limit in real time.
-- Seventeen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177, 179 and 682.
+- Sixteen bugs of medium or low severity have no test but a seed: BUG-110, 141, 143, 146, 148, 162, 165, 170 to 177 and 179.
 - The simulator now puts a harmed object back only if its last copy goes within about a second. No seed is known to fail by that rule alone: a planted late eviction failed 13 of 237 seeds, with it and without.
   Its check of a dropped tail was seen to catch a planted drop that the old one missed, but that script is not a test.
