@@ -73,8 +73,8 @@ pub struct Server {
     was_disk_full: bool,
     /// Until then it is reported as full, since a disk that hovers there will refuse appends again.
     full_until: Time,
-    /// Hysteresis: it is set when the disk fills, and cleared only once that has ample room.
-    is_cramped: bool,
+    /// When the disk last had nothing to spare, until it has regained enough room for lanes.
+    cramped_since: Option<Time>,
     lifecycle: Lifecycle,
     stalls: StallLog,
 }
@@ -184,7 +184,7 @@ impl Server {
             verify_until: now.time,
             was_disk_full: false,
             full_until: Time(0),
-            is_cramped: false,
+            cramped_since: None,
             lifecycle: Lifecycle::Serving,
             stalls: StallLog::default(),
         };

@@ -25,7 +25,7 @@ impl Server {
                 || self.replicas.iter().any(|it| it.log().has_diverged()),
             disk_busy_ms: ctx.health.disk_busy_ms(ctx.now),
             disk_full: ctx.is_disk_full(),
-            is_cramped: self.is_cramped,
+            is_cramped: self.cramped_since.is_some(),
             is_transferring: ctx.links.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
             delays_us: ctx.health.commit_delays.report(ctx.now),
             is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
@@ -122,7 +122,7 @@ impl Server {
             disk: DiskReport {
                 busy_ms: ctx.health.disk_busy_ms(ctx.now),
                 full: ctx.is_disk_full() || ctx.now < self.full_until,
-                is_cramped: self.is_cramped,
+                is_cramped: self.cramped_since.is_some(),
                 ..ctx.store.report()
             },
             bucket: self.archiver.report(ctx, &self.replicas),

@@ -11,8 +11,8 @@ use crate::lane::replica::Replica;
 use crate::messages::{Now, Output};
 use crate::state::Placement;
 use crate::timeouts::{
-    COMMIT_MARK_INTERVAL, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL,
-    OPENING_HEARTBEAT_DELAY, STALL_CHECK_INTERVAL, TICK,
+    COMMIT_MARK_INTERVAL, CRAMPED_HALF_LIFE, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL,
+    MEASURE_STATES_INTERVAL, OPENING_HEARTBEAT_DELAY, STALL_CHECK_INTERVAL, TICK,
 };
 
 impl Server {
@@ -81,8 +81,7 @@ impl Server {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
-        let store = &self.ctx.store;
-        self.is_cramped = store.spare_bytes() == 0 || (self.is_cramped && !store.has_ample_room());
+        self.update_cramped();
         if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
             self.controller.send_heartbeat_by(self.ctx.now);
             self.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
@@ -117,6 +116,20 @@ impl Server {
         // A later heartbeat would have more of the record ahead of it.
         if self.ctx.links.transfers.take_unannounced_record() {
             self.send_heartbeat();
+        }
+    }
+
+    /// Hysteresis, so that a full node does not flap. The room that it must regain halves as time passes, since
+    /// retention may never leave it much.
+    fn update_cramped(&mut self) {
+        let (now, store) = (self.ctx.now, &self.ctx.store);
+        if store.spare_bytes() == 0 {
+            self.cramped_since = Some(now);
+        } else if let Some(since) = self.cramped_since {
+            let halvings = ((now - since).as_secs() / CRAMPED_HALF_LIFE.as_secs()).min(63);
+            if store.spare_bytes() >= store.ample_bytes() >> halvings {
+                self.cramped_since = None;
+            }
         }
     }
 

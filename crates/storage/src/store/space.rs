@@ -81,10 +81,9 @@ impl Store {
         if self.writer.is_stuck() { 0 } else { spare_bytes }
     }
 
-    /// Whether it can take as much again as its reserve, or half of its room if that is less.
-    pub fn has_ample_room(&self) -> bool {
-        self.spare_bytes()
-            >= self.options.reserve_on(self.space_tracker.capacity.total_bytes).min(self.room_bytes() / 2)
+    /// Spare room that lanes would not soon use up: as much again as its reserve, or half of its room if that is less.
+    pub fn ample_bytes(&self) -> u64 {
+        self.options.reserve_on(self.space_tracker.capacity.total_bytes).min(self.room_bytes() / 2)
     }
 
     /// How large the store could be before it was inside its reserve.

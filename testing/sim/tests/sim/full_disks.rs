@@ -191,6 +191,26 @@ fn a_disk_that_hovers_at_full_is_never_called_healthy() {
     world.finish();
 }
 
+/// BUG-1825. Retention may never leave a node a whole reserve to spare.
+#[test]
+fn a_full_node_is_taken_back_for_a_little_room_that_lasts() {
+    let mut world = World::healthy(Shape::plain(1));
+    let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let reserve_bytes = world.shape().storage.reserve_bytes;
+    for _ in 0..=reserve_bytes / (16 << 10) {
+        let append = world.append_sized(session, &[0], 16 << 10);
+        world.await_append(append).unwrap();
+    }
+    keep_full(&mut world, &members[2..], SECOND);
+    assert!(!world.replicas(EAST, Lane(0)).contains(&members[2]), "it never left");
+    world.outwait(|world| {
+        world.fill_disk(members[2], Some(reserve_bytes * 3 / 2));
+        (!world.replicas(EAST, Lane(0)).contains(&members[2])).then(|| "it is still left out".into())
+    });
+    world.fill_disk(members[2], None);
+    world.finish();
+}
+
 /// BUG-1822. Compaction gives a full node a little room, which its lanes would use up at once.
 #[test]
 fn a_full_node_is_not_taken_back_for_a_sliver_of_room() {
