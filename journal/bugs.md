@@ -223,6 +223,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1822](bug-1822-a-full-node-kept-rejoining-its-lanes.md) | medium | fixed | A full node kept leaving and rejoining its lanes |
 | [1823](bug-1823-a-node-without-the-bucket-was-never-taken-back.md) | medium | fixed | Lanes stayed a replica short while one node lacked the bucket |
 | [1824](bug-1824-mark-bucket-succeeded-with-no-bucket.md) | low | fixed | `mark-bucket` reported success though no node could reach the bucket |
+| [1825](bug-1825-a-once-full-node-never-rejoined.md) | medium | fixed | A node that had been full never rejoined its lanes |
 | [1840](bug-1840-a-named-writer-appended-again-after-an-overrule.md) | high | fixed | A named writer appended again after an overrule |
 | [1841](bug-1841-a-named-writer-could-not-open-after-an-overrule.md) | medium | fixed | A named writer could not open after an overrule |
 | [1842](bug-1842-append-kept-a-doubled-carriage-return.md) | low | fixed | `append` kept one of two carriage returns |
