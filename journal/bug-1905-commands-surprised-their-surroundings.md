@@ -13,3 +13,5 @@
 
 **Options for the host name.** To listen on every interface for any name would also open a public interface on a machine whose name gives its private one.
 To refuse would fail the documented set-up on a stock Debian. So only a name that gives loopback is widened.
+
+Listening on every interface at first broke clusters whose nodes share a machine and a port, each under a name for its own loopback address. `deploy/rehearse-compose` is one, and showed it. Such nodes now keep to their addresses.

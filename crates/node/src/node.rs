@@ -23,7 +23,7 @@ use crate::files::folder_id;
 use crate::metrics::Metrics;
 use crate::net::acceptor;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
-use crate::net::listener::{listen, listen_address};
+use crate::net::listener::{listen, listen_address, shares_machine};
 use crate::resources::{random, room_for_clients};
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
@@ -64,7 +64,7 @@ impl Node {
         let tokens = Tokens::load(config.tokens.clone())?;
         let may_be_exposed = insecure || (tls.is_some() && config.tokens.is_some());
         let choose = |given: &Option<String>, listed: Option<&str>| {
-            listen_address(given.as_deref(), listed, may_be_exposed)
+            listen_address(given.as_deref(), listed, may_be_exposed, || shares_machine(&cluster, &info))
         };
         let address = choose(&config.listen, Some(&info.address))?.expect("an address is listed");
         let http_address = choose(&config.http_listen, info.http.as_deref())?;

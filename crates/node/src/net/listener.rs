@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 
+use sennit_wire::{Cluster, NodeInfo};
 use socket2::{Domain, Socket, Type};
 use tracing::warn;
 
@@ -16,6 +17,7 @@ pub fn listen_address(
     given: Option<&str>,
     listed: Option<&str>,
     may_be_exposed: bool,
+    shares_machine: impl FnOnce() -> bool,
 ) -> Result<Option<SocketAddr>, NodeError> {
     let Some(address) = given.or(listed) else { return Ok(None) };
     let resolved = address
@@ -25,7 +27,17 @@ pub fn listen_address(
     if !may_be_exposed && !resolved.ip().is_loopback() {
         return Err(NodeError::Exposed(resolved));
     }
-    Ok(Some(if given.is_some() { resolved } else { reachable(address, resolved, may_be_exposed) }))
+    let wider = if given.is_some() { resolved } else { reachable(address, resolved, may_be_exposed) };
+    Ok(Some(if wider != resolved && shares_machine() { resolved } else { wider }))
+}
+
+/// Whether another node has the same port on this machine's loopback. Each must then keep to its own address. It asks
+/// about only one, since a lookup may be slow.
+pub fn shares_machine(cluster: &Cluster, me: &NodeInfo) -> bool {
+    let has_my_port = |node: &NodeInfo| node.address.rsplit(':').next() == me.address.rsplit(':').next();
+    let other = cluster.nodes().find(|(_, node)| node.id != me.id && has_my_port(node));
+    let resolved = other.and_then(|(_, node)| node.address.to_socket_addrs().ok()?.next());
+    resolved.is_some_and(|address| address.ip().is_loopback())
 }
 
 /// Many systems map their own host name to loopback, such as Debian to 127.0.1.1. That says nothing of the address
