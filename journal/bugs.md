@@ -238,6 +238,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1884](bug-1884-a-takeover-hid-what-a-forced-move-repeated.md) | high | fixed | A takeover during a split hid what a forced move had repeated |
 | [1885](bug-1885-a-second-forced-move-hides-repeats.md) | medium | fixed | A second forced move in one split can hide what the first repeated |
 | [1886](bug-1886-the-repeats-that-are-named-reach-back-to-the-start.md) | medium | fixed | The entries that may have been done twice reach back to the group's start |
+| [1887](bug-1887-a-forced-move-failed-during-a-request.md) | medium | fixed | A forced move failed if the group was being created or moved |
 | [1901](bug-1901-bucket-needed-a-fast-link.md) | high | fixed | Uploads and restores failed on modest links, and a restore in five seconds of 503s |
 | [1903](bug-1903-some-buckets-did-not-work.md) | medium | fixed | Three kinds of bucket did not work |
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |

@@ -686,8 +686,9 @@ impl Loaded {
     /// It does nothing if another plan has come first.
     async fn log_claim(&self, state: GroupState, claim: Claim) -> Result<(), GroupError> {
         let (owners, current) = (state.owners.clone(), state.terms.claim);
-        let (record, conditions) =
-            self.log.plan(MemberId(0), state, claim, &owners).into_append(Some(current));
+        // A claim of a new term settles nothing, and so needs no lease.
+        let settled = (claim.term == current.term).then_some(current);
+        let (record, conditions) = self.log.plan(MemberId(0), state, claim, &owners).into_append(settled);
         match self.session.append_if([self.shard], record.to_bytes(), &conditions).await {
             Err(error) if error.conflict().is_none() => Err(error.into()),
             _ => Ok(()),

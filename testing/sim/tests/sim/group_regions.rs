@@ -435,3 +435,21 @@ fn each_order_is_paid_once_whichever_regions_have_members() {
 fn each_order_is_paid_once_over_many_seeds() {
     (2..20).for_each(survive);
 }
+
+/// BUG-1887.
+#[test]
+fn a_group_can_be_forced_away_from_a_region_that_was_cut_off_while_it_asked_for_it() {
+    let mut shop = Shop::open(2, 1);
+    shop.trade(1);
+    shop.hire(EAST);
+    while shop.run(WEST, async |client| client.describe_group("pay").await.is_err()) {
+        shop.world.run_for(Duration::from_millis(1));
+    }
+    shop.world.isolate(EAST);
+    shop.wait(5);
+    assert!(shop.describe(WEST).is_moving, "the west heard the request settled");
+    assert_eq!(shop.move_to(WEST, GroupMove::HereByForce), Ok(()));
+    shop.hire(WEST);
+    shop.trade(5);
+    shop.heal_and_assert_that_repeats_are_named(WEST);
+}
