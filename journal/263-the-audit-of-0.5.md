@@ -50,3 +50,16 @@ Groups used to run in every region, and share their shards. Dropping the checks 
 The causal group must always commit the first entry that is left in the working region's order. That one rule covers order, skips and repeats across every change of home.
 The second recorder got the same check. `retirement` drains a region under load.
 Only the Rust SDK has offsets, so their check is a test in `crates/cli/tests/processes/offsets.rs`. Neither it nor `retirement` has been seen to fail on a planted bug.
+
+## Again, at c2fd835c
+
+This is after all of the day's fixes but BUG-1887 and the narrowing of BUG-1905. The load average was about 75. No run found a loss or a wrong answer.
+
+| Run | Result |
+|---|---|
+| `chaos` seed 21, the probes, `retirement`, `rival_counts`, and offsets among faults | Held |
+| `storm` seed 22 | Every promise held. The harness called it unclean, because a state machine warned on stderr that a full disk kept it from saving a snapshot. |
+| `restores`, with three restores | A heal took 1.5 s. |
+| `applications` | Seven checks of time were late. In a one-way split, local appends waited up to 4 s, and two atomic ones timed out. The region's appends already took 1.3 s just before, and the balancer then moved 13 lanes at once. We suspect the processors, but did not show it. |
+
+2,500 new seeds on 08fb52e7 had one failure, which was BUG-1825.
