@@ -63,3 +63,4 @@ This is after all of the day's fixes but BUG-1887 and the narrowing of BUG-1905.
 | `applications` | Seven checks of time were late. In a one-way split, local appends waited up to 4 s, and two atomic ones timed out. The region's appends already took 1.3 s just before, and the balancer then moved 13 lanes at once. We suspect the processors, but did not show it. |
 
 2,500 new seeds on 08fb52e7 had one failure, which was BUG-1825.
+5,000 more on c2fd835c had no loss or wrong answer, and one delay: in seed 82000921 a heal took over 1 s as a node crashed. That looks like BUG-1502, but was not traced.

@@ -100,6 +100,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Doubts
 
+- Seed 82000921 has a late heal that has not been traced. In one audit on a saturated machine, local appends waited 4 s in a one-way split (journal 263).
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
 - Each entry for a topic costs its head one lookup in a map of the topics. That has not been measured.
