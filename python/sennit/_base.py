@@ -9,7 +9,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Generic, Literal, TypeAlias, TypeVar
 
 from . import _native
-from ._native import Snapshot
+from ._native import Snapshot, Topic
 from .errors import SnapshotError
 
 Shard: TypeAlias = int | _native.TopicKey
@@ -44,6 +44,10 @@ def retain_text(retain: Retain | None) -> str:
     if isinstance(retain, timedelta):
         return f"{retain // timedelta(milliseconds=1)}ms"
     return "default" if retain is None else retain
+
+
+def topic_list(topics: Topic | Iterable[Topic]) -> list[Topic]:
+    return [topics] if isinstance(topics, Topic) else list(topics)
 
 
 def start_text(start: Start | None) -> str | None:
@@ -237,6 +241,7 @@ class GroupStatus:
 
     name: str
     topic: str
+    """The names of its topics, with commas between."""
     region: str
     order: Literal["causal", "per-key"]
     home: str | None
@@ -245,7 +250,7 @@ class GroupStatus:
     repeated: list[str]
     """Names the entries that two regions may both have processed."""
     members: dict[str, list[int]]
-    """The numbers of each member's shards, by its id, in this region's last plan."""
+    """Each member's shards, by its id, in this region's last plan. They are indexes into `shards`."""
     active_in: str | None
     """The region of the last heartbeat or commit, which was `idle_seconds` ago."""
     idle_seconds: float | None
@@ -255,4 +260,4 @@ class GroupStatus:
     lag_seconds: float
     """The age of the oldest of them."""
     shards: list[int]
-    """Each shard's lag in entries, by its number."""
+    """Each shard's lag in entries, by the name of its topic and then by its number."""

@@ -172,7 +172,7 @@ class Session(_base.Session):
     async def join_group(
         self,
         name: str,
-        topic: Topic,
+        topic: Topic | Iterable[Topic],
         *,
         start: Start | None = None,
         follow: bool = True,
@@ -180,7 +180,7 @@ class Session(_base.Session):
         order: Literal["causal", "per-key"] | None = None,
     ) -> Member:
         """Joins a consumer group. See `sennit.Session.join_group`."""
-        joining = self._native.join_group(name, topic, _base.start_text(start), follow, max_idle, order)
+        joining = self._native.join_group(name, _base.topic_list(topic), _base.start_text(start), follow, max_idle, order)
         return Member(await _finish(joining))
 
     async def trim(self, shards: Shards, before: str) -> None:

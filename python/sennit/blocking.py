@@ -166,14 +166,14 @@ class Session(_base.Session):
     def join_group(
         self,
         name: str,
-        topic: Topic,
+        topic: Topic | Iterable[Topic],
         *,
         start: Start | None = None,
         follow: bool = True,
         max_idle: float = 300,
         order: Literal["causal", "per-key"] | None = None,
     ) -> Member:
-        """Joins the consumer group of this name, and creates it if there is none.
+        """Joins the consumer group of this name, and creates it if there is none. It reads one topic, or several.
 
         `start` is as for `read`, and counts only if the group has no stored place. Without `follow`, the member's
         entries end with those of its shards. If it is not used for `max_idle` seconds, others take its shards.
@@ -181,7 +181,7 @@ class Session(_base.Session):
         In order "causal", which a new group has by default, one member works and the others stand by. In order
         "per-key" they share the shards. Without `order`, a member takes its group's.
         """
-        joining = self._native.join_group(name, topic, _base.start_text(start), follow, max_idle, order)
+        joining = self._native.join_group(name, _base.topic_list(topic), _base.start_text(start), follow, max_idle, order)
         return Member(joining.wait())
 
     def trim(self, shards: Shards, before: str) -> None:

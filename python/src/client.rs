@@ -203,7 +203,7 @@ impl Session {
     fn join_group(
         &self,
         name: String,
-        topic: &Topic,
+        topics: Vec<PyRef<'_, Topic>>,
         start: Option<&str>,
         follow: bool,
         max_idle: Seconds,
@@ -216,11 +216,12 @@ impl Session {
             .parse()
             .map_err(|error: Malformed| PyValueError::new_err(error.0))?;
         let until = if follow { Until::Forever } else { Until::End };
-        let (session, threads, topic) = (self.0.clone(), self.1, topic.0.clone());
+        let (session, threads) = (self.0.clone(), self.1);
+        let topics = Vec::from_iter(topics.iter().map(|topic| topic.0.clone()));
         threads.task(async move {
             let options =
                 GroupOptions { start, until, max_idle: max_idle.0, order, ..GroupOptions::default() };
-            let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
+            let member = session.join_group(&name, topics, options).await.map_err(error::from_group)?;
             Ok(Member::new(Exclusive::new(member, session.client(), threads)))
         })
     }

@@ -42,6 +42,18 @@ def test_a_group_goes_on_from_its_last_commit(client, orders, shard):
         assert next(member).data == b"a"
 
 
+def test_a_group_reads_several_topics_in_causal_order(client, orders, shard):
+    session, name, payments = client.session(), f"both-{shard}", client.create_topic(f"payments-{shard}", 2)
+    for topic, data in [(payments, "d"), (orders, "e"), (payments, "f")]:
+        session.append(topic, data)
+    with session.join_group(name, [payments, orders], follow=False) as member:
+        assert b"".join(entry.data for entry in member if entry.data >= b"d") == b"def"
+    described = client.describe_group(name)
+    assert (described.topic, described.lag_entries, len(described.shards)) == (f"{orders.name},{payments.name}", 6, 3)
+    with pytest.raises(sennit.GroupError, match="1 to 32 topics"):
+        session.join_group(name, [])
+
+
 def test_a_replaced_member_commits_nothing(client, orders, shard):
     session, name = client.session(), f"billing-{shard}"
     with session.join_group(name, orders, max_idle=0.1) as stuck:

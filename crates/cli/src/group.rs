@@ -67,9 +67,8 @@ impl Group {
 fn print(group: &GroupStatus) {
     println!("{group}");
     for lag in &group.shards {
-        let owner = group.members.iter().find(|member| member.shards.contains(&lag.shard));
-        let owner = owner.map_or("no member".into(), |member| format!("member {}", member.id));
-        println!("  {}/{}\t{owner}\tlag {}{}", group.topic, lag.shard, group.lag_prefix(), lag.lag_entries);
+        let owner = lag.member.as_ref().map_or("no member".into(), |id| format!("member {id}"));
+        println!("  {}/{}\t{owner}\tlag {}{}", lag.topic, lag.shard, group.lag_prefix(), lag.lag_entries);
     }
     for member in group.members.iter().filter(|member| member.shards.is_empty()) {
         println!("  member {} is standing by", member.id);

@@ -34,9 +34,9 @@ impl Shards {
         Ok(client.resolve(&parts.join(",")).await?)
     }
 
-    /// The topic's name, if they are one whole topic.
-    pub fn only_topic(&self) -> Option<&str> {
-        if let (None, [topic]) = (&self.shard, &self.topic[..]) { Some(topic) } else { None }
+    /// The topics' names, if there are only whole topics.
+    pub fn only_topics(&self) -> Option<&[String]> {
+        self.shard.is_none().then_some(&self.topic)
     }
 
     /// Every shard that they could come to. This needs no cluster.

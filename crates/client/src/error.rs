@@ -550,9 +550,12 @@ pub enum GroupError {
         "a group's name has up to 242 ASCII letters, digits, dots, dashes and underscores, and does not begin with a dot or a dash"
     )]
     BadName,
+    #[error("a group reads from 1 to 32 topics, which have up to 2,048 shards in all")]
+    BadTopics,
     #[error("this region has no group called {0}")]
     Unknown(String),
-    #[error("the group reads the topic {0}; delete it, or use another name")]
+    /// It has the names of all the group's topics, with commas between.
+    #[error("the group reads the topic {0}; join it with just that, delete it, or use another name")]
     OtherTopic(String),
     #[error("the group keeps the order `{0}`; ask for that or for none, or delete the group")]
     OtherOrder(crate::GroupOrder),

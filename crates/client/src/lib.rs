@@ -63,9 +63,9 @@ pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
 pub use machine::{
-    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation, KeyedPending,
-    MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt, ShardOrKey, Standby, Start, Topic, TopicKey,
-    Tuning, Until,
+    AppendKey, AsTopics, COMMIT_HEADER, Conditions, Entry, GroupOptions, GroupOrder, KeyLocation,
+    KeyedPending, MAX_GROUP_SHARDS, MAX_GROUP_TOPICS, MemberId, NoRoom, Pending, PendingRun, Run, RunReceipt,
+    ShardOrKey, Standby, Start, Topic, TopicKey, Tuning, Until,
 };
 #[doc(hidden)]
 pub use metadata::Addressed;

@@ -12,12 +12,12 @@ use axum::extract::{Path, Query};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use futures::future::{AbortHandle, Abortable};
+use futures::future::{AbortHandle, Abortable, try_join_all};
 use ring::digest::{SHA256, digest};
 use sennit::json::EntryJson;
 use sennit::{
-    GroupError, GroupMove, GroupOptions, GroupStatus, Member, Metadata, Session, Start, WithMetadata,
-    choose_shards,
+    GroupError, GroupMove, GroupOptions, GroupStatus, MAX_GROUP_TOPICS, Member, Metadata, Session, Start,
+    WithMetadata, choose_shards,
 };
 use sennit_gateway::{Fingerprint, Holder, Permit};
 use sennit_wire::Shards;
@@ -174,9 +174,13 @@ pub async fn join(
     let mut evicted = Abortable::new(pending::<()>(), eviction);
     let join = async {
         let session = caller.session(parameters.context.as_deref()).await?;
-        let topic = session.client().topic(&parameters.topic).await?;
+        let names = Vec::from_iter(parameters.topic.split(','));
+        if names.len() > MAX_GROUP_TOPICS {
+            return Err(GroupError::BadTopics.into());
+        }
+        let topics = try_join_all(names.into_iter().map(|name| session.client().topic(name))).await?;
         let options = GroupOptions { start, order, ..GroupOptions::default() };
-        Ok::<_, Problem>((session.join_group(&name, &topic, options).await?, session))
+        Ok::<_, Problem>((session.join_group(&name, topics, options).await?, session))
     };
     let (member, session) = tokio::select! {
         joined = join => joined?,
@@ -328,9 +332,10 @@ impl From<GroupError> for Problem {
             GroupError::Read(error) => return error.into(),
             GroupError::Append(error) => return Self::from(error).of_append(false),
             GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
-            GroupError::Exists | GroupError::NothingToCommit | GroupError::BadName => {
-                (StatusCode::BAD_REQUEST, "bad_request")
-            }
+            GroupError::Exists
+            | GroupError::NothingToCommit
+            | GroupError::BadName
+            | GroupError::BadTopics => (StatusCode::BAD_REQUEST, "bad_request"),
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),

@@ -137,6 +137,23 @@ async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_command_line_reads_several_topics_as_one_group() {
+    let rig = Rig::one_region(|_| {}).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    run("topic create orders --shards 4").await.succeeds();
+    run("topic create payments --shards 6").await.succeeds();
+    for (step, topic) in ["orders", "payments"].repeat(3).into_iter().enumerate() {
+        run(&format!("append --topic {topic} --key {step} --context seen {step}")).await.succeeds();
+    }
+    let read = run("read --topic payments,orders --group both --json").await.json();
+    assert_eq!(String::from_iter(read.iter().map(|entry| entry["data"].as_str().unwrap())), "012345");
+    run("append --shard payments/5 late").await.succeeds();
+    let described = run("group describe both").await.succeeds();
+    assert!(described.contains("payments/5\tno member\tlag 1"), "{described}");
+    run("read --topic orders --group both").await.fails(1, "orders,payments");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_takes_over_from_a_paused_process() {
     let rig = Rig::one_region(|_| {}).await;
     rig.shell.run("topic create orders --shards 4").await.succeeds();

@@ -50,8 +50,8 @@ pub use self::calls::Mailbox;
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{
-    COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, LEASE_WAIT, MemberCore, MemberId, Standby,
-    planned_topic,
+    AsTopics, COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, LEASE_WAIT, MAX_GROUP_SHARDS,
+    MAX_GROUP_TOPICS, MemberCore, MemberId, Standby, Subscription, planned_topics,
 };
 pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};

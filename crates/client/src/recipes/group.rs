@@ -1,5 +1,6 @@
 //! Consumer groups: a member as an application uses it, and a group's lag.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::task::{Poll, Wake, Waker};
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sennit_wire::{
@@ -15,11 +17,12 @@ use sennit_wire::{
 use serde::Serialize;
 
 use crate::machine::{
-    self, Claim, GroupLog, GroupState, HearFromRegions, Home, LEASE_WAIT, SESSION_TIMEOUT, Tolerance,
+    self, Claim, GroupLog, GroupState, HearFromRegions, Home, LEASE_WAIT, SESSION_TIMEOUT, Subscription,
+    Tolerance,
 };
 use crate::{
-    AsEntry, Client, Entry, GroupError, GroupOptions, GroupOrder, MemberId, ReadError, Retain, Session,
-    SnapshotError, Standby, Start, Topic, TopicError, Until,
+    AsEntry, AsTopics, Client, Entry, GroupError, GroupOptions, GroupOrder, MemberId, ReadError, Retain,
+    Session, SnapshotError, Standby, Start, Topic, TopicError, Until,
 };
 
 /// This much of a backlog is read, to find its age and to count entries that are too old to be in their shards' totals.
@@ -31,7 +34,7 @@ const MAX_MOVE_ATTEMPTS: usize = 16;
 
 const MAX_DESCRIBED_AT_ONCE: usize = 8;
 
-/// One member of a consumer group. Members read a topic in the group's [order](GroupOrder), in one region at a time.
+/// One member of a consumer group. Members read some topics in the group's [order](GroupOrder), in one region at a time.
 /// They store their places in the log, and take over from one that dies.
 ///
 /// ```no_run
@@ -111,28 +114,30 @@ impl Driver {
 }
 
 impl Session {
-    /// Joins the consumer group of this name, and creates it if there is none. A group has one topic.
+    /// Joins the consumer group of this name, and creates it if there is none. It reads one topic, `&orders`, or several,
+    /// `[&orders, &payments]`. Every member must name the same ones.
     ///
-    /// The token must grant reading the topic, and both reading and appending to the topic `_group.NAME`.
+    /// The token must grant reading the topics, and both reading and appending to the topic `_group.NAME`.
     pub async fn join_group(
         &self,
         name: &str,
-        topic: &Topic,
+        topics: impl AsTopics,
         options: GroupOptions,
     ) -> Result<Member, GroupError> {
-        let client = self.client().clone();
+        let (client, given) = (self.client().clone(), Subscription::new(topics)?);
+        let mut topics = Vec::from_iter(given.topics().cloned());
         self.note_wall_clock(&options.start);
-        // A place must last as long as any entry that it covers. A group that exists keeps its retention.
-        let retain = match topic.retain() {
-            Retain::For(age) => Retain::For(age.max(MIN_GROUP_AGE)),
-            other => other,
-        };
+        // A group that exists keeps its retention.
+        let retain = log_retention(&topics);
         let log = match client.create_topic_with(&log_name(name)?, 1, retain).await {
             Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
             created => created?,
         };
         // A member looks a settled topic up no more, and the caller's may be from before a restore.
-        let own = if topic.is_settled() { client.topic(topic.name()).await? } else { topic.clone() };
+        for topic in topics.iter_mut().filter(|topic| topic.is_settled()) {
+            *topic = client.topic(topic.name()).await?;
+        }
+        let own = Subscription::new(topics)?;
         let machine = client.shared().with(|state, now| {
             machine::MemberCore::new(&mut state.machine, now, self.state(), &log, own, options)
         });
@@ -283,6 +288,7 @@ pub enum GroupMove {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct GroupStatus {
     pub name: String,
+    /// The names of its topics, with commas between.
     pub topic: String,
     pub region: String,
     pub order: GroupOrder,
@@ -298,13 +304,14 @@ pub struct GroupStatus {
     /// The region of the group's last heartbeat or commit, and how long ago that was.
     pub active_in: Option<String>,
     pub idle_seconds: Option<f64>,
-    /// How many of the topic's entries in this region follow the stored places. It is the sum over `shards`, so an atomic
+    /// How many of the topics' entries in this region follow the stored places. It is the sum over `shards`, so an atomic
     /// entry counts once for each of its shards.
     pub lag_entries: u64,
     /// False if some were stored before release 0.5 and are too many to read, so that `lag_entries` and each shard's are lower bounds.
     pub lag_is_exact: bool,
     /// The age of the oldest of those entries.
     pub lag_seconds: f64,
+    /// By the name of their topic, and then by number.
     pub shards: Vec<ShardLag>,
 }
 
@@ -344,13 +351,16 @@ impl fmt::Display for RepeatedWork {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct MemberStatus {
     pub id: String,
-    /// By their numbers in the topic.
+    /// Indexes into [`GroupStatus::shards`]. With one topic, they are its shards' numbers.
     pub shards: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ShardLag {
+    pub topic: String,
     pub shard: u32,
+    /// The id of its owner.
+    pub member: Option<String>,
     pub lag_entries: u64,
 }
 
@@ -470,10 +480,22 @@ impl Client {
     /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.
     pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
         let state = self.load_group(name, Tolerance::Nothing).await?.into_state(name)?;
-        let topic = self.topic(&state.topic).await?;
+        let topics = try_join_all(state.topics.split(',').map(|name| self.topic(name))).await?;
+        let rows: BTreeMap<_, _> = topics.iter().flat_map(Topic::shards).zip(0..).collect();
+        let owners: BTreeMap<_, _> =
+            state.owners.iter().flat_map(|(id, own)| own.iter().map(move |shard| (*shard, *id))).collect();
+        let shards = topics.iter().flat_map(|topic| {
+            topic.shards().map(|shard| ShardLag {
+                topic: topic.name().into(),
+                shard: shard.number(),
+                member: owners.get(&shard).map(MemberId::to_string),
+                lag_entries: 0,
+            })
+        });
+        let shards = shards.collect();
         let member = |(id, shards): (&MemberId, &Vec<Shard>)| MemberStatus {
             id: id.to_string(),
-            shards: shards.iter().map(|shard| shard.number()).collect(),
+            shards: shards.iter().filter_map(|shard| rows.get(shard).copied()).collect(),
         };
         let repeated = state.terms.overlaps.iter().map(|overlap| {
             let ends = overlap.through.iter().filter(|(origin, through)| overlap.after[*origin] < *through);
@@ -492,7 +514,7 @@ impl Client {
         });
         let mut status = GroupStatus {
             name: name.into(),
-            topic: state.topic.clone(),
+            topic: state.topics.clone(),
             region: self.region_name(self.origin()),
             order: state.terms.order,
             home: match state.terms.claim.home {
@@ -507,9 +529,9 @@ impl Client {
             lag_entries: 0,
             lag_is_exact: true,
             lag_seconds: 0.0,
-            shards: (0..topic.shard_count()).map(|shard| ShardLag { shard, lag_entries: 0 }).collect(),
+            shards,
         };
-        self.count_lag(&topic, &state, &mut status).await?;
+        self.count_lag(&topics, &rows, &state, &mut status).await?;
         Ok(status)
     }
 
@@ -598,23 +620,24 @@ impl Client {
 
     async fn count_lag(
         &self,
-        topic: &Topic,
+        topics: &[Topic],
+        rows: &BTreeMap<Shard, u32>,
         state: &GroupState,
         status: &mut GroupStatus,
     ) -> Result<(), ReadError> {
         let (session, start) = (self.session(), Start::Bookmark(state.places.bookmark()));
-        let (mut reader, mut entries, mut bytes) = (session.read([topic], start, Until::End).await?, 0, 0);
+        let (mut reader, mut entries, mut bytes) = (session.read(topics, start, Until::End).await?, 0, 0);
         while entries < MAX_SAMPLED_ENTRIES && bytes < MAX_SAMPLED_BYTES {
             let Some(entry) = reader.next().await.transpose()? else { return Ok(()) };
             (entries, bytes) = (entries + 1, bytes + entry.bytes());
-            for &shard in entry.shards().iter().filter(|shard| state.places.is_before(&entry, **shard)) {
+            for &shard in entry.shards().iter().filter(|shard| state.places.is_before(entry.stamp, **shard)) {
                 status.lag_seconds = self.age(entry.time()).as_secs_f64().max(status.lag_seconds);
-                status.add_lag(shard, 1);
+                status.add_lag(rows.get(&shard), 1);
             }
         }
-        for backlog in session.count_after(&reader.bookmark(), [topic]).await? {
+        for backlog in session.count_after(&reader.bookmark(), topics).await? {
             status.lag_is_exact &= backlog.is_exact;
-            status.add_lag(backlog.shard, backlog.entries);
+            status.add_lag(rows.get(&backlog.shard), backlog.entries);
         }
         Ok(())
     }
@@ -631,9 +654,9 @@ impl GroupStatus {
         if self.lag_is_exact { "" } else { "at least " }
     }
 
-    fn add_lag(&mut self, shard: Shard, entries: u64) {
+    fn add_lag(&mut self, row: Option<&u32>, entries: u64) {
         self.lag_entries += entries;
-        if let Some(lag) = self.shards.get_mut(shard.number() as usize) {
+        if let Some(lag) = row.map(|row| &mut self.shards[*row as usize]) {
             lag.lag_entries += entries;
         }
     }
@@ -653,6 +676,19 @@ impl fmt::Display for GroupStatus {
             (Some(region), Some(idle)) => write!(f, "; last active in {region}, {idle:.0} s ago"),
             _ => Ok(()),
         }
+    }
+}
+
+/// A place must last as long as any entry that it covers.
+fn log_retention(topics: &[Topic]) -> Retain {
+    let longest = topics.iter().map(Topic::retain).reduce(|one, other| match (one, other) {
+        (Retain::For(one), Retain::For(other)) => Retain::For(one.max(other)),
+        (Retain::Default, Retain::Default) => Retain::Default,
+        _ => Retain::Forever,
+    });
+    match longest.expect("a group has a topic") {
+        Retain::For(age) => Retain::For(age.max(MIN_GROUP_AGE)),
+        other => other,
     }
 }
 

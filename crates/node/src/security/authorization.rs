@@ -3,7 +3,7 @@
 //! A token's grants never change, so a request that is refused here was refused at every earlier
 //! attempt and by every node, and the refusal is definite without a committed record.
 
-use sennit::machine::planned_topic;
+use sennit::machine::planned_topics;
 use sennit_gateway::Authorization;
 use sennit_wire::{
     Body, GROUP_PREFIX, Grants, Lane, Layout, NewTopic, Principal, ReadAnswer, Receipt, Refusal, Request,
@@ -108,11 +108,11 @@ impl Permissions<'_> {
         }
     }
 
-    /// A consumer group holds back trims behind snapshots of its topic, so only a reader of that topic may give it one.
+    /// A consumer group holds back trims behind snapshots of its topics, so only a reader of a topic may give it one.
     fn may_plan(&self, body: &Body) -> bool {
         let granted = &self.0.grants.read;
         let is_allowed = |shards: &[Shard], payload: &[u8]| {
-            planned_topic(shards, payload).is_none_or(|topic| granted.contains(topic.shard(0)))
+            planned_topics(shards, payload).iter().flatten().all(|topic| granted.contains(topic.shard(0)))
         };
         match body {
             _ if granted.is_all() => true,

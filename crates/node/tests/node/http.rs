@@ -954,3 +954,20 @@ async fn a_stream_tells_proxies_not_to_buffer_it() {
     let response = port.get("/v1/follow?shards=1").send().await.unwrap();
     assert_eq!(response.headers()["x-accel-buffering"], "no");
 }
+
+#[tokio::test]
+async fn a_group_reads_several_topics_if_its_token_may_read_them_all() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let narrow = fixture.add_token("narrow", "_group.both", "orders,_group.both");
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+    for topic in ["orders", "payments"] {
+        success(port.request(Method::PUT, &format!("/v1/topics/{topic}?shards=2"))).await;
+        success(port.append(&format!("topic={topic}"), topic)).await;
+    }
+    let join = |port: &Port| port.request(Method::POST, "/v1/groups/both/members?topic=payments,orders");
+    assert_eq!(answer(join(&Port::of(&fixture, "east-1", &narrow))).await.1["error"], "forbidden");
+    let read = format!("/v1/groups/both/members/{}/read", text(&success(join(&port)).await["member"]));
+    eventually(async || success(port.request(Method::POST, &read)).await["entries"][1].is_object()).await;
+    assert_eq!(success(port.get("/v1/groups/both")).await["shards"][3]["topic"], "payments");
+}

@@ -112,8 +112,16 @@ impl Shop {
                     ..Default::default()
                 },
             );
-            let member = member
-                .get_or_insert_with(|| MemberCore::new(client, now, &session, &log, orders.clone(), options));
+            let member = member.get_or_insert_with(|| {
+                MemberCore::new(
+                    client,
+                    now,
+                    &session,
+                    &log,
+                    machine::Subscription::new(&orders).unwrap(),
+                    options,
+                )
+            });
             shared.borrow_mut().work(member, client, now, waker);
         });
         self.workers.push(Worker { client, region, waker, state });

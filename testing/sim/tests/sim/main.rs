@@ -18,6 +18,7 @@ mod forming;
 mod full_disks;
 mod group_edges;
 mod group_regions;
+mod group_topics;
 mod groups;
 mod histories;
 mod history;

@@ -4,8 +4,8 @@ use sennit_wire::Shard;
 
 use super::log::{MemberId, Owners};
 
-/// Like [`assign`], but shards that are a multiple of `stride` apart go with the lowest of them, since they can share
-/// a key (G6). `shards` are all of a topic's, ascending.
+/// Like [`assign`], but shards whose numbers are a multiple of `stride` apart go with the lowest of them, since they can
+/// share a key (G6). `shards` are all of the group's, ascending.
 pub fn assign_classes(
     owners: &Owners,
     live: &[MemberId],
@@ -13,13 +13,14 @@ pub fn assign_classes(
     stride: u32,
     giver: Option<MemberId>,
 ) -> Owners {
-    let lowest = |own: &[Shard]| own.iter().copied().filter(|it| it.number() < stride).collect::<Vec<_>>();
+    let mut classes = vec![Vec::new(); stride as usize];
+    shards.iter().for_each(|shard| classes[(shard.number() % stride) as usize].push(*shard));
+    let lowest =
+        |own: &[Shard]| Vec::from_iter(own.iter().copied().filter(|it| *it <= shards[stride as usize - 1]));
     let owners = owners.iter().map(|(id, own)| (*id, lowest(own))).collect();
     let mut next = assign(&owners, live.iter().copied(), lowest(shards).into_iter(), giver);
     for own in next.values_mut() {
-        let class =
-            |first: &Shard| shards[first.number() as usize..].iter().step_by(stride as usize).copied();
-        *own = own.iter().flat_map(class).collect();
+        *own = own.iter().flat_map(|first| &classes[first.number() as usize]).copied().collect();
         own.sort_unstable();
     }
     next

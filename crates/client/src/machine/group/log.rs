@@ -12,11 +12,11 @@
 //! Plans and commits of an earlier generation, which another region can still send,
 //! count for nothing.
 //!
-//! Regions that create a group in a split may give it two topics. The lower name wins, and the other's plans are ignored.
+//! Regions that create a group in a split may give it different topics. The list of names that sorts first wins, and the other's plans are ignored.
 //!
 //! A member's token can append anything here, and nodes and operators' commands read it. So a record counts only if it
 //! [is sound](Assignment::is_sound), which also bounds the state. Any other is passed over. Nodes take a plan only
-//! from a token that may read [its topic](planned_topic).
+//! from a token that may read [its topics](planned_topics).
 //!
 //! See journal/110, 119 and 182.
 
@@ -35,6 +35,7 @@ use super::PLAN_TAG;
 use super::home::Claim;
 use super::lazy_reader::LazyReader;
 use super::places::Places;
+use super::subscription::{parse_topics, possible_shards};
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
 use crate::{GroupError, ReadError, metadata};
@@ -99,9 +100,10 @@ pub struct Assignment {
     /// It is leaving unless it is among the owners.
     pub author: MemberId,
     pub generation: u64,
-    pub topic: String,
+    /// Ascending names, with commas between.
+    pub topics: String,
     pub owners: Vec<(MemberId, Ranges)>,
-    /// The place of every shard that the topic could have.
+    /// The place of every shard that the topics could have.
     pub places: Framed,
     /// `places` covers the group's log up to here, so a newcomer need read nothing earlier.
     pub as_of: Framed,
@@ -128,16 +130,16 @@ impl Assignment {
         shards.iter().any(|shard| self.as_of.0.shards == [(*shard, *shard)])
     }
 
-    /// Whether it has a place for each shard of one topic, and gives none of those two owners, nor any other shard one.
+    /// Whether it has a place for each shard of its topics, and gives none of those two owners, nor any other shard one.
     fn is_sound(&self) -> bool {
-        let Ok(topic) = TopicId::of(&self.topic).map(|topic| [topic.shard_range()]) else { return false };
+        let Some(shards) = parse_topics(&self.topics).as_deref().map(possible_shards) else { return false };
         let mut owned: Ranges = self.owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         owned.sort_unstable();
-        self.places.0.shards == topic
+        self.places.0.shards == shards
             && self.owners.len() <= MAX_MEMBERS
             && self.owners.iter().all(|(_, ranges)| is_ascending(ranges))
             && is_ascending(&owned)
-            && difference(&owned, &topic).is_empty()
+            && difference(&owned, &shards).is_empty()
     }
 }
 
@@ -158,7 +160,8 @@ pub enum GroupEvent {
 /// What the log's records add up to, as one region sees them.
 #[derive(Clone, Debug)]
 pub struct GroupState {
-    pub topic: String,
+    /// Ascending names, with commas between.
+    pub topics: String,
     pub places: Places,
     /// As of this region's last plan.
     pub owners: Owners,
@@ -171,10 +174,10 @@ pub struct GroupState {
 
 impl GroupState {
     /// That of a group with no members.
-    pub fn new(topic: &str, places: &Bookmark, terms: Terms) -> Self {
-        let places = Places::new(TopicId::of(topic).expect("the topic's name is sound"), places);
+    pub fn new(topics: &str, places: &Bookmark, terms: Terms) -> Self {
+        let places = Places::new(parse_topics(topics).expect("the names are sound"), places);
         Self {
-            topic: topic.into(),
+            topics: topics.into(),
             places,
             owners: Owners::new(),
             terms,
@@ -184,7 +187,7 @@ impl GroupState {
     }
 
     fn of(plan: &Assignment, stamp: Stamp) -> Self {
-        Self::new(&plan.topic, &plan.places.0, plan.terms(stamp))
+        Self::new(&plan.topics, &plan.places.0, plan.terms(stamp))
     }
 }
 
@@ -402,9 +405,9 @@ impl GroupLog {
     }
 
     fn apply_plan(&mut self, plan: &Assignment, here: Origin, entry: &Entry) -> GroupEvent {
-        self.state.take_if(|state| plan.topic < state.topic);
+        self.state.take_if(|state| plan.topics < state.topics);
         let state = self.state.get_or_insert_with(|| GroupState::of(plan, entry.stamp));
-        if state.topic != plan.topic {
+        if state.topics != plan.topics {
             return GroupEvent::Other;
         }
         let terms = plan.terms(entry.stamp);
@@ -441,7 +444,7 @@ impl GroupLog {
         Assignment {
             author,
             generation: self.generation,
-            topic: state.topic,
+            topics: state.topics,
             owners: owners.iter().map(|(id, shards)| (*id, sennit_wire::shard_ranges(shards))).collect(),
             places,
             as_of: Framed(self.bookmark()),
@@ -463,17 +466,17 @@ fn start_at(as_of: &Bookmark, search: &LazyReader) -> Start {
     Start::Bookmark(Bookmark::new(as_of.cluster, place))
 }
 
-/// The topic that a payload would give a group, if it is a plan for a log that is one of these shards.
+/// The topics that a payload would give a group, if it is a plan for a log that is one of these shards.
 ///
-/// A group holds back trims behind snapshots of its topic, so nodes ask this of what a token appends (S3).
-pub fn planned_topic(shards: &[Shard], payload: &[u8]) -> Option<TopicId> {
+/// A group holds back trims behind snapshots of its topics, so nodes ask this of what a token appends (S3).
+pub fn planned_topics(shards: &[Shard], payload: &[u8]) -> Option<Vec<TopicId>> {
     let data = metadata::split_payload(payload).map_or(payload, |(_, data)| data);
     // The first seven bits of the variant's number spare nearly all other entries a copy.
     if shards.iter().all(|shard| shard.topic().is_none()) || data.first()? & 0x7f != 1 {
         return None;
     }
     match GroupRecord::from_bytes(Bytes::copy_from_slice(data)).ok()? {
-        GroupRecord::Assignment(plan) if plan.is_for(shards) => TopicId::of(&plan.topic).ok(),
+        GroupRecord::Assignment(plan) if plan.is_for(shards) => parse_topics(&plan.topics),
         _ => None,
     }
 }
@@ -532,11 +535,11 @@ mod tests {
         let shards = vec![(Shard(2), Shard(3))];
         let place =
             Bookmark::new(ClusterId(1), BookmarkPart { shards: shards.clone(), ..Default::default() });
-        let (author, topic) = (MemberId(7), "orders".to_string());
+        let (author, topics) = (MemberId(7), "orders".to_string());
         let plan = Assignment {
             author,
             generation: 9,
-            topic,
+            topics,
             owners: vec![(author, shards)],
             places: Framed(place.clone()),
             as_of: Framed(place),

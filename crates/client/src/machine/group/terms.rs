@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
 
-use sennit_wire::{Bookmark, MAX_ORIGINS, Malformed, Origin, PerOrigin, Stamp, Wire};
+use sennit_wire::{Bookmark, MAX_ORIGINS, Malformed, Origin, PerOrigin, Stamp, TopicId, Wire};
 use serde::Serialize;
 
 use super::forks::Forks;
 use super::home::{Claim, Home};
 use super::places::Places;
+use super::subscription::MAX_GROUP_TOPICS;
 
 /// How many of the latest overlaps a group keeps.
 const MAX_OVERLAPS: usize = 16;
@@ -142,8 +143,9 @@ impl Terms {
 
     /// Only shards on which the region got further count. Others, such as those that the topic lacks, may be far behind.
     fn note_overlap(&mut self, region: Origin, parted_at: &Bookmark, reached: &Bookmark, time_ms: u64) {
-        let Some(topic) = parted_at.shards.first().and_then(|(first, _)| first.topic()) else { return };
-        let shared = Places::new(topic, parted_at);
+        let topics =
+            parted_at.shards.iter().filter_map(|(first, last)| Some(first.topic()?.0..=last.topic()?.0));
+        let shared = Places::new(topics.flatten().map(TopicId).take(MAX_GROUP_TOPICS).collect(), parted_at);
         let further = reached.parts().into_iter().filter(|part| !shared.covers(part));
         let Ok(from) = parted_at.split_ranges(&Vec::from_iter(further.flat_map(|part| part.shards))) else {
             return;
