@@ -59,6 +59,16 @@ class Cluster:
         """The entries as a native reader gets them."""
         return [json.loads(line) for line in self.run("read", "--topic", topic, "--json", *flags).splitlines()]
 
+    def tune(self, region, setting):
+        """Restarts the region with a line under `[tuning]`."""
+        for node in self.brokers(region):
+            self.run("fault", "kill", node)
+            with (self.folder / node / "node.toml").open("a") as config:
+                config.write(f"[tuning]\n{setting}\n")
+        for node in self.brokers(region):
+            self.run("fault", "restart", node)
+        self.wait_until_healthy()
+
     def wait_until_healthy(self):
         self.run("status", "--wait", PATIENCE_S)
 
