@@ -1,5 +1,5 @@
 <project>
-  <!-- Lists the jars that the tests need: Kafka's client, tools, Streams and Connect. -->
+  <!-- Lists the jars that the tests need: Kafka's client, tools, Streams, Connect, MirrorMaker and broker. -->
   <modelVersion>4.0.0</modelVersion>
   <groupId>sennit</groupId>
   <artifactId>kafka-tests</artifactId>
@@ -14,6 +14,8 @@
     <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-streams</artifactId><version>${kafka}</version></dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-runtime</artifactId><version>${kafka}</version></dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-file</artifactId><version>${kafka}</version></dependency>
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-mirror</artifactId><version>${kafka}</version></dependency>
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>${kafka}</version></dependency>
     <dependency><groupId>org.apache.logging.log4j</groupId><artifactId>log4j-slf4j-impl</artifactId><version>2.26.1</version></dependency>
     <dependency><groupId>org.apache.logging.log4j</groupId><artifactId>log4j-core</artifactId><version>2.26.1</version></dependency>
   </dependencies>

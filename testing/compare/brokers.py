@@ -1,0 +1,191 @@
+#!/usr/bin/env python3
+"""Drives three Sennit nodes and three Kafka brokers with Kafka's own performance tools, and prints a table.
+
+Records have 200 bytes and three replicas. Producers are idempotent, with acks=all. Every setting that a scene does not
+name is the default. Run `testing/kafka/check install` first, to fetch the jars. It needs Linux.
+"""
+
+import argparse
+import json
+import os
+import random
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.append(str(ROOT / "testing/kafka"))
+from real_kafka import Brokers, real_kafka  # noqa: E402
+
+RECORD_BYTES = 200
+JARS = ROOT / "target/kafka/java"
+CLASS_PATH = ["-cp", f"{JARS}:{JARS}/lib/*"]
+CLIENT_JAVA = ["java", "-Xms1g", "-Xmx1g", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", *CLASS_PATH]
+# As Kafka's own start script, with the larger heap that its documents advise.
+BROKER_JAVA = ["java", "-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", *CLASS_PATH]
+SYSTEMS = ["sennit", "kafka", "kafka-fsync"]
+
+
+@dataclass
+class Scene:
+    rate: int
+    partitions: int = 12
+    producers: int = 4
+    settings: tuple[str, ...] = ()
+    has_keys: bool = False
+    # Each is a group of its own, and reads every record as it comes.
+    consumers: int = 0
+
+
+SCENES = {
+    "light": Scene(50_000),
+    "default": Scene(400_000),
+    "large-batches": Scene(1_000_000, settings=("batch.size=262144",)),
+    "lz4": Scene(400_000, settings=("compression.type=lz4",)),
+    "keys": Scene(400_000, has_keys=True),
+    "400-partitions": Scene(200_000, partitions=400, has_keys=True),
+    "1-partition": Scene(100_000, partitions=1, producers=1),
+    "1-consumer": Scene(400_000, consumers=1),
+    "8-consumers": Scene(100_000, has_keys=True, consumers=8),
+}
+
+
+def tool(name: str, brokers: Brokers, *arguments: object) -> list[str]:
+    words = [f"org.apache.kafka.tools.{name}", "--bootstrap-server", brokers.bootstrap(), "--topic", "load"]
+    return [*CLIENT_JAVA, *words, *map(str, arguments)]
+
+
+def cpu_seconds(brokers: Brokers) -> float:
+    fields = [Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split() for pid in brokers.pids]
+    return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def write_payloads(path: Path) -> None:
+    """Orders in JSON, which LZ4 shrinks to about a half."""
+    numbers = random.Random(1)
+    with path.open("w") as file:
+        for _ in range(50_000):
+            order = {"order": numbers.randbytes(16).hex(), "buyer": numbers.randrange(10**7), "currency": "EUR"}
+            order |= {"seller": numbers.randrange(10**5), "cents": numbers.randrange(10**6), "status": "accepted"}
+            print(json.dumps(order | {"trace": numbers.randbytes(16).hex()}).ljust(RECORD_BYTES), file=file)
+
+
+@contextmanager
+def sennit(folder: Path, command: list[str]) -> Iterator[Brokers]:
+    flags = ["--dir", str(folder / "dev"), "--regions", "east", "--nodes", "3", "--direct", "--port", "0"]
+    log = folder / "dev.log"
+    with log.open("w") as out, subprocess.Popen([*command, "dev", *flags], stdout=out, stderr=out) as process:
+        try:
+            while "bootstrap.servers" not in log.read_text():
+                if process.poll() is not None:
+                    raise RuntimeError(log.read_text())
+                time.sleep(0.1)
+            status = [*command, "--cluster", str(folder / "dev/cluster.toml"), "status", "--wait", "60", "--json"]
+            nodes = json.loads(subprocess.check_output(status))["nodes"]
+            yield Brokers([node["kafka"] for node in nodes], [node["pid"] for node in nodes])
+        finally:
+            process.terminate()
+
+
+def start(system: str, folder: Path, options: argparse.Namespace) -> AbstractContextManager[Brokers]:
+    pinned = ["taskset", "-c", options.cores] if options.cores else []
+    if system == "sennit":
+        return sennit(folder, [*pinned, str(options.sennit)])
+    flushing = ["log.flush.interval.messages=1"] if system == "kafka-fsync" else []
+    return real_kafka(folder, [*pinned, *BROKER_JAVA], 3, ["min.insync.replicas=2", *flushing])
+
+
+def consume(brokers: Brokers, records: int, group: str) -> float:
+    """Returns the records a second, once it had joined."""
+    command = tool("ConsumerPerformance", brokers, "--num-records", records, "--group", group, "--timeout", 60_000)
+    names, values = subprocess.check_output(command, text=True).splitlines()[-2:]
+    report = dict(zip(names.split(", "), values.split(", "), strict=True))
+    if int(report["data.consumed.in.nMsg"]) != records:
+        raise RuntimeError(f"{records} records were sent, but a consumer reports {report}")
+    return float(report["fetch.nMsg.sec"])
+
+
+@dataclass
+class Sample:
+    at: float
+    records: int
+    cpu_seconds: float
+
+
+@dataclass
+class Produced:
+    """What one producer saw after its warm-up, and how many cores all brokers used meanwhile."""
+
+    rate: float
+    cores: float
+    p50_ms: int
+    p99_ms: int
+
+
+def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_up: int) -> Produced:
+    arguments = ["--num-records", records, "--warmup-records", warm_up, "--throughput", scene.rate // scene.producers]
+    arguments += ["--key-distribution", "random", "--record-key-range", 100_000] if scene.has_keys else []
+    arguments += ["--payload-file", payloads, "--reporting-interval", 200, "--command-property", "acks=all"]
+    command = tool("ProducerPerformance", brokers, *arguments, *scene.settings)
+    sent, samples, line = 0, [], ""
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        for line in process.stdout or []:
+            if "records sent" in line and "99th" not in line:
+                sent += int(line.split()[0])
+                samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers)))
+    first, *_, last = [sample for sample in samples if sample.records >= warm_up]
+    [(p50_ms, p99_ms)] = re.findall(r"steady state .* (\d+) ms 50th, .* (\d+) ms 99th", line)
+    seconds = last.at - first.at
+    cores = (last.cpu_seconds - first.cpu_seconds) / seconds
+    return Produced((last.records - first.records) / seconds, cores, int(p50_ms), int(p99_ms))
+
+
+def measure(brokers: Brokers, scene: Scene, payloads: Path, options: argparse.Namespace) -> list[float]:
+    creation = tool("TopicCommand", brokers, "--create", "--partitions", scene.partitions, "--replication-factor", 3)
+    subprocess.run(creation, check=True, stdout=subprocess.DEVNULL)
+    share = scene.rate // scene.producers
+    records, warm_up = share * (options.warm_up + options.seconds), share * options.warm_up
+    total = records * scene.producers
+    with ThreadPoolExecutor(scene.producers + scene.consumers) as threads:
+        consumers = [threads.submit(consume, brokers, total, f"tail-{n}") for n in range(scene.consumers)]
+        runs = list(threads.map(lambda _: produce(brokers, scene, payloads, records, warm_up), range(scene.producers)))
+        for consumer in consumers:
+            consumer.result()
+    rate, cores = sum(it.rate for it in runs), sum(it.cores for it in runs) / len(runs)
+    before = cpu_seconds(brokers)
+    replay_rate = consume(brokers, total, "replay")
+    replay = [replay_rate, total / (cpu_seconds(brokers) - before)]
+    return [rate, rate / cores, max(it.p50_ms for it in runs), max(it.p99_ms for it in runs), *replay]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="where the data goes: 600 bytes a record, for one run at a time")
+    parser.add_argument("--scenes", nargs="+", choices=SCENES, default=list(SCENES))
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--sennit", type=Path, default=ROOT / "target/release/sennit")
+    parser.add_argument("--cores", help="for the servers, as taskset takes them")
+    parser.add_argument("--warm-up", type=int, default=15, help="seconds of load that are not measured")
+    parser.add_argument("--seconds", type=int, default=10)
+    options = parser.parse_args()
+    print("| Scene | System | Records a second | For each core | p50, ms | p99, ms | Replayed a second | For each core |")
+    print("|---|---|--:|--:|--:|--:|--:|--:|")
+    for name in options.scenes:
+        for system in options.systems:
+            with tempfile.TemporaryDirectory(dir=options.folder) as folder:
+                payloads = Path(folder, "payloads")
+                write_payloads(payloads)
+                with start(system, Path(folder), options) as brokers:
+                    figures = measure(brokers, SCENES[name], payloads, options)
+            print("|", " | ".join([name, system, *(f"{it:,.0f}" for it in figures)]), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
