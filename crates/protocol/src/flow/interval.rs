@@ -1,157 +1,287 @@
-//! Group commit: a busy node's heads make one record each in a *batch interval*.
+//! The interval: a busy node does each kind of work once in `tuning.round`, for all of its lanes together.
 //!
-//! Rule:   the first [`PROMPT_REQUESTS`] appends of a batch interval become records at once, and the rest wait for the
-//!         next. Those that waited count towards that one, so under load all of them wait, and when idle none.
-//! Length: `tuning.round`, or half of that if it would hold over [`INTERVAL_BYTES`] or [`INTERVAL_ATOMICS`].
-//! Phase:  by the wall clock, so that where clocks agree, each step of an atomic append is in time for the next
-//!         lane's group commit. Receipts tell clients the phase, and they send just before it.
-//!         Only speed depends on either.
-//! Why:    a record's messages, fsyncs and wake-ups cost more than a hundred entries do. An append waits here
-//!         once, where a long sleep in the threads would delay it at every hop.
-//! See:    journal/91 and 162 for the measurements, and the gauge `sennit_batch_delay_seconds`.
+//! A message, an fsync or a wake-up costs more than a hundred entries do. So their number should follow the clock, and
+//! not the count of lanes, streams or readers.
+//!
+//! ```text
+//! start                                     turn                                     start
+//!   ├─ records ─▶ fsyncs ─▶ acks ─▶ receipts ─┼─ copies, pages, steps of agreement ────┤
+//! ```
+//!
+//! | The node is | Once an interval has had | What waits |
+//! |---|---|---|
+//! | Quiet | | Nothing. Every round is both a start and a turn. |
+//! | Busy | Two inputs of background work | That work, for the turn. Epochs and reports, for the start. |
+//! | Batching | Two appends that could have shared a record | Also drafts, for the start. This is group commit. |
+//!
+//! The turn is half way, so that its work is not in front of an append on the disk, a link or this thread. Intervals
+//! begin by the wall clock, so where clocks agree, each step of an atomic append is in time for the next lane's record.
+//! Receipts tell clients the phase, and they send just before the start. Only speed depends on any of that.
+//!
+//! The gauge is `sennit_batch_delay_seconds`, and journal/270 has the measurements.
 
 use std::time::Duration;
 
 use sennit_wire::{BatchTiming, Time};
 
-use crate::messages::Now;
+use crate::messages::{ConnectionId, Now, Urgency};
 
-/// More than a client that waits for each answer can send in a batch interval, so that it is never held up.
-const PROMPT_REQUESTS: u32 = 16;
-
-/// A larger batch interval takes so long to commit that its own length matters more than its overhead.
-const INTERVAL_BYTES: u64 = 768 << 10;
-
-/// So does one with this many atomic or conditional appends, however small they are. See journal/146.
-const INTERVAL_ATOMICS: u64 = 40;
+/// A node stays busy for so many intervals after the last that made it so. Random arrivals leave some intervals empty.
+const LINGER_INTERVALS: u32 = 3;
 
 pub(crate) struct Interval {
-    /// Batch intervals fall on multiples of their length by the wall clock, as it was at this moment.
+    /// Intervals fall on multiples of their length by the wall clock, as it was at this moment.
     origin: Now,
-    longest: Duration,
     length: Duration,
     ends: Time,
-    /// When the length was last chosen, and what the log had been given by then.
-    measured: (Time, u64),
-    /// The append requests that are in this batch interval's records.
-    taken: u32,
-    /// Those that have come since records were last made.
-    waiting: u32,
-    /// The atomic appends that have come since the length was chosen.
-    atomics: u64,
+    has_had_turn: bool,
+    appends: Demand,
+    background: Demand,
+    last_client: Option<ConnectionId>,
+    round: Round,
+}
+
+/// What the present round is.
+#[derive(Clone, Copy)]
+struct Round {
+    is_start: bool,
+    is_turn: bool,
+    makes_records: bool,
+}
+
+/// Whether one kind of work comes often enough to be worth gathering.
+#[derive(Default)]
+struct Demand {
+    in_this_interval: u32,
+    intervals_left: u32,
+}
+
+impl Demand {
+    fn add(&mut self) {
+        self.in_this_interval = self.in_this_interval.saturating_add(1);
+    }
+
+    fn judge(&mut self) {
+        if self.in_this_interval >= 2 {
+            self.intervals_left = 1 + LINGER_INTERVALS;
+        }
+    }
+
+    fn pass(&mut self, intervals: u32) {
+        self.intervals_left = self.intervals_left.saturating_sub(intervals);
+    }
+
+    fn is_high(&self) -> bool {
+        self.intervals_left > 0
+    }
 }
 
 impl Interval {
-    pub fn new(now: Now, longest: Duration) -> Self {
-        let (ends, measured) = (now.time, (now.time, 0));
-        Self { origin: now, longest, length: longest, ends, measured, taken: 0, waiting: 0, atomics: 0 }
+    pub fn new(now: Now, length: Duration) -> Self {
+        Self {
+            origin: now,
+            length,
+            ends: now.time,
+            has_had_turn: true,
+            appends: Demand::default(),
+            background: Demand::default(),
+            last_client: None,
+            round: Round { is_start: true, is_turn: true, makes_records: true },
+        }
     }
 
-    pub fn record_request(&mut self, is_atomic: bool) {
-        self.atomics += u64::from(is_atomic);
-        self.waiting = self.waiting.saturating_add(1);
+    /// Counts a request to append. A lone client that waits for each answer has nobody to share a record with, so it
+    /// is never held up, however fast it is.
+    pub fn record_request(&mut self, now: Time, from: ConnectionId, has_uncommitted: bool) {
+        self.forget_if_quiet(now);
+        let is_alone = self.last_client == Some(from) && !has_uncommitted;
+        self.last_client = Some(from);
+        if !is_alone {
+            self.appends.add();
+        }
     }
 
-    /// A batch of several entries counts twice, or clients that send once in a batch interval would end the batching.
-    pub fn record_batch(&mut self, entries: u64) {
-        self.waiting = self.waiting.saturating_add((entries > 1).into());
+    /// Counts an input that could have waited for the turn.
+    pub fn record_background(&mut self, now: Time) {
+        self.forget_if_quiet(now);
+        self.background.add();
     }
 
-    fn is_on(&self) -> bool {
-        self.taken >= PROMPT_REQUESTS && !self.length.is_zero()
+    /// A quiet node has no round at an interval's end, so an input may be the first to see that it is over.
+    fn forget_if_quiet(&mut self, now: Time) {
+        if now >= self.ends && !self.is_busy() {
+            self.begin_interval(now);
+        }
     }
 
-    /// When heads may next make records of their drafts, unless they may now.
-    pub fn until(&self, now: Time) -> Option<Time> {
-        (self.is_on() && self.ends > now).then_some(self.ends)
+    fn begin_interval(&mut self, now: Time) {
+        let length_ns = self.length.as_nanos().max(1);
+        let passed = u32::try_from(1 + (now - self.ends).as_nanos() / length_ns).unwrap_or(u32::MAX);
+        for demand in [&mut self.appends, &mut self.background] {
+            demand.judge();
+            demand.pass(passed);
+            demand.in_this_interval = 0;
+        }
+        let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time);
+        self.ends = now + (self.length - Duration::from_nanos((wall.as_nanos() % length_ns) as u64));
+        self.has_had_turn = false;
+    }
+
+    /// Decides what this round is. The inputs that make a node busy are not themselves held up.
+    pub fn begin_round(&mut self, now: Time) {
+        if self.length.is_zero() {
+            return;
+        }
+        let (was_busy, was_batching, is_over) = (self.is_busy(), self.is_batching(), now >= self.ends);
+        let has_missed_turn = is_over && !self.has_had_turn;
+        if is_over {
+            self.begin_interval(now);
+        }
+        let is_turn_due = !self.has_had_turn && now >= self.turn_at();
+        self.has_had_turn |= is_turn_due;
+        self.round = Round {
+            is_start: is_over || !was_busy,
+            is_turn: is_turn_due || has_missed_turn || !was_busy || !self.is_busy(),
+            makes_records: is_over || !was_batching,
+        };
+        self.appends.judge();
+        self.background.judge();
+    }
+
+    fn turn_at(&self) -> Time {
+        Time(self.ends.0.saturating_sub(self.length.as_nanos() as u64 / 2))
+    }
+
+    pub fn is_batching(&self) -> bool {
+        self.appends.is_high() && !self.length.is_zero()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        (self.appends.is_high() || self.background.is_high()) && !self.length.is_zero()
+    }
+
+    /// Whether this round sends the records of a group commit, so that a report can ride on their write.
+    pub fn is_start(&self) -> bool {
+        self.round.is_start
+    }
+
+    /// Whether this round does the live work that no append waits for. If it does not, one that does will come within
+    /// an interval, with no need to ask for it.
+    pub fn is_turn(&self) -> bool {
+        self.round.is_turn
+    }
+
+    /// Whether heads make records of their drafts in this round.
+    pub fn makes_records(&self) -> bool {
+        self.round.makes_records
+    }
+
+    /// Whether heads keep their messages to other heads for the turn. After it they must hurry, to be in the next record.
+    pub fn gathers_steps(&self) -> bool {
+        self.is_batching() && !self.has_had_turn && !self.round.is_turn
+    }
+
+    /// When the drafts next become records, if they wait for that.
+    pub fn batch_due_at(&self) -> Option<Time> {
+        self.is_batching().then_some(self.ends)
+    }
+
+    pub fn wake_at(&self) -> Time {
+        match (self.is_busy(), self.has_had_turn) {
+            (false, _) => Time::NEVER,
+            (true, false) => self.turn_at(),
+            (true, true) => self.ends,
+        }
+    }
+
+    /// The least urgency of an input that cannot wait until [`Self::wake_at`].
+    pub fn wakes_for(&self) -> Urgency {
+        match (self.is_batching(), self.is_busy()) {
+            (true, _) => Urgency::Urgent,
+            (false, true) => Urgency::Append,
+            (false, false) => Urgency::Background,
+        }
     }
 
     /// What to tell the client of a batch that has just joined a draft.
     pub fn timing(&self, arrived: Time) -> Option<BatchTiming> {
         let micros = |duration: Duration| u16::try_from(duration.as_micros()).ok();
-        let timing = BatchTiming { waited_us: micros(self.ends - arrived)?, length_us: micros(self.length)? };
-        self.is_on().then_some(timing)
+        Some(BatchTiming {
+            waited_us: micros(self.batch_due_at()? - arrived)?,
+            length_us: micros(self.length)?,
+        })
     }
 
-    /// Notes that the heads have had their turn.
-    pub fn record_turn(&mut self, now: Time) {
-        if now >= self.ends {
-            let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time);
-            let past_ns = wall.as_nanos().checked_rem(self.length.as_nanos()).unwrap_or(0);
-            (self.ends, self.taken) = (now + (self.length - Duration::from_nanos(past_ns as u64)), 0);
+    /// A batch of several entries keeps a node batching, or a client that sends once an interval would end that.
+    pub fn record_batch(&mut self, entries: u64) {
+        if entries > 1 && self.is_batching() {
+            self.appends.add();
         }
-        self.taken = self.taken.saturating_add(std::mem::take(&mut self.waiting));
     }
 
-    /// Chooses the length by how fast the log grows. It has been given `log_bytes` in all.
-    pub fn tick(&mut self, now: Time, log_bytes: u64) {
-        let (then, before) = std::mem::replace(&mut self.measured, (now, log_bytes));
-        let work =
-            (log_bytes - before).max(std::mem::take(&mut self.atomics) * (INTERVAL_BYTES / INTERVAL_ATOMICS));
-        let is_full =
-            u128::from(work) * self.longest.as_nanos() > u128::from(INTERVAL_BYTES) * (now - then).as_nanos();
-        self.length = if is_full { self.longest / 2 } else { self.longest };
-    }
-
-    /// The length of the latest batch interval, or zero if nothing had to wait for it.
+    /// The length of the interval, or zero if appends do not wait for it.
     pub fn delay(&self) -> Duration {
-        if self.is_on() { self.length } else { Duration::ZERO }
+        if self.is_batching() { self.length } else { Duration::ZERO }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timeouts::TICK;
 
-    const LONGEST: Duration = Duration::from_millis(4);
+    const LENGTH: Duration = Duration::from_millis(4);
 
-    /// Offers evenly spaced requests for a second. Returns how many turns took any, and the longest wait.
-    fn offer(per_s: u64, bytes_each: u64, is_atomic: bool) -> (u64, Duration) {
-        let mut batching = Interval::new(Now { time: Time(0), wall_ms: 1 }, LONGEST);
-        let (mut turns, mut longest_wait, mut oldest) = (0, Duration::ZERO, None);
+    /// Gives an interval evenly spaced inputs for a second. Returns how many rounds made records, and how many were turns.
+    fn offer(per_s: u64, mut input: impl FnMut(&mut Interval, Time, u64)) -> (u64, u64) {
+        let mut interval = Interval::new(Now { time: Time(0), wall_ms: 1 }, LENGTH);
+        let (mut commits, mut turns) = (0, 0);
         for number in 1..=per_s {
             let now = Time(number * 1_000_000_000 / per_s);
-            if now >= batching.measured.0 + TICK {
-                batching.tick(now, number * bytes_each);
-            }
-            batching.record_request(is_atomic);
-            let since = *oldest.get_or_insert(now);
-            if batching.until(now).is_none() {
-                batching.record_turn(now);
-                (turns, longest_wait, oldest) = (turns + 1, longest_wait.max(now - since), None);
-            }
+            input(&mut interval, now, number);
+            interval.begin_round(now);
+            commits += u64::from(interval.makes_records());
+            turns += u64::from(interval.is_turn());
+            assert!(interval.is_turn() || interval.wake_at() <= now + LENGTH);
         }
-        (turns, longest_wait)
+        (commits, turns)
+    }
+
+    fn from_many(interval: &mut Interval, now: Time, number: u64) {
+        interval.record_request(now, ConnectionId(number), false);
     }
 
     #[test]
     fn a_quiet_node_holds_nothing_back() {
-        assert_eq!(offer(3000, 200, false), (3000, Duration::ZERO));
+        assert_eq!(offer(200, from_many), (200, 200));
     }
 
     #[test]
-    fn a_busy_node_makes_records_once_in_a_beat() {
-        let (turns, longest_wait) = offer(20_000, 200, false);
-        assert!((250..270).contains(&turns) && longest_wait < LONGEST, "{turns} turns, {longest_wait:?}");
+    fn a_lone_client_that_waits_for_each_answer_is_never_held_up() {
+        assert_eq!(offer(5000, |it, now, _| it.record_request(now, ConnectionId(1), false)), (5000, 5000));
     }
 
     #[test]
-    fn beats_shorten_once_they_are_full() {
-        let (turns, _) = offer(100_000, INTERVAL_BYTES / 100, false);
-        assert!((490..520).contains(&turns), "{turns} turns");
-        let (turns, _) = offer(20_000, 200, true);
-        assert!((490..520).contains(&turns), "{turns} turns of atomic appends");
+    fn a_batching_node_has_one_start_and_one_turn_in_an_interval() {
+        for per_s in [2000, 100_000] {
+            let (commits, turns) = offer(per_s, from_many);
+            assert!((250..255).contains(&commits) && (250..255).contains(&turns), "{commits}, {turns}");
+        }
+    }
+
+    #[test]
+    fn copies_wait_for_the_turn_and_hold_up_no_append() {
+        let (commits, turns) = offer(5000, |it, now, _| it.record_background(now));
+        assert!(commits == 5000 && (250..255).contains(&turns), "{commits}, {turns}");
     }
 
     #[test]
     fn nodes_that_start_at_different_times_commit_together() {
         for started_ms in 0..8 {
-            let mut batching = Interval::new(Now { time: Time(0), wall_ms: started_ms }, LONGEST);
+            let mut interval = Interval::new(Now { time: Time(0), wall_ms: started_ms }, LENGTH);
             let at_wall_ms = |ms: u64| Time((ms - started_ms) * 1_000_000);
-            (0..PROMPT_REQUESTS).for_each(|_| batching.record_request(false));
-            batching.record_turn(at_wall_ms(101));
-            assert_eq!(batching.until(at_wall_ms(101)), Some(at_wall_ms(104)));
+            (0..2).for_each(|number| from_many(&mut interval, at_wall_ms(101), number));
+            interval.begin_round(at_wall_ms(101));
+            assert_eq!(interval.batch_due_at(), Some(at_wall_ms(104)));
         }
     }
 }

@@ -12,6 +12,7 @@ mod replication;
 mod retention;
 mod settings;
 mod shipping;
+mod urgency;
 
 use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Schema, Wire};
 
@@ -39,6 +40,7 @@ pub(crate) use self::retention::{
 pub use self::settings::SettingsMessage;
 pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
 pub(crate) use self::shipping::{FeedStatus, Pacing, Referral, RegionPong};
+pub use self::urgency::Urgency;
 
 /// A message between servers. It may be lost, repeated or delayed.
 #[derive(Clone, Debug)]

@@ -189,7 +189,8 @@ impl RegionHead {
     }
 
     fn advance_epochs(&mut self, ctx: &mut NodeContext, head: &mut Head, log: &Log) {
-        let has_opened = !head.has_records_in_flight() && self.epochs.advance(ctx, head.builder());
+        let may_open = ctx.interval.is_start() && !head.has_records_in_flight();
+        let has_opened = may_open && self.epochs.advance(ctx, head.builder());
         if has_opened {
             head.send_draft(ctx);
         }

@@ -2,7 +2,7 @@
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{
-    AdminCommand, Append, Body, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
+    AdminCommand, Append, Lane, NodeId, Principal, ReadAnswer, ReadId, Refusal, RegionUuid, Request,
     Response, Routes, Stamp, Stream,
 };
 
@@ -191,6 +191,7 @@ impl Server {
                 records,
                 pacing,
             } => {
+                ctx.interval.record_background(ctx.now);
                 self.mirrors.handle_traffic(ctx.now, from, serial, &records);
                 self.mirrors.handle_records(
                     ctx,
@@ -224,8 +225,8 @@ impl Server {
         if let Request::Append(Append { seen, .. }) | Request::Trim { seen, .. } = &mut request {
             ctx.hear_from_client(std::mem::take(seen));
         }
-        if let Request::Append(append) = &request {
-            ctx.interval.record_request(matches!(append.body, Body::Atomic { .. }));
+        if matches!(request, Request::Append(_)) {
+            ctx.interval.record_request(ctx.now, from, ctx.scheduler.uncommitted_bytes > 0);
         }
         match request {
             Request::Ping => self.send_pong(from),

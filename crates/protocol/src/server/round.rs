@@ -8,7 +8,7 @@ use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::RemoteRegions;
 use crate::lane::head::Head;
 use crate::lane::replica::Replica;
-use crate::messages::{Now, Output};
+use crate::messages::{Now, Output, Urgency};
 use crate::state::Placement;
 use crate::timeouts::{
     COMMIT_MARK_INTERVAL, CRAMPED_HALF_LIFE, FULL_DISK_HOLD_DOWN, MAINTENANCE_INTERVAL,
@@ -37,6 +37,7 @@ impl Server {
         }
         (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
         self.ctx.scheduler.begin_round();
+        self.ctx.interval.begin_round(now.time);
         self.count_skipped_ticks();
         if now.time >= self.tick_at {
             self.tick();
@@ -69,11 +70,8 @@ impl Server {
     /// Has every head make a record of its draft, unless the node is batching. They do so together, so that one
     /// write to the disk and one to each peer carry all the records.
     fn make_records(&mut self) {
-        let (is_due, ctx) = (!self.is_batching(), &mut self.ctx);
+        let (is_due, ctx) = (self.ctx.interval.makes_records(), &mut self.ctx);
         self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(ctx, is_due));
-        if is_due {
-            ctx.interval.record_turn(ctx.now);
-        }
     }
 
     fn advance_parts(&mut self) {
@@ -164,7 +162,6 @@ impl Server {
         self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
         ctx.scheduler.tick(ctx.now);
-        ctx.interval.tick(ctx.now, ctx.store.given_bytes());
         self.senders.tick();
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
@@ -216,16 +213,23 @@ impl Server {
 
     /// When that batch interval is. The driver should be punctual, since clients aim for it.
     pub fn batch_due_at(&self) -> Option<Time> {
-        self.ctx.interval.until(self.ctx.now)
+        self.ctx.interval.batch_due_at()
+    }
+
+    /// The least [urgency](crate::Input::urgency) of an input that needs a round before [`Self::wake_at`].
+    pub fn wakes_for(&self) -> Urgency {
+        self.ctx.interval.wakes_for()
     }
 
     pub fn wake_at(&self) -> Time {
         if self.lifecycle == Lifecycle::Halted {
             return Time::NEVER;
         }
-        let epoch = self.region.wake_at(epoch_lane(&self.replicas));
-        let batch_due = self.batch_due_at().unwrap_or(Time::NEVER);
-        let paced = self.reads.wake_at(self.ctx.now).min(self.ctx.scheduler.wake_at());
-        self.tick_at.min(batch_due).min(epoch).min(self.controller.heartbeat_at()).min(paced)
+        // A busy node opens epochs at the interval's start, and sends pages in its turn.
+        let live = match self.ctx.interval.is_busy() {
+            true => self.ctx.interval.wake_at(),
+            false => self.region.wake_at(epoch_lane(&self.replicas)).min(self.reads.wake_at(self.ctx.now)),
+        };
+        self.tick_at.min(live).min(self.controller.heartbeat_at()).min(self.ctx.scheduler.wake_at())
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Mirrors {
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
     unsynced: VecDeque<(Lsn, u64)>,
     unsynced_bytes: u64,
+    /// The disk could not take all that had arrived, so the rest does not wait for the interval's turn.
+    is_behind: bool,
 }
 
 struct LaneMirrors {
@@ -191,6 +193,9 @@ impl Mirrors {
     /// region's view advances during a catch-up, and history last, but for what this node has requested.
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         self.record_synced(&ctx.store);
+        if !ctx.interval.is_turn() && !self.is_behind {
+            return;
+        }
         let cap = match ctx.store.space() {
             Space::Exhausted => 0,
             _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
@@ -217,6 +222,7 @@ impl Mirrors {
                 self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
             }
         }
+        self.is_behind = self.unsynced_bytes >= cap || !self.backfills.is_empty();
         if self.unsynced_bytes > before {
             self.unsynced.push_back((ctx.store.written(), self.unsynced_bytes - before));
         }

@@ -388,6 +388,9 @@ impl MirrorSender {
 
     /// Reads ahead, and sends what is live. Returns whether the feed can go on.
     fn pump(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
+        if self.drained.is_some() && self.fetched.is_empty() && !ctx.interval.is_turn() {
+            return true;
+        }
         // The wait is no saving, which would be spent in one burst.
         if self.is_giving_way() {
             self.live.balance_us = 0;

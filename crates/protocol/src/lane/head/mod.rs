@@ -425,10 +425,14 @@ impl Head {
         }
         if self.pipeline.is_active(ctx) {
             self.read_index.advance(ctx, log, self.pipeline.passed_barrier());
-            self.report_progress(ctx, log, copied);
+            if ctx.interval.is_turn() {
+                self.report_progress(ctx, log, copied);
+            }
         }
         self.pipeline.send(ctx, &mut self.builder);
-        self.outbox.send(ctx, log);
+        if !ctx.interval.gathers_steps() {
+            self.outbox.send(ctx, log);
+        }
     }
 
     fn run_on_commit(&mut self, ctx: &mut NodeContext, action: OnCommit) {
@@ -476,7 +480,9 @@ impl Head {
         }
         self.pipeline.send(ctx, &mut self.builder);
         self.pipeline.send_barrier(ctx);
-        self.pipeline.send_commit(ctx);
+        if ctx.interval.is_start() {
+            self.pipeline.send_commit(ctx);
+        }
     }
 
     /// Whether another append may be written: the disk is keeping up, and the lane's commit window is open.

@@ -119,9 +119,11 @@ impl ReadService {
         while let Some((place, key)) = self.slots.dequeue(ReadClass::Memory) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
         }
-        self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns, &mut self.slots));
-        for turn in self.turns.take_due(ctx.now) {
-            self.take_turn(ctx, turn);
+        if ctx.interval.is_turn() {
+            self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns, &mut self.slots));
+            for turn in self.turns.take_due(ctx.now) {
+                self.take_turn(ctx, turn);
+            }
         }
         while let Some((place, key)) = self.slots.dequeue(ReadClass::Tail) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::find);
