@@ -70,7 +70,7 @@ pub use shape::Shape;
 pub use traced::Verdict;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
-    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice,
+    AppendId, BucketFault, ClientId, Costs, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice,
     ObjectHarm, Output, Party, Process, ReaderId, Reading, Restored, SavedBookmark, Scope, SessionId,
     Shipment, World, WriterId,
 };

@@ -5,6 +5,7 @@ mod bandwidth;
 mod bucket;
 mod client;
 mod connection;
+mod costs;
 mod disk;
 mod filter;
 mod inject;
@@ -31,6 +32,7 @@ use self::bandwidth::{Bandwidth, Flow};
 pub use self::bucket::{BucketFault, ObjectHarm, Restored};
 pub use self::client::ClientId;
 use self::client::SimClient;
+pub use self::costs::Costs;
 pub use self::filter::{Counter, Fate, Shipment};
 use self::filter::{Script, Trigger};
 pub use self::inject::Death;
@@ -102,6 +104,7 @@ pub struct World {
     flood: Option<inject::Flood>,
     notices: VecDeque<Notice>,
     scratch: Scratch,
+    costs: Costs,
 }
 
 /// Something that a workload or a source of faults may want to react to.
@@ -199,6 +202,7 @@ impl World {
             flood: None,
             notices: VecDeque::new(),
             scratch: Scratch::default(),
+            costs: Costs::default(),
         };
         world.cluster.origins().for_each(|region| world.declare_troubled(region));
         world.all_nodes().for_each(|node| world.start(node));
@@ -211,6 +215,10 @@ impl World {
 
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    pub fn costs(&self) -> Costs {
+        self.costs
     }
 
     pub fn shape(&self) -> &Shape {

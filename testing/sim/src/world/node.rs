@@ -67,6 +67,8 @@ pub enum NodeRole {
 pub struct Process {
     pub server: Server,
     pub inbox: Vec<Input>,
+    /// One of those is urgent enough to need a round.
+    is_woken: bool,
     pub jobs: Vec<(u64, Job)>,
     /// Jobs that have run, but whose bytes the disk is still moving.
     pub transfers: Vec<(u64, Done)>,
@@ -157,6 +159,7 @@ impl World {
             server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
                 .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
+            is_woken: false,
             jobs: Vec::new(),
             transfers: Vec::new(),
             bucket_jobs: Vec::new(),
@@ -252,8 +255,11 @@ impl World {
     /// Hands an input to the node's process, if it has one.
     pub fn give(&mut self, id: NodeId, input: Input) {
         let Some(process) = &mut self.nodes[usize::from(id.0)].process else { return };
+        // A receipt says how early its request was, and a server knows only when it was handed that.
+        let is_urgent = input.urgency() >= process.server.wakes_for() || matches!(input, Input::Request { .. });
         process.inbox.push(input);
-        if process.inbox.len() == 1 {
+        if is_urgent && !process.is_woken {
+            process.is_woken = true;
             let alarm = &mut self.alarms[usize::from(id.0)];
             *alarm = (self.now + self.random.up_to(self.shape.reaction))
                 .min(*alarm)
@@ -265,12 +271,16 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id.0)];
         let now = node.clocks(self.now);
-        let Process { server, inbox, .. } = node.process.as_mut().expect("only a process sets an alarm");
+        let Process { server, inbox, is_woken, .. } =
+            node.process.as_mut().expect("only a process sets an alarm");
+        *is_woken = false;
         transcript::take_new_marks();
         trace!("n{id} runs");
         let (cpu, mut events) = (self.shape.limits.cpu, inbox.len() as u32);
         inbox.drain(..).for_each(|input| server.handle(now, input));
         server.advance(now);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| server.poll_output()));
+        self.costs.count_round(&outputs);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
         if node.role == NodeRole::Member && self.is_checked {
@@ -284,9 +294,10 @@ impl World {
         if !marks.is_empty() {
             self.notify(Notice::Recovering { node: id, marks });
         }
-        while let Some(output) =
-            self.node_mut(id).process.as_mut().and_then(|process| process.server.poll_output())
-        {
+        for output in outputs {
+            if self.server(id).is_none() {
+                break;
+            }
             events += 1;
             self.carry_out(id, output);
         }

@@ -8,6 +8,7 @@ mod bucket_standing;
 mod buckets;
 mod catch_up;
 mod clocks;
+mod costs;
 mod cut_nodes;
 mod deployment;
 mod diagnostics;

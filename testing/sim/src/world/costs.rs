@@ -1,0 +1,48 @@
+//! Counts what costs a real server its CPU. The counts are exact, so a test can fail when they grow.
+
+use std::ops::Sub;
+
+use sennit_protocol::Output;
+
+/// What all the servers have done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// Each is a wake-up of the protocol's thread.
+    pub rounds: u64,
+    /// Between servers.
+    pub messages: u64,
+    /// The writes to sockets that those take: one for each round, peer and channel.
+    pub sends: u64,
+    pub disk_jobs: u64,
+}
+
+impl Costs {
+    pub(super) fn count_round(&mut self, outputs: &[Output]) {
+        let mut connections = Vec::new();
+        for output in outputs {
+            match output {
+                Output::Peer { to, message } => connections.push((*to, message.channel())),
+                Output::Disk(_) => self.disk_jobs += 1,
+                _ => {}
+            }
+        }
+        self.rounds += 1;
+        self.messages += connections.len() as u64;
+        connections.sort_unstable();
+        connections.dedup();
+        self.sends += connections.len() as u64;
+    }
+}
+
+impl Sub for Costs {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            rounds: self.rounds - earlier.rounds,
+            messages: self.messages - earlier.messages,
+            sends: self.sends - earlier.sends,
+            disk_jobs: self.disk_jobs - earlier.disk_jobs,
+        }
+    }
+}

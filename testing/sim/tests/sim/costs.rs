@@ -1,0 +1,66 @@
+//! What a hundred appends cost in wake-ups, messages, writes and records, with the default 16 lanes.
+//!
+//! Each limit is about a tenth above today's count. Lower it when a change saves something. Run these with
+//! `--nocapture` to see the counts.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{Costs, Shape, World};
+use sennit_wire::{Lane, Stream};
+
+const LANES: u16 = 16;
+const SHARDS: u32 = 64;
+
+/// How many records all the lanes of all the regions have committed.
+fn records(world: &World) -> u64 {
+    let streams = world
+        .regions()
+        .into_iter()
+        .flat_map(|origin| (0..=LANES).map(move |it| Stream { lane: Lane(it), origin }));
+    let servers = || world.all_nodes().filter_map(|node| world.server(node));
+    streams.filter_map(|stream| servers().map(|it| it.store().tip(stream).position.index).max()).sum()
+}
+
+/// Offers appends at random times, of which 2% are atomic, while one reader in each region tails every shard.
+fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
+    let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(region_sizes, LANES, SHARDS) };
+    let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(1));
+    let mut sessions = Vec::new();
+    for region in world.regions() {
+        let reader = world.new_session(region);
+        world.read(reader, &Vec::from_iter(0..SHARDS), Start::Oldest, Until::Forever);
+        sessions.extend([(); 8].map(|()| world.new_session(region)));
+    }
+    world.run_for(Duration::from_millis(500));
+
+    let before = (world.costs(), records(&world));
+    for _ in 0..appends {
+        let (session, shard) = (sessions[random.usize(..sessions.len())], random.u32(..SHARDS));
+        let shards = [shard, (shard + 1) % SHARDS];
+        world.append(session, if random.u32(..50) == 0 { &shards } else { &shards[..1] });
+        world.run_for(Duration::from_secs_f64(-(1.0 - random.f64()).ln() / f64::from(per_s)));
+    }
+    let Costs { rounds, messages, sends, disk_jobs } = world.costs() - before.0;
+    let counts = [rounds, messages, sends, disk_jobs, records(&world) - before.1];
+    let counts = counts.map(|count| count * 100 / u64::from(appends));
+    let report = format!("rounds, messages, sends, disk jobs and records: {counts:?}, of {limits:?}");
+    println!("{region_sizes:?} at {per_s} a second: {report}");
+    assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{report}");
+    world.finish();
+}
+
+#[test]
+fn a_trickle_costs_no_more_than_it_did() {
+    judge(&[3, 3, 3], 60, 200, [34_000, 125_000, 25_000, 8800, 7500]);
+}
+
+#[test]
+fn a_steady_load_costs_no_more_than_it_did() {
+    judge(&[3, 3, 3], 30_000, 15_000, [165, 430, 76, 32, 45]);
+}
+
+#[test]
+fn a_large_region_costs_no_more_than_it_did() {
+    judge(&[12], 25_000, 12_000, [220, 125, 110, 46, 18]);
+}
