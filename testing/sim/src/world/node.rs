@@ -256,7 +256,8 @@ impl World {
     pub fn give(&mut self, id: NodeId, input: Input) {
         let Some(process) = &mut self.nodes[usize::from(id.0)].process else { return };
         // A receipt says how early its request was, and a server knows only when it was handed that.
-        let is_urgent = input.urgency() >= process.server.wakes_for() || matches!(input, Input::Request { .. });
+        let is_urgent =
+            input.urgency() >= process.server.wakes_for() || matches!(input, Input::Request { .. });
         process.inbox.push(input);
         if is_urgent && !process.is_woken {
             process.is_woken = true;

@@ -191,6 +191,10 @@ fn a_node_repairs_beyond_a_gap_only_what_it_knows_to_be_admitted() {
     shape.tuning.repair_after = Duration::ZERO;
     let mut world = World::healthy(shape);
     let (session, mut entries, mut members) = (world.new_session(EAST), Vec::new(), Vec::new());
+    // A repair may begin during a drain, and would give the new members the range.
+    let is_set_up = std::rc::Rc::new(std::cell::Cell::new(false));
+    let phase = is_set_up.clone();
+    world.drop_messages(move |it| if phase.get() { is_catch_up(it) } else { it.is_backfill() });
     for bytes in [100, 200_000] {
         entries.extend([(); 10].map(|()| world.append_sized(session, &[0], bytes)));
         world.run_for(2 * SECOND);
@@ -211,9 +215,11 @@ fn a_node_repairs_beyond_a_gap_only_what_it_knows_to_be_admitted() {
         let shipment = it.shipment().filter(|it| it.stream == STREAM);
         parties.contains(&it.to) && shipment.is_some_and(|it| it.records[0].first_index() > 1)
     });
-    world.drop_messages(is_catch_up);
+    is_set_up.set(true);
+    let dropped_before = world.filtered();
     members[..2].iter().for_each(|node| world.destroy(*node));
     world.run_for(3 * SECOND);
+    assert!(world.filtered() > dropped_before, "no state was withheld");
     assert!(offers.count() > 0, "no outsider was sent the range");
     for node in outsiders {
         assert_eq!(world.server(node).unwrap().store().first_held(STREAM), None, "node {node}");

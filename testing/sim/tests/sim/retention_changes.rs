@@ -623,6 +623,14 @@ fn region_that_copies_nothing_in(seed: u64) -> (World, ShardSet, Vec<AppendId>) 
             world.await_append(append).unwrap();
         }
         world.run_for(10 * SECOND);
+        // A node that copies through an exhausted one is sent nothing more, and would stop just short.
+        if world.is_exhausted(EAST) {
+            for node in world.nodes_of(EAST) {
+                if world.server(node).unwrap().store().space() == Space::Low {
+                    world.fill_disk(node, Some(reserve_bytes / 2));
+                }
+            }
+        }
         is_exhausted(&world)
     });
     assert!(has_filled);
