@@ -3,7 +3,7 @@
 //! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
 //! Unless:   it is much busier than the nodes that are on time, most nodes are late, or appends queue without it.
 //!           That is overload. But a node that has just done as much work on time is not overloaded.
-//! Then:     it is given less work. If it is very late, or its own disk is late, it is set aside and loses all of its
+//! Then:     if it is very late, or its own disk is late, it is set aside and loses all of its
 //!           lanes, which costs no copying. As in LogDevice, at most a quarter are.
 //! Return:   when it has passed probes for a while. Users' appends are never the test.
 //! See:      journal/99 and 134.

@@ -10,7 +10,7 @@ use sennit_wire::{Lane, NodeId, Time};
 
 use crate::control::health::view::ClusterView;
 use crate::state::{ClusterMap, Member};
-use crate::timeouts::{HANDICAP_DECAY_INTERVAL, HANDICAP_STEP_INTERVAL, LOAD_SAMPLE_INTERVAL};
+use crate::timeouts::LOAD_SAMPLE_INTERVAL;
 
 /// How much of a seat's figure is its latest sample.
 const RESPONSIVENESS: f64 = 0.3;
@@ -18,19 +18,9 @@ const RESPONSIVENESS: f64 = 0.3;
 /// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
 const IDLE_BYTES_PER_S: f64 = 100_000.0;
 
-/// Each time that a node is found late, its work counts this many times more, so the balancer gives it less.
-const HANDICAP_FACTOR: f64 = 1.4;
-const MAX_HANDICAP_STEPS: i32 = 4;
-
 pub(crate) struct Loads {
     seats: BTreeMap<(Lane, usize), Seat>,
     sampled_at: Time,
-    handicaps: BTreeMap<NodeId, Handicap>,
-}
-
-struct Handicap {
-    steps: i32,
-    changed_at: Time,
 }
 
 #[derive(Default)]
@@ -57,10 +47,9 @@ impl Traffic {
     }
 }
 
-/// Each node's work, and how many times it counts.
+/// Each node's work.
 pub(crate) struct Utilisation {
     totals: BTreeMap<NodeId, Traffic>,
-    weights: BTreeMap<NodeId, f64>,
 }
 
 impl Utilisation {
@@ -71,7 +60,7 @@ impl Utilisation {
     /// What it would be if the node gave up some work, and took other work.
     pub fn after(&self, node: NodeId, given: Traffic, taken: Traffic) -> f64 {
         let work = self.totals.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken);
-        work.size() * self.weights.get(&node).unwrap_or(&1.0)
+        work.size()
     }
 
     pub fn mean(&self, view: &ClusterView) -> f64 {
@@ -81,7 +70,7 @@ impl Utilisation {
 
 impl Loads {
     pub fn new(now: Time) -> Self {
-        Self { seats: BTreeMap::new(), sampled_at: now, handicaps: BTreeMap::new() }
+        Self { seats: BTreeMap::new(), sampled_at: now }
     }
 
     pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) {
@@ -90,12 +79,6 @@ impl Loads {
             return;
         }
         self.sampled_at = view.ctx.now;
-        self.handicaps.retain(|_, it| {
-            if self.sampled_at - it.changed_at >= HANDICAP_DECAY_INTERVAL {
-                *it = Handicap { steps: it.steps - 1, changed_at: self.sampled_at };
-            }
-            it.steps > 0
-        });
         let mut samples = Vec::new();
         for (lane, placement) in map.placements() {
             for (place, &member) in placement.replica_set.members.iter().enumerate() {
@@ -122,25 +105,6 @@ impl Loads {
         }
     }
 
-    /// Has a late node given less work. Returns false if that has been tried in full, and has not helped.
-    pub fn raise_handicap(&mut self, now: Time, map: &ClusterMap, node: NodeId) -> bool {
-        let steps = match self.handicaps.get(&node) {
-            Some(it) if now - it.changed_at < HANDICAP_STEP_INTERVAL => return true,
-            Some(it) if it.steps == MAX_HANDICAP_STEPS => return false,
-            handicap => handicap.map_or(1, |it| it.steps + 1),
-        };
-        reached!("a late node was given less work");
-        tracing::info!(node = map.name_of(node), steps, "giving a late node less work");
-        self.handicaps.insert(node, Handicap { steps, changed_at: now });
-        // What some nodes shed makes others late. So the steps are limited in all, and the oldest gives way.
-        let max_steps = MAX_HANDICAP_STEPS.max(map.present_nodes().count() as i32 / 2);
-        if self.handicaps.values().map(|it| it.steps).sum::<i32>() > max_steps {
-            let others = self.handicaps.iter_mut().filter(|(other, it)| **other != node && it.steps > 0);
-            others.min_by_key(|(_, it)| it.changed_at).into_iter().for_each(|(_, it)| it.steps -= 1);
-        }
-        true
-    }
-
     /// The head's place is 0.
     pub fn work(&self, lane: Lane, place: usize) -> Traffic {
         let idle = Traffic {
@@ -158,7 +122,6 @@ impl Loads {
                 *total = total.plus(1.0, self.work(lane, place));
             }
         }
-        let weights = self.handicaps.iter().map(|(node, it)| (*node, HANDICAP_FACTOR.powi(it.steps)));
-        Utilisation { totals, weights: weights.collect() }
+        Utilisation { totals }
     }
 }

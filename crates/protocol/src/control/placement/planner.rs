@@ -347,8 +347,7 @@ impl Planner {
             }
         }
         for SlowNode { node, is_sick } in slow_nodes(view, &map.set_aside, &mut self.on_time_work) {
-            let needs_rest = is_sick || !self.balance.loads.raise_handicap(now, map, node);
-            if needs_rest && map.set_aside.len() < max_set_aside(map) {
+            if is_sick && map.set_aside.len() < max_set_aside(map) {
                 reached!("a slow node was set aside");
                 self.set_aside(view, map, node, "it is slow");
             }
