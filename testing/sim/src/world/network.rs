@@ -197,10 +197,7 @@ impl World {
         let mut arrival = self.now + self.hop(from, to);
         if let Some(latest) = self.latest_arrival(&envelope) {
             arrival = arrival.max(*latest);
-            // Real links keep bulk messages in order too, but the protocol must not depend on that.
-            if !matches!(&envelope.message, Message::Peer(message) if message.channel() == Channel::Bulk) {
-                *latest = arrival;
-            }
+            *latest = arrival;
         }
         match fate {
             Fate::Deliver => {}
