@@ -13,8 +13,8 @@ use crate::peer::inbound::Inbound;
 use crate::shared::Shared;
 use crate::shared::io_threads::{IoCommand, IoCommands};
 
-pub async fn serve(shared: Arc<Shared>, thread: u8, mut commands: IoCommands) {
-    let worker = Worker::start(shared, thread);
+pub async fn serve(shared: Arc<Shared>, mut commands: IoCommands) {
+    let worker = Worker::start(shared);
     let clients = Clients::new(worker.clone());
     let mut outbound = Outbound::new(worker.clone());
     let mut inbound = Inbound::new(worker);

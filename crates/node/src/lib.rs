@@ -1,15 +1,15 @@
 //! A Sennit server: the sockets, threads and disks around the pure [`sennit_protocol::Server`].
 //!
 //! ```text
-//!            ┌▶ clients  clients, once there are many ──┐           ┌▶ disk-log-N
+//!            ┌▶ clients  requests and responses ────────┐           ┌▶ disk-log-N
 //! acceptor ──┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
 //! TLS, Hello └▶ bulk     shipping and repair ───────────┘  Server   ├▶ disk-read-N
 //!                                                                   └▶ bucket-read-N, bucket-write-N
 //! ```
 //!
-//! Each name is a thread. The engine serves the first clients and the replication links itself, and once it is busy
-//! a `sender` thread writes to those links. Waking a thread costs more than anything else here, so every
-//! hand-over carries all that is ready: a whole read on the way in, and a whole round on the way out.
+//! Each name is a thread. The engine's is called `data`, and also serves the replication links. Waking a thread costs more
+//! than anything else here, so every hand-over carries all that is ready: a whole read on the way in, and a whole round
+//! on the way out.
 //!
 //! Each module imports only those above it.
 //!

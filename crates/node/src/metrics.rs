@@ -33,7 +33,6 @@ type LinkLabels = [(&'static str, String); 2];
 /// What the network threads count for themselves.
 pub struct Metrics {
     pub clients: Gauge,
-    pub sender_in_use: Gauge,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -149,7 +148,6 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             clients: Gauge::default(),
-            sender_in_use: Gauge::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -197,11 +195,6 @@ impl Metrics {
         let unsent = QueueSize::bytes("responses", self.client_unsent_bytes.get() as u64);
         register_queues(&mut registry, &[&self.queues.lock()[..], &[unsent]].concat());
         registry.register("clients", "Clients connected", self.clients.clone());
-        registry.register(
-            "sender_thread_in_use",
-            "Whether the protocol's thread is too busy to send its own records",
-            self.sender_in_use.clone(),
-        );
         registry.register(
             "rejected_connections",
             "Connections refused in their handshake",

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use sennit_gateway::Pool;
 use sennit_protocol::{Config, Input, Server, SigningKey};
@@ -21,17 +21,16 @@ use crate::engine::disks::{BucketThreads, Disks};
 use crate::error::NodeError;
 use crate::files::folder_id;
 use crate::metrics::Metrics;
-use crate::net::acceptor;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
 use crate::net::listener::{listen, listen_address, shares_machine};
+use crate::net::{acceptor, coalescing};
 use crate::resources::{random, room_for_clients};
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
 use crate::shared::Shared;
 use crate::shared::directory::NodeDirectory;
-use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
+use crate::shared::io_threads::{IoThreads, ThreadSpec};
 use crate::shared::processes::OwnStanding;
-use crate::shared::rounds::Rounds;
 use crate::timeouts::{
     FINAL_FLUSH_DELAY, HTTP_DRAIN_TIMEOUT, LEAVE_TIMEOUT, REOPEN_INTERVAL, REOPEN_TIMEOUT,
 };
@@ -74,7 +73,7 @@ impl Node {
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
         let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
         let (disk, store, recovered) = open_store(&path, wrap_disk, identity, &config.storage.options())?;
-        let rounds = Rounds::new(config.tuning.round);
+        let interval = config.tuning.round;
         let (replicas, min_replicas) = (config.tuning.replicas, config.tuning.min_replicas);
         let file_settings = file_settings(&cluster, &config.tuning);
         let spare_signing_key = Some(SigningKey::new(u128::from_le_bytes(random())));
@@ -106,7 +105,6 @@ impl Node {
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             invitations: Default::default(),
-            rounds,
             io_threads,
             tls,
             tokens,
@@ -126,25 +124,26 @@ impl Node {
             node.spawn(name, move |shared| jobs.run(&*disk, &shared.inbox))?;
         }
         let bucket = BucketThreads::spawn(&node.shared).map_err(NodeError::System)?;
-        let mut engine = Box::new(Engine::new(node.shared.clone(), server, started, disks, bucket, end));
-        for ThreadSpec { name, number, is_paced, engine: engine_thread, commands } in specs {
-            let runner = engine_thread.map(|thread| engine.add_thread(thread));
-            node.spawn_async(name, is_paced, move |shared| async move {
-                runner.map(|runner| tokio::task::spawn_local(runner.run()));
-                serve(shared, number, commands).await;
+        let mut engine = Some((Engine::new(node.shared.clone(), server, started, disks, bucket), end));
+        for ThreadSpec { name, coalesces, commands } in specs {
+            let engine = engine.take();
+            node.spawn_async(name, coalesces.then_some(interval), move |shared| async move {
+                if let Some((engine, end)) = engine {
+                    tokio::task::spawn_local(async { end.send(engine.run().await) });
+                }
+                serve(shared, commands).await;
             })?;
         }
-        engine.move_to(EngineThread::Data);
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
-        node.spawn_async("acceptor", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
+        node.spawn_async("acceptor", None, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async(sennit_http::THREAD_NAME, false, move |shared| {
+            node.spawn_async(sennit_http::THREAD_NAME, None, move |shared| {
                 let leaving = shared.leaving.subscribe();
                 sennit_http::serve(shared, listener, config.http_hosts, leaving)
             })?;
         }
         if let Some(listener) = kafka_listener {
-            node.spawn_async(sennit_kafka::THREAD_NAME, false, move |shared| {
+            node.spawn_async(sennit_kafka::THREAD_NAME, None, move |shared| {
                 let nodes = shared.cluster.region(shared.origin).map_or(1, |region| region.nodes.len());
                 let options = sennit_kafka::Options {
                     creates_topics: shared.dev_socket.is_some(),
@@ -200,13 +199,13 @@ impl Node {
     fn spawn_async<F: Future<Output = ()> + 'static>(
         &mut self,
         name: impl Into<String>,
-        is_paced: bool,
+        coalescing_interval: Option<Duration>,
         serve: impl FnOnce(Arc<Shared>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |shared| {
-            let (mut builder, paced) = (Builder::new_current_thread(), shared.clone());
-            if is_paced {
-                builder.on_thread_unpark(Rounds::begin).on_thread_park(move || paced.rounds.finish());
+            let mut builder = Builder::new_current_thread();
+            if let Some(interval) = coalescing_interval {
+                builder.on_thread_park(move || coalescing::pause(interval));
             }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");

@@ -19,12 +19,8 @@ pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
 /// How long a process that is ending waits for stderr to take its last lines.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-/// A thread does not sleep out a round with less than this left, since that would cost more than it saved.
-pub const MIN_ROUND_SLEEP: Duration = Duration::from_micros(40);
 /// A round takes no more of clients' requests once they have had this long, whatever they were charged.
 pub const ROUND_REQUESTS_TIMEOUT: Duration = Duration::from_millis(10);
-/// The engine's use of its core is measured over this long, to decide whether another thread should send.
-pub const OFFLOAD_WINDOW: Duration = Duration::from_millis(100);
 
 // Accepting connections
 

@@ -3,5 +3,6 @@
 pub mod acceptor;
 pub mod calling;
 pub mod client;
+pub mod coalescing;
 pub mod listener;
 pub mod worker;

@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use sennit_transport::outbox::Frame;
 use sennit_wire::Wire;
@@ -12,12 +13,12 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::warn;
 
+use super::coalescing;
 use crate::shared::Shared;
 use crate::shared::inbox::InputBatch;
 
 pub struct Worker {
     pub shared: Arc<Shared>,
-    pub thread: u8,
     /// The requests read since the engine was last notified.
     pub batch: RefCell<InputBatch>,
     framer: RefCell<Framer>,
@@ -25,9 +26,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(shared: Arc<Shared>, thread: u8) -> Rc<Self> {
+    pub fn start(shared: Arc<Shared>) -> Rc<Self> {
         let (batch, framer) = Default::default();
-        let worker = Rc::new(Self { shared, thread, batch, framer, notify: Notify::new() });
+        let worker = Rc::new(Self { shared, batch, framer, notify: Notify::new() });
         spawn_local(worker.clone().forward_batches());
         worker
     }
@@ -66,6 +67,9 @@ impl Worker {
             self.notify.notified().await;
             self.shared.inbox.push_from_clients(&mut self.batch.borrow_mut());
             self.shared.inbox.wake_engine();
+            if self.shared.inbox.is_batching() {
+                coalescing::record_read(Instant::now());
+            }
         }
     }
 }

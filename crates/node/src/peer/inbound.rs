@@ -38,7 +38,7 @@ const TURN_BYTES: usize = 512 << 10;
 pub struct Inbound {
     worker: Rc<Worker>,
     /// For each link, the one connection that may deliver.
-    newest: FxHashMap<(NodeId, Channel, u8), (LinkHeader, AbortHandle)>,
+    newest: FxHashMap<(NodeId, Channel), (LinkHeader, AbortHandle)>,
 }
 
 impl Inbound {
@@ -49,7 +49,7 @@ impl Inbound {
     pub fn serve(&mut self, from: NodeId, accepted: AcceptedPeer<LinkHeader>) {
         let AcceptedPeer { mut socket, caller: header, version, permit, process } = accepted;
         let (worker, channel) = (self.worker.clone(), header.channel);
-        if let Some((known, task)) = self.newest.get(&(from, channel, header.thread))
+        if let Some((known, task)) = self.newest.get(&(from, channel))
             && known.boot_id == header.boot_id
         {
             if known.serial > header.serial {
@@ -79,7 +79,7 @@ impl Inbound {
             }
             drop(permit);
         });
-        self.newest.insert((from, channel, header.thread), (header, task.abort_handle()));
+        self.newest.insert((from, channel), (header, task.abort_handle()));
     }
 }
 

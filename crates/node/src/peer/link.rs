@@ -239,12 +239,8 @@ impl Link {
         self.drop_stale_messages();
         let (active, mut state) = (Rc::new(LinkConnection::default()), self.state.borrow_mut());
         state.openings += 1;
-        let opening = LinkHeader {
-            channel: self.channel,
-            thread: self.worker.thread,
-            boot_id: self.worker.shared.boot_id,
-            serial: state.openings,
-        };
+        let opening =
+            LinkHeader { channel: self.channel, boot_id: self.worker.shared.boot_id, serial: state.openings };
         active.outbox.push(self.worker.frame(&opening));
         state.active = Some(active.clone());
         drop(state);

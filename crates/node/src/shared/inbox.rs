@@ -3,12 +3,15 @@
 //! Peers and the disk have one queue and clients another, so a flood of requests cannot delay a commit. A task that
 //! reads a socket holds permits for the bytes until the engine has handled them. So an engine that falls behind stops
 //! the reading, and TCP's flow control slows the senders.
+//!
+//! An input wakes the engine only if it is [urgent enough](Urgency). The others wait here for its next round.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use sennit_protocol::{Input, QueueSize};
+use sennit_protocol::{Input, QueueSize, Urgency};
 use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -21,9 +24,16 @@ const ROUND_BYTES: usize = 2 << 20;
 /// An input batch is small enough for a round to stop near its limit.
 const BATCH_BYTES: usize = ROUND_BYTES / 8;
 
-/// Some work for the engine. Dropping it gives its room back.
+/// One round's work.
+#[derive(Default)]
+pub struct Burst {
+    /// Each with the time of its arrival.
+    pub clients: Vec<(Instant, InputBatch)>,
+    pub others: Vec<Delivery>,
+}
+
+/// Work that is not a client's. Dropping it gives its room back.
 pub enum Delivery {
-    Clients(InputBatch),
     Inputs { inputs: Vec<Input>, _permit: Option<OwnedSemaphorePermit> },
     ReportRequest(oneshot::Sender<Report>),
 }
@@ -77,16 +87,33 @@ pub struct Inbox {
     engine: Notify,
 }
 
-#[derive(Default)]
 struct Queues {
-    urgent: Vec<Delivery>,
-    clients: VecDeque<InputBatch>,
+    others: Vec<Delivery>,
+    clients: VecDeque<(Instant, InputBatch)>,
+    /// Of all that is waiting.
+    most_urgent: Option<Urgency>,
+    wakes_for: Urgency,
+}
+
+impl Queues {
+    fn add_urgency(&mut self, urgency: Option<Urgency>) {
+        self.most_urgent = self.most_urgent.max(urgency);
+    }
+
+    fn needs_round(&self) -> bool {
+        self.most_urgent >= Some(self.wakes_for)
+    }
 }
 
 impl Default for Inbox {
     fn default() -> Self {
         Self {
-            queues: Mutex::default(),
+            queues: Mutex::new(Queues {
+                others: Vec::new(),
+                clients: VecDeque::new(),
+                most_urgent: None,
+                wakes_for: Urgency::Background,
+            }),
             clients: ByteLimit::new(CLIENT_BYTES),
             principals: Mutex::default(),
             engine: Notify::new(),
@@ -132,7 +159,11 @@ impl Inbox {
     pub fn push_from_clients(&self, batch: &mut InputBatch) {
         if !batch.inputs.is_empty() || batch.permitted_bytes > 0 {
             let next = InputBatch { inputs: Vec::with_capacity(batch.inputs.len()), ..InputBatch::default() };
-            self.queues.lock().clients.push_back(std::mem::replace(batch, next));
+            // A full batch holds so much room that its clients would soon have to wait.
+            let urgency = if batch.is_full() { Some(Urgency::Urgent) } else { most_urgent(&batch.inputs) };
+            let mut queues = self.queues.lock();
+            queues.add_urgency(urgency.or(Some(Urgency::Background)));
+            queues.clients.push_back((Instant::now(), std::mem::replace(batch, next)));
         }
     }
 
@@ -146,45 +177,69 @@ impl Inbox {
         QueueSize::bytes("requests", (CLIENT_BYTES as usize - self.clients.free.available_permits()) as u64)
     }
 
-    /// Costs a system call only if the engine's thread is waiting for its sockets.
-    pub fn wake_engine(&self) {
-        self.engine.notify_one();
+    /// Whether the server is holding appends for its next interval.
+    pub fn is_batching(&self) -> bool {
+        self.queues.lock().wakes_for > Urgency::Append
     }
 
-    /// Waits for work. If some is left over, the sockets still get their turn first.
-    pub async fn ready(&self) {
-        if self.queues.lock().clients.is_empty() {
-            self.engine.notified().await
-        } else {
-            tokio::task::yield_now().await
+    /// Wakes the engine, unless all that has been pushed can wait for its next round.
+    pub fn wake_engine(&self) {
+        if self.needs_round() {
+            self.engine.notify_one();
+        }
+    }
+
+    /// Waits for an input that is at least so urgent. The thread's sockets get their turn first, even if one is waiting.
+    pub async fn ready(&self, wakes_for: Urgency) {
+        self.queues.lock().wakes_for = wakes_for;
+        if self.needs_round() {
+            tokio::task::yield_now().await;
+        }
+        while !self.needs_round() {
+            self.engine.notified().await;
         }
     }
 
     /// Fills an empty `burst` with the next round's work.
-    pub fn take(&self, burst: &mut Vec<Delivery>) {
+    pub fn take(&self, burst: &mut Burst) {
         let mut queues = self.queues.lock();
-        std::mem::swap(burst, &mut queues.urgent);
+        std::mem::swap(&mut burst.others, &mut queues.others);
         let mut taken_bytes = 0;
         while taken_bytes < ROUND_BYTES
-            && let Some(batch) = queues.clients.pop_front()
+            && let Some((arrived, batch)) = queues.clients.pop_front()
         {
             taken_bytes += batch.permitted_bytes;
-            burst.push(Delivery::Clients(batch));
+            burst.clients.push((arrived, batch));
+        }
+        queues.most_urgent = (!queues.clients.is_empty()).then_some(Urgency::Urgent);
+    }
+
+    /// Returns the end of a burst, for which its round had no time.
+    pub fn put_back(&self, rest: impl DoubleEndedIterator<Item = (Instant, InputBatch)>) {
+        let mut queues = self.queues.lock();
+        for batch in rest.rev() {
+            queues.clients.push_front(batch);
+            queues.add_urgency(Some(Urgency::Urgent));
         }
     }
 
-    /// Returns the end of a burst, for which its round had no time. Clients' batches come last in a burst.
-    pub fn put_back(&self, rest: impl DoubleEndedIterator<Item = Delivery>) {
-        let mut queues = self.queues.lock();
-        for delivery in rest.rev() {
-            let Delivery::Clients(batch) = delivery else { unreachable!("urgent deliveries come first") };
-            queues.clients.push_front(batch);
-        }
+    fn needs_round(&self) -> bool {
+        self.queues.lock().needs_round()
     }
 
     fn push(&self, delivery: Delivery) {
-        self.queues.lock().urgent.push(delivery);
+        let urgency = match &delivery {
+            Delivery::Inputs { inputs, .. } => most_urgent(inputs),
+            Delivery::ReportRequest(_) => Some(Urgency::Urgent),
+        };
+        let mut queues = self.queues.lock();
+        queues.add_urgency(urgency);
+        queues.others.push(delivery);
     }
+}
+
+fn most_urgent(inputs: &[Input]) -> Option<Urgency> {
+    inputs.iter().map(Input::urgency).max()
 }
 
 #[cfg(test)]
@@ -212,17 +267,19 @@ mod tests {
         assert!(inbox.is_crowded());
         inbox.send(Input::Leave);
 
-        let mut burst = Vec::new();
+        let mut burst = Burst::default();
         inbox.take(&mut burst);
-        assert!(matches!(&burst[0], Delivery::Inputs { inputs, .. } if matches!(inputs[..], [Input::Leave])));
-        assert_eq!(burst.len(), 1 + 2);
-        burst.clear();
+        assert!(
+            matches!(&burst.others[0], Delivery::Inputs { inputs, .. } if matches!(inputs[..], [Input::Leave]))
+        );
+        assert_eq!(burst.clients.len(), 2);
+        burst.clients.clear();
         assert_eq!(std::iter::from_fn(push).count(), 2);
     }
 
     #[test]
     fn batches_that_are_put_back_keep_their_order() {
-        let (inbox, mut burst) = (Inbox::default(), Vec::new());
+        let (inbox, mut burst) = (Inbox::default(), Burst::default());
         let push = |id| {
             let inputs = vec![Input::Connected(ConnectionId(id))];
             inbox.push_from_clients(&mut InputBatch { inputs, ..InputBatch::default() })
@@ -230,15 +287,28 @@ mod tests {
         (0..3).for_each(push);
         inbox.take(&mut burst);
         push(3);
-        inbox.put_back(burst.drain(..).skip(1));
+        inbox.put_back(burst.clients.drain(..).skip(1));
         inbox.take(&mut burst);
-        let ids = burst.iter().map(|delivery| match delivery {
-            Delivery::Clients(batch) => match batch.inputs[..] {
-                [Input::Connected(id)] => id.0,
-                _ => unreachable!(),
-            },
+        let ids = burst.clients.iter().map(|(_, batch)| match batch.inputs[..] {
+            [Input::Connected(id)] => id.0,
             _ => unreachable!(),
         });
         assert_eq!(Vec::from_iter(ids), [1, 2, 3]);
+    }
+
+    #[tokio::test]
+    async fn what_can_wait_wakes_the_engine_only_once_it_has_stopped_batching() {
+        let inbox = Inbox::default();
+        let mut batch = InputBatch::default();
+        batch.add_permits(inbox.acquire(&ByteLimit::new(100), &inbox.limit_of(Principal(0)), 100).await);
+        inbox.push_from_clients(&mut batch);
+        inbox.wake_engine();
+        let mut asleep = Box::pin(inbox.ready(Urgency::Urgent));
+        for _ in 0..3 {
+            assert!(futures::poll!(&mut asleep).is_pending());
+        }
+        inbox.ready(Urgency::Background).await;
+        inbox.send(Input::Leave);
+        inbox.ready(Urgency::Urgent).await;
     }
 }

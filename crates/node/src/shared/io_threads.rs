@@ -1,8 +1,7 @@
 //! Which network thread serves which connection, and how work reaches it.
 //!
-//! The engine serves its own sockets while it can, so that nothing on an append's path wakes another
-//! thread. Once it is busy it leaves them for a thread of its own, and another takes over sending records and
-//! reading those of peers that are busy. Those two wait for no round. Any more share the clients, once there are many.
+//! The threads are chosen at start-up, and a connection never moves. The engine's thread serves the links that carry
+//! replication, so that a commit wakes no other. Clients have threads of their own, unless the node has too few cores.
 //!
 //! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
 //! backlog can make a node look dead, and a backlog cannot delay an append.
@@ -64,31 +63,17 @@ pub struct AcceptedPeer<Caller> {
     pub permit: OwnedSemaphorePermit,
 }
 
-/// The threads that the engine moves among.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum EngineThread {
-    /// The one for heartbeats, which are nearly all that an idle server has.
-    Control,
-    /// The one for clients and records.
-    Data,
-    /// One with no sockets.
-    Own,
-}
-
 /// A network thread, before it is started.
 pub struct ThreadSpec {
-    pub name: String,
-    pub number: u8,
-    /// Whether it lets its sockets gather for a round.
-    pub is_paced: bool,
-    pub engine: Option<EngineThread>,
+    pub name: &'static str,
+    /// Whether it [coalesces](crate::net::coalescing) its wake-ups.
+    pub coalesces: bool,
     pub commands: IoCommands,
 }
 
 /// Each field but the first is a place, or some places, in `threads`.
 pub struct IoThreads {
     threads: Vec<mpsc::Sender<Vec<IoCommand>>>,
-    sender: usize,
     clients: Range<usize>,
     bulk: usize,
     control: usize,
@@ -96,44 +81,33 @@ pub struct IoThreads {
 
 const DATA: usize = 0;
 
-/// The engine serves this many clients itself, which saves each of their appends two rounds.
-const ENGINE_CLIENTS: usize = 32;
-
 /// Another thread is put to use for every so many clients, since each costs its own wake-ups.
-const CLIENTS_PER_THREAD: usize = 64;
+const CLIENTS_PER_THREAD: usize = 32;
 
 impl IoThreads {
-    /// `count` is the number of threads besides those for bulk, for control and for the engine alone.
+    /// `count` is the number of threads besides those for bulk and for control. The first is the engine's.
     pub fn new(count: usize) -> (Self, Vec<ThreadSpec>) {
         let (mut threads, mut specs) = (Vec::new(), Vec::new());
-        let mut add = |name: &str, is_paced, engine| {
+        let mut add = |name, coalesces| {
             let (sender, commands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(sender);
-            specs.push(ThreadSpec {
-                name: name.into(),
-                number: specs.len() as u8,
-                is_paced,
-                engine,
-                commands,
-            });
+            specs.push(ThreadSpec { name, coalesces, commands });
             threads.len() - 1
         };
-        add("data", true, Some(EngineThread::Data));
-        let sender = if count > 1 { add("sender", false, None) } else { DATA };
-        (2..count).for_each(|_| _ = add("clients", true, None));
-        let clients = if count > 2 { 2..count } else { DATA..DATA + 1 };
-        let (bulk, control) = (add("bulk", true, None), add("control", false, Some(EngineThread::Control)));
-        if count > 1 {
-            add("engine", false, Some(EngineThread::Own));
+        add("data", count == 1);
+        for _ in 1..count {
+            add("clients", true);
         }
-        (Self { threads, sender, clients, bulk, control }, specs)
+        let clients = if count > 1 { 1..count } else { DATA..DATA + 1 };
+        let (bulk, control) = (add("bulk", true), add("control", false));
+        (Self { threads, clients, bulk, control }, specs)
     }
 
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
-        let thread = (serial as usize).checked_rem(in_use).map_or(DATA, |place| self.clients.start + place);
+        let in_use = open.div_ceil(CLIENTS_PER_THREAD).clamp(1, self.clients.len());
+        let thread = self.clients.start + serial as usize % in_use;
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
@@ -143,20 +117,14 @@ impl IoThreads {
     }
 
     pub async fn hand_over_peer(&self, node: NodeId, accepted: AcceptedPeer<LinkHeader>) {
-        // A peer that sends from its second thread is busy, so this node most likely is too.
-        let is_busy = usize::from(accepted.caller.thread) != DATA;
-        let thread = &self.threads[self.thread_for_peer(accepted.caller.channel, is_busy)];
+        let thread = &self.threads[self.thread_for_peer(accepted.caller.channel)];
         thread.send(vec![IoCommand::ServePeer(node, Box::new(accepted))]).await.ok();
     }
 
     /// A hint that may be lost, since the links would soon dial anyway.
     pub fn redial(&self, node: NodeId, channels: &[Channel]) {
         for &channel in channels {
-            let mut threads = vec![self.thread_for_peer(channel, false), self.thread_for_peer(channel, true)];
-            threads.dedup();
-            for thread in threads {
-                self.threads[thread].try_send(vec![IoCommand::Redial(node, channel)]).ok();
-            }
+            self.threads[self.thread_for_peer(channel)].try_send(vec![IoCommand::Redial(node, channel)]).ok();
         }
     }
 
@@ -174,9 +142,8 @@ impl IoThreads {
         (id.0 % self.threads.len() as u64) as usize
     }
 
-    fn thread_for_peer(&self, channel: Channel, is_offloading: bool) -> usize {
+    fn thread_for_peer(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Data if is_offloading => self.sender,
             Channel::Data => DATA,
             Channel::Bulk => self.bulk,
             Channel::Control => self.control,
@@ -190,15 +157,13 @@ pub struct Round {
     commands: Vec<Vec<IoCommand>>,
     responses: FxHashMap<ConnectionId, Vec<Response>>,
     messages: FxHashMap<(NodeId, Channel), Vec<PeerMessage>>,
-    /// Whether records and their acknowledgements go to the sender's thread.
-    pub is_offloading: bool,
 }
 
 impl Round {
     pub fn new(io_threads: &IoThreads) -> Self {
         let (responses, messages) = Default::default();
         let commands = io_threads.threads.iter().map(|_| Vec::new()).collect();
-        Self { commands, responses, messages, is_offloading: false }
+        Self { commands, responses, messages }
     }
 
     pub fn respond(&mut self, to: ConnectionId, response: Response) {
@@ -211,7 +176,7 @@ impl Round {
 
     pub async fn finish(&mut self, io_threads: &IoThreads) {
         for ((to, channel), messages) in self.messages.drain() {
-            let thread = io_threads.thread_for_peer(channel, self.is_offloading);
+            let thread = io_threads.thread_for_peer(channel);
             self.commands[thread].push(IoCommand::Send(to, channel, messages));
         }
         for (to, responses) in self.responses.drain() {
@@ -228,8 +193,6 @@ impl Round {
 /// Sent when the caller has chosen a connection to carry messages.
 pub struct LinkHeader {
     pub channel: Channel,
-    /// Which of the caller's threads the link is from. Two may each have one for the same channel.
-    pub thread: u8,
     pub boot_id: BootId,
     /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
     pub serial: u64,
@@ -242,7 +205,6 @@ impl Wire for LinkHeader {
             Channel::Data => 1,
             Channel::Bulk => 2,
         });
-        out.byte(self.thread);
         (self.boot_id, self.serial).encode(out);
     }
 
@@ -253,8 +215,7 @@ impl Wire for LinkHeader {
             2 => Channel::Bulk,
             _ => return Err(Malformed("an unknown channel")),
         };
-        let thread = input.byte()?;
         let (boot_id, serial) = Wire::decode(input)?;
-        Ok(Self { channel, thread, boot_id, serial })
+        Ok(Self { channel, boot_id, serial })
     }
 }

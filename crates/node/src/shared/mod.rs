@@ -6,7 +6,6 @@ pub mod inbox;
 pub mod invitations;
 pub mod io_threads;
 pub mod processes;
-pub mod rounds;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,7 +21,6 @@ use self::inbox::Inbox;
 use self::invitations::Invitations;
 use self::io_threads::IoThreads;
 use self::processes::{OwnStanding, PeerProcesses};
-use self::rounds::Rounds;
 use crate::metrics::Metrics;
 use crate::resources;
 use crate::security::tls::Tls;
@@ -42,7 +40,6 @@ pub struct Shared {
     /// The bytes of clients' large requests that have only partly arrived.
     pub partial_requests: Arc<Pool>,
     pub invitations: Invitations,
-    pub rounds: Rounds,
     /// The way to the network threads.
     pub io_threads: IoThreads,
     pub directory: NodeDirectory,
