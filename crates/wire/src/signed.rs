@@ -39,7 +39,13 @@ impl SignedPositions {
 
     /// Keeps `commit` if it is the furthest of its lane.
     pub fn raise(&mut self, origin: Origin, commit: SignedCommit) {
-        match self.0.binary_search_by_key(&(origin, commit.record.lane), stream_of) {
+        let (stream, guess) = ((origin, commit.record.lane), usize::from(commit.record.lane.0));
+        // A busy session has every lane of one region. Its list is cold, so each step of a search would miss the cache.
+        let found = match self.0.get(guess) {
+            Some(known) if stream_of(known) == stream => Ok(guess),
+            _ => self.0.binary_search_by_key(&stream, stream_of),
+        };
+        match found {
             Ok(index) if commit.record.position > self.0[index].1.record.position => self.0[index].1 = commit,
             Ok(_) => {}
             Err(index) => self.0.insert(index, (origin, commit)),
