@@ -15,11 +15,11 @@
 //!
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use sennit_wire::{
     Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Wire, put_varint, take_number, take_u32,
     take_varint,
@@ -256,7 +256,7 @@ impl IndexDirectory {
 }
 
 fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
-    let mut by_shard: BTreeMap<Shard, (Stamp, Posting, Vec<u8>)> = BTreeMap::new();
+    let mut by_shard: FxHashMap<Shard, (Stamp, Posting, Vec<u8>)> = FxHashMap::default();
     let (mut locations, mut end) = (Vec::new(), 0);
     for (row, number) in rows.iter().zip(0..) {
         put_varint(&mut locations, row.location.offset - end);
@@ -272,7 +272,8 @@ fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
             *newest = chunk.newest.max(*newest);
         }
     }
-    let mut postings = Vec::new();
+    let (mut by_shard, mut postings) = (Vec::from_iter(by_shard), Vec::new());
+    by_shard.sort_unstable_by_key(|(shard, _)| *shard);
     let shards = by_shard.into_iter().map(|(shard, (newest, _, encoded))| ShardEntry {
         shard,
         newest,
