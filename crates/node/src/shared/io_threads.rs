@@ -1,7 +1,7 @@
 //! Which network thread serves which connection, and how work reaches it.
 //!
-//! The threads are chosen at start-up, and a connection never moves. The engine's thread serves the links that carry
-//! replication, so that a commit wakes no other. Clients have threads of their own, unless the node has too few cores.
+//! The threads are chosen at start-up. The engine's serves the links that carry replication and the first clients, so that
+//! nothing on their appends' path wakes another thread. Others share the clients, once there are many.
 //!
 //! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
 //! backlog can make a node look dead, and a backlog cannot delay an append.
@@ -81,8 +81,11 @@ pub struct IoThreads {
 
 const DATA: usize = 0;
 
+/// The engine serves this many clients itself, which saves four wake-ups in an interval.
+const ENGINE_CLIENTS: usize = 32;
+
 /// Another thread is put to use for every so many clients, since each costs its own wake-ups.
-const CLIENTS_PER_THREAD: usize = 32;
+const CLIENTS_PER_THREAD: usize = 64;
 
 impl IoThreads {
     /// `count` is the number of threads besides those for bulk and for control. The first is the engine's.
@@ -94,7 +97,7 @@ impl IoThreads {
             specs.push(ThreadSpec { name, coalesces, commands });
             threads.len() - 1
         };
-        add("data", count == 1);
+        add("data", true);
         for _ in 1..count {
             add("clients", true);
         }
@@ -106,8 +109,8 @@ impl IoThreads {
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let in_use = open.div_ceil(CLIENTS_PER_THREAD).clamp(1, self.clients.len());
-        let thread = self.clients.start + serial as usize % in_use;
+        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
+        let thread = (serial as usize).checked_rem(in_use).map_or(DATA, |place| self.clients.start + place);
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
