@@ -261,3 +261,13 @@ class GroupStatus:
     """The age of the oldest of them."""
     shards: list[int]
     """Each shard's lag in entries, by the name of its topic and then by its number."""
+    hosts: dict[str, str | None]
+    """Where each member runs, by its id."""
+    places: dict[str, list[str]]
+    """For each shard, such as "orders/2", the stamp through which each region's entries are committed."""
+    next: dict[str, list[str]]
+    """For each shard, the stamp of the next entry from each region that has one."""
+    skipped: list[str]
+    """The stamps of the entries that it is to skip."""
+    bookmark: str
+    """A read of its topics from here gives its backlog."""

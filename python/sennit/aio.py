@@ -90,6 +90,14 @@ class Client(_base.Client):
         """
         await _finish(self._native.move_group(name, force, every_region))
 
+    async def reset_group(self, name: str, to: Start) -> None:
+        """Moves all of a group's places to where a read from `to` would start. This must be its home region."""
+        await _finish(self._native.reset_group(name, _base.start_text(to)))
+
+    async def skip_entry(self, name: str, stamp: Stamp | str) -> bool:
+        """Has a group pass over one entry. Returns False if it has committed the entry already."""
+        return await _finish(self._native.skip_entry(name, str(stamp)))
+
     async def delete_group(self, name: str) -> None:
         """Forgets the places of a group that has no live member. The next to join creates it anew, at its `start`."""
         await _finish(self._native.delete_group(name))

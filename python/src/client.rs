@@ -111,6 +111,16 @@ impl Client {
         self.1.task(async move { client.delete_group(&name).await.map_err(error::from_group) })
     }
 
+    fn reset_group(&self, name: String, to: &str) -> PyResult<Task> {
+        let (client, to) = (self.0.clone(), parse(to)?);
+        self.1.task(async move { client.reset_group(&name, to).await.map_err(error::from_group) })
+    }
+
+    fn skip_entry(&self, name: String, stamp: &str) -> PyResult<Task> {
+        let (client, stamp) = (self.0.clone(), parse(stamp)?);
+        self.1.task(async move { client.skip_entry(&name, stamp).await.map_err(error::from_group) })
+    }
+
     fn move_group(&self, name: String, force: bool, every_region: bool) -> PyResult<Task> {
         let to = match (force, every_region) {
             (false, false) => sennit::GroupMove::Here,

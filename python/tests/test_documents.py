@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import sqlite3
 import subprocess
 import sys
 import time
@@ -47,7 +48,7 @@ def test_the_readme_prints_what_it_says(dev, capsys):
 
 def test_the_guides_workers_write_each_invoice_once(dev):
     page = "docs/guides/consumer-group.md"
-    worker, _ = snippets(page, "python")
+    worker, *_ = snippets(page, "python")
     Path("billing.py").write_text(worker)
     path = os.pathsep.join([os.path.dirname(BINARY), os.path.dirname(sys.executable), os.defpath])
     command = ["/bin/bash", "-ec", "".join(snippets(page, "sh"))]
@@ -61,8 +62,24 @@ def test_the_guides_workers_write_each_invoice_once(dev):
     assert Path("printed").read_text().splitlines()[-1] == "200"
 
 
+def test_the_guides_dead_letters_and_projection_take_each_entry_once(dev):
+    *_, careful, project = snippets("docs/guides/consumer-group.md", "python")
+    client = sennit.connect()
+    session, purchases = client.session(), client.create_topic("purchases", 8)
+    client.create_topic("bills", 8)
+    for order in ['{"total": 3}', "nonsense"]:
+        session.append(purchases, order)
+    subprocess.run([sys.executable, "-c", careful], check=True, timeout=60)
+    assert [entry.data for entry in session.read(client.topic("dead-letters"))] == [b"nonsense"]
+    for _ in range(2):
+        subprocess.run([sys.executable, "-c", project], check=True, timeout=60)
+        client.reset_group("shop-db", "beginning")
+    rows = sqlite3.connect("shop.db").execute("SELECT data FROM events")
+    assert [data for (data,) in rows] == [b'{"total": 3}', b"nonsense", b"invoice for 3"]
+
+
 def test_the_guides_counter_is_right_after_a_shard_goes_away_and_comes_back(dev):
-    _, counter = snippets("docs/guides/consumer-group.md", "python")
+    _, counter, *_ = snippets("docs/guides/consumer-group.md", "python")
     client = sennit.connect()
     session, purchases, totals = client.session(), client.create_topic("purchases", 2), client.create_topic("totals", 8)
     results = session.read(totals, follow=True)

@@ -54,6 +54,21 @@ def test_a_group_reads_several_topics_in_causal_order(client, orders, shard):
         session.join_group(name, [])
 
 
+def test_an_operator_skips_an_entry_and_resets_the_group(client, orders, shard):
+    name = f"steered-{shard}"
+    with client.session().join_group(name, orders, follow=False) as member:
+        stamps = [str(entry.stamp) for entry in member]
+        described = client.describe_group(name)
+        assert described.next == {f"{orders.name}/0": stamps[:1]} and "pid" in described.hosts[member.id]
+    assert client.skip_entry(name, stamps[1])
+    with client.session().join_group(name, orders, follow=False) as member:
+        assert [entry.data for entry in member] == [b"a", b"c"]
+        member.commit()
+    assert not client.skip_entry(name, stamps[1])
+    client.reset_group(name, stamps[1])
+    assert [entry.data for entry in client.session().read(orders, start=client.describe_group(name).bookmark)] == [b"b", b"c"]
+
+
 def test_a_replaced_member_commits_nothing(client, orders, shard):
     session, name = client.session(), f"billing-{shard}"
     with session.join_group(name, orders, max_idle=0.1) as stuck:

@@ -1,9 +1,10 @@
-//! `sennit group`: lists, describes, moves and deletes consumer groups. `sennit read --group` joins one.
+//! `sennit group`: lists, describes, steers and deletes consumer groups. `sennit read --group` joins one.
 
 use clap::Subcommand;
-use sennit::{GroupMove, GroupStatus};
+use sennit::{GroupMove, GroupStatus, MemberStatus, Stamp, Start};
 use serde_json::json;
 
+use crate::read::parse_start;
 use crate::target::Target;
 
 #[derive(Subcommand)]
@@ -14,7 +15,7 @@ pub enum Group {
         #[arg(long)]
         json: bool,
     },
-    /// Show a group's lag in the region, and each shard's owner
+    /// Show a group's lag in the region, and each shard's owner, place and next entry
     Describe {
         name: String,
         /// Print it all as one JSON object
@@ -35,6 +36,19 @@ pub enum Group {
         /// It is a group of Kafka clients
         #[arg(long, conflicts_with = "every_region")]
         kafka: bool,
+    },
+    /// Move all of a group's places, back or forward. Live members go on from there. --region must be the group's home
+    Reset {
+        name: String,
+        /// `beginning`, `oldest`, `end`, the stamp of the first entry to read, a time such as 2027-01-31T09:30:00Z, or '10m ago'
+        #[arg(long, value_name = "PLACE", value_parser = |text: &str| parse_start(text).map(Box::new))]
+        to: Box<Start>,
+    },
+    /// Have a group pass over one entry, such as one that its members fail on
+    Skip {
+        name: String,
+        /// The entry's, as `group describe` or `read` prints it
+        stamp: Stamp,
     },
     /// Forget the places of a group that has no live member. The next to join starts it again, at its --from
     Delete { name: String },
@@ -58,6 +72,12 @@ impl Group {
             }
             Self::Move { name, force: true, .. } => client.move_group(&name, GroupMove::HereByForce).await?,
             Self::Move { name, .. } => client.move_group(&name, GroupMove::Here).await?,
+            Self::Reset { name, to } => client.reset_group(&name, *to).await?,
+            Self::Skip { name, stamp } => {
+                if !client.skip_entry(&name, stamp).await? {
+                    eprintln!("{name} has already passed {stamp}");
+                }
+            }
             Self::Delete { name } => client.delete_group(&name).await?,
         }
         Ok(())
@@ -66,12 +86,21 @@ impl Group {
 
 fn print(group: &GroupStatus) {
     println!("{group}");
+    let spell = |member: &MemberStatus| match &member.host {
+        Some(host) => format!("member {} on {host}", member.id),
+        None => format!("member {}", member.id),
+    };
+    let list = |stamps: &[String], none: &str| if stamps.is_empty() { none.into() } else { stamps.join(",") };
     for lag in &group.shards {
-        let owner = lag.member.as_ref().map_or("no member".into(), |id| format!("member {id}"));
-        println!("  {}/{}\t{owner}\tlag {}{}", lag.topic, lag.shard, group.lag_prefix(), lag.lag_entries);
+        let owner = group.members.iter().find(|member| Some(&member.id) == lag.member.as_ref());
+        let owner = owner.map_or("no member".into(), spell);
+        let (place, next) = (list(&lag.place, "beginning"), list(&lag.next, "none"));
+        let (shard, bound) = (format!("{}/{}", lag.topic, lag.shard), group.lag_prefix());
+        println!("  {shard}\tplace {place}\tnext {next}\t{owner}\tlag {bound}{}", lag.lag_entries);
     }
     for member in group.members.iter().filter(|member| member.shards.is_empty()) {
-        println!("  member {} is standing by", member.id);
+        println!("  {} is standing by", spell(member));
     }
+    group.skipped.iter().for_each(|stamp| println!("  it will skip {stamp}"));
     group.repeated.iter().for_each(|work| println!("  {work}"));
 }

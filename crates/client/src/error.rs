@@ -560,7 +560,7 @@ pub enum GroupError {
     #[error("the group keeps the order `{0}`; ask for that or for none, or delete the group")]
     OtherOrder(crate::GroupOrder),
     #[error(
-        "the group has a stored place, so it cannot start elsewhere; give no start, or delete the group first"
+        "the group has a stored place, so it cannot start elsewhere; give no start, or move it with `sennit group reset`"
     )]
     Exists,
     #[error(
@@ -575,10 +575,10 @@ pub enum GroupError {
     Expired,
     #[error(
         "a trim or retention has dropped entries from {region} that the group had yet to read; \
-         to go on without them, delete the group and join it from `oldest`, which may repeat entries"
+         to go on without them, reset the group to `oldest`, which may repeat entries"
     )]
     Trimmed { region: String },
-    #[error("the group could not be described or moved in time")]
+    #[error("the group could not be described, moved or reset in time")]
     TimedOut,
     #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
     Active,
@@ -587,6 +587,12 @@ pub enum GroupError {
         "the group still fails, since records that {region} wrote to its log are lost; delete it in {region}"
     )]
     DamagedIn { region: String },
+    #[error("the group works in {region}; reset it there, or move it here first")]
+    NotHome { region: String },
+    #[error("the group's topics have no entry with the stamp {0}")]
+    NoSuchEntry(Stamp),
+    #[error("the group has yet to pass 1,000 skipped entries; let it run, or reset it")]
+    TooManySkips,
     #[error("the group has been deleted")]
     Deleted,
     #[error(

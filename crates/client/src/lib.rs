@@ -75,7 +75,9 @@ pub use metadata::{
 pub use offsets::{Backlog, Offsets};
 pub use options::ClientOptions;
 pub use reader::Reader;
-pub use recipes::group::{GroupMove, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange};
+pub use recipes::group::{
+    GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange,
+};
 pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use recipes::state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 #[doc(inline)]

@@ -86,6 +86,7 @@ pub struct JoinGroupRequest {
     start: Option<String>,
     order: Option<String>,
     max_idle_ms: Option<u64>,
+    host: Option<String>,
     context: Option<String>,
 }
 
@@ -96,6 +97,18 @@ pub struct MoveGroupRequest {
     force: bool,
     #[serde(default)]
     every_region: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ResetGroupRequest {
+    to: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SkipRequest {
+    stamp: String,
 }
 
 #[derive(Deserialize)]
@@ -151,6 +164,27 @@ pub async fn move_here(
     Ok(Json(json!({})))
 }
 
+pub async fn reset(
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<ResetGroupRequest>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), to) = (name.map_err(Problem::bad_request)?, parameters?.to.parse()?);
+    let _permit = caller.reader_permit()?;
+    caller.client().await?.reset_group(&name, to).await?;
+    Ok(Json(json!({})))
+}
+
+pub async fn skip(
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<SkipRequest>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), stamp) = (name.map_err(Problem::bad_request)?, parameters?.stamp.parse()?);
+    let _permit = caller.reader_permit()?;
+    Ok(Json(json!({ "was_pending": caller.client().await?.skip_entry(&name, stamp).await? })))
+}
+
 fn standing_by(member: &Member) -> Option<String> {
     member.standby().map(|why| why.to_string())
 }
@@ -179,7 +213,8 @@ pub async fn join(
             return Err(GroupError::BadTopics.into());
         }
         let topics = try_join_all(names.into_iter().map(|name| session.client().topic(name))).await?;
-        let options = GroupOptions { start, order, ..GroupOptions::default() };
+        let host = parameters.host.unwrap_or_else(|| format!("{} (HTTP)", caller.state.host.me().name));
+        let options = GroupOptions { start, order, host: Some(host), ..GroupOptions::default() };
         Ok::<_, Problem>((session.join_group(&name, topics, options).await?, session))
     };
     let (member, session) = tokio::select! {
@@ -335,7 +370,9 @@ impl From<GroupError> for Problem {
             GroupError::Exists
             | GroupError::NothingToCommit
             | GroupError::BadName
-            | GroupError::BadTopics => (StatusCode::BAD_REQUEST, "bad_request"),
+            | GroupError::BadTopics
+            | GroupError::NoSuchEntry(_)
+            | GroupError::TooManySkips => (StatusCode::BAD_REQUEST, "bad_request"),
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),
@@ -344,7 +381,9 @@ impl From<GroupError> for Problem {
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),
-            GroupError::Elsewhere { .. } => (StatusCode::CONFLICT, "group_elsewhere"),
+            GroupError::Elsewhere { .. } | GroupError::NotHome { .. } => {
+                (StatusCode::CONFLICT, "group_elsewhere")
+            }
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             GroupError::Expired => (StatusCode::GONE, "expired"),
             GroupError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),

@@ -134,6 +134,8 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/groups", get(groups::list))
         .route("/v1/groups/{name}", get(groups::describe).delete(groups::delete))
         .route("/v1/groups/{name}/move", post(groups::move_here))
+        .route("/v1/groups/{name}/reset", post(groups::reset))
+        .route("/v1/groups/{name}/skip", post(groups::skip))
         .route("/v1/groups/{name}/members", post(groups::join))
         .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
         .route("/v1/groups/{name}/members/{member}/read", post(groups::read))

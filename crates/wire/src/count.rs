@@ -13,6 +13,14 @@ use crate::{Damage, Page, Seek, Shard, Stamp, Wire, chunks};
 /// The most shards in one [`Count`](crate::Request::Count).
 pub const MAX_COUNTED_SHARDS: usize = 256;
 
+/// The place that a [`Count`](crate::Request::Count) asks about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct CountAt {
+    pub at: Stamp,
+    /// Whether each shard's next entry is wanted too.
+    pub finds_following: bool,
+}
+
 /// A count of one shard's entries in one stream, stamped at or below `at`, as far as it has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Counting {
@@ -33,6 +41,17 @@ pub struct Counting {
     pub uncounted: Stamp,
     /// Whether the stream has any such entry above the floor, on this shard or another.
     pub may_have_uncounted: bool,
+    /// Whether it goes on until `following` is final.
+    pub finds_following: bool,
+    /// The first entry read that is above `at`.
+    pub following: Option<Following>,
+}
+
+/// The entry that follows a place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Following {
+    pub stamp: Stamp,
+    pub time_ms: u64,
 }
 
 /// Why entries cannot be counted.
@@ -50,7 +69,11 @@ impl Counting {
 
     /// The watermark that would make the count final.
     pub fn need(&self) -> Stamp {
-        if self.has_chunk { self.at } else { self.goal }
+        match self.following {
+            Some(entry) if self.finds_following => entry.stamp,
+            _ if self.has_chunk && !self.finds_following => self.at,
+            _ => self.goal,
+        }
     }
 
     /// Takes the page that begins at [`Self::next`]. After an error the count is of no use.
@@ -65,7 +88,13 @@ impl Counting {
                         Some(gap) => return Err(Uncountable::Lost(gap.loss)),
                         None if entry.stamp <= self.at => {}
                         None if entry.is_tombstone => return Err(Uncountable::Trimmed),
-                        None => later += 1,
+                        None => {
+                            later += 1;
+                            if self.following.is_none_or(|first| entry.stamp < first.stamp) {
+                                self.following =
+                                    Some(Following { stamp: entry.stamp, time_ms: entry.time_ms });
+                            }
+                        }
                     }
                 }
             }

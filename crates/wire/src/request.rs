@@ -120,7 +120,7 @@ pub enum Request {
         id: u64,
         stream: Stream,
         shards: Vec<crate::Shard>,
-        at: Stamp,
+        at: crate::CountAt,
     },
     /// To the epoch lane's head: opens the next epoch, if this one is still the newest. No answer.
     OpenEpoch {

@@ -149,8 +149,40 @@ async fn the_command_line_reads_several_topics_as_one_group() {
     assert_eq!(String::from_iter(read.iter().map(|entry| entry["data"].as_str().unwrap())), "012345");
     run("append --shard payments/5 late").await.succeeds();
     let described = run("group describe both").await.succeeds();
-    assert!(described.contains("payments/5\tno member\tlag 1"), "{described}");
+    assert!(described.contains("payments/5\t") && described.ends_with("no member\tlag 1\n"), "{described}");
     run("read --topic orders --group both").await.fails(1, "orders,payments");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_finds_the_entry_that_stops_a_group_passes_it_and_goes_back() {
+    let rig = Rig::one_region(|_| {}).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    let read = async |more: &str| {
+        let entries = run(&format!("read --topic orders --json {more}")).await.json();
+        String::from_iter(entries.iter().map(|entry| entry["data"].as_str().unwrap()))
+    };
+    run("topic create orders --shards 1").await.succeeds();
+    let stamps = rig.shell.feed("append --topic orders", b"a\nb\nc\nd\ne\n").await.succeeds();
+    let stamps = Vec::from_iter(stamps.lines());
+    assert_eq!([read("--limit 2 --bookmark mark").await, read("--bookmark mark").await], ["ab", "cde"]);
+    assert_eq!(read("--group billing --no-commit").await, "abcde");
+    assert_eq!(run("group list").await.succeeds(), "");
+    assert_eq!(read("--group billing --limit 2").await, "ab");
+    let described = run("group describe billing").await.succeeds();
+    assert!(described.contains(&format!("place {}\tnext {}\t", stamps[1], stamps[2])), "{described}");
+
+    run(&format!("group skip billing {}", stamps[3])).await.succeeds();
+    assert!(run(&format!("group skip billing {}", stamps[0])).await.stderr.contains("already passed"));
+    run("group skip billing 1.1.0.0").await.fails(1, "no entry with the stamp");
+    run("group skip billing soon").await.fails(2, "stamp");
+    assert_eq!(read("--group billing --no-commit --limit 2").await, "ce");
+    assert_eq!([read("--group billing").await, read("--group billing").await], ["ce", ""]);
+
+    let mut follower = rig.shell.spawn("read --topic orders --group billing --follow");
+    until("its host", async || run("group describe billing").await.stdout.contains("(pid ")).await;
+    run(&format!("group reset billing --to {}", stamps[3])).await.succeeds();
+    assert!(follower.line().await.unwrap().ends_with('d') && follower.line().await.unwrap().ends_with('e'));
+    run("group reset nobody --to end").await.fails(1, "no group called nobody");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -196,13 +228,16 @@ async fn status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region() {
     run("trim --topic orders --before end").await.succeeds();
     until("central to have the group and the order", async || lag(rig.client(CENTRAL)).await == 1).await;
 
-    let advice = "delete the group and join it from `oldest`";
+    let advice = "reset the group to `oldest`";
     until("the trim to apply", async || run("group describe billing").await.stderr.contains(advice)).await;
     let is_shown = |status: &str| {
         status.contains("billing reads orders") && status.contains("group billing cannot go on in east")
     };
     until("status to warn", async || is_shown(&run("status").await.stdout)).await;
 
+    run("group reset billing --to beginning").await.fails(1, "trim");
+    run("group reset billing --to oldest").await.succeeds();
+    run("read --topic orders --group billing").await.succeeds();
     run("group delete billing").await.succeeds();
     run("read --topic orders --group billing --from oldest").await.succeeds();
     assert!(!run("status").await.stdout.contains("cannot go on"));

@@ -53,7 +53,7 @@ pub use self::group::{
     AsTopics, COMMIT_HEADER, Claim, GroupOptions, GroupOrder, Home, LEASE_WAIT, MAX_GROUP_SHARDS,
     MAX_GROUP_TOPICS, MemberCore, MemberId, Standby, Subscription, planned_topics,
 };
-pub(crate) use self::group::{GroupLog, GroupState, SESSION_TIMEOUT, Tolerance};
+pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
 pub use self::operation::{OpContext, Operation, PendingOp};
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};

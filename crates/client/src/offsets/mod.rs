@@ -7,13 +7,13 @@ mod search;
 
 use futures::future::try_join_all;
 use sennit_wire::{
-    Bookmark, BookmarkPart, Epoch, EpochVector, Origin, PerOrigin, RunOffset, Shard, ShardSet, Stamp,
-    has_shard, shard_ranges,
+    Bookmark, BookmarkPart, Epoch, EpochVector, Following, Origin, PerOrigin, RunOffset, Shard, ShardSet,
+    Stamp, has_shard, shard_ranges,
 };
 
 use self::search::{Goal, Search};
 use crate::machine::{CountEntries, Counted, OpenReader};
-use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Until};
+use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};
 
 type Place = PerOrigin<Stamp>;
 
@@ -183,6 +183,37 @@ impl Session {
             backlogs(client, shards, &at_end, |row| places[row].lowest(&end)).await
         })
         .await
+    }
+
+    /// Like [`Self::count_after`], with the next entry from each origin that has one. None if the totals cannot tell, since
+    /// some history after the bookmark may be gone, or was stored before release 0.5.
+    pub(crate) async fn survey_after(
+        &self,
+        bookmark: &Bookmark,
+        topics: &[Topic],
+    ) -> Result<Option<Vec<(Backlog, Vec<Following>)>>, ReadError> {
+        let (shards, client) = (&listed(topics)?, self.client());
+        let survey = async {
+            let Search { end, at_end, .. } = Search::new(self, shards).await?;
+            let places = Vec::from_iter(client.places_in(bookmark, shards)?.iter().map(|it| it.lowest(&end)));
+            let wanted = shards.iter().copied().zip(places.iter().copied()).collect();
+            let at_place = client.shared().run(CountEntries::new(wanted).finding_following()).await?;
+            let backlog = |row: usize| {
+                let (had, all) = (&at_place[row], &at_end[row]);
+                let is_exact =
+                    [had.floor, had.uncounted, all.uncounted].iter().all(|it| places[row].covers(it));
+                let entries = sum(&[*all]).saturating_sub(sum(&[*had]));
+                let next = had.following.iter().filter(|(origin, it)| it.stamp <= end[*origin]);
+                is_exact.then(|| {
+                    (Backlog { shard: shards[row], entries, is_exact }, next.map(|it| it.1).collect())
+                })
+            };
+            Ok((0..shards.len()).map(backlog).collect())
+        };
+        match survey.await {
+            Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }) => Ok(None),
+            outcome => outcome,
+        }
     }
 
     /// A bookmark at the present end, which each of the shards' lanes has reached.

@@ -970,4 +970,13 @@ async fn a_group_reads_several_topics_if_its_token_may_read_them_all() {
     let read = format!("/v1/groups/both/members/{}/read", text(&success(join(&port)).await["member"]));
     eventually(async || success(port.request(Method::POST, &read)).await["entries"][1].is_object()).await;
     assert_eq!(success(port.get("/v1/groups/both")).await["shards"][3]["topic"], "payments");
+
+    let steer =
+        async |action: &str| success(port.request(Method::POST, &format!("/v1/groups/both/{action}"))).await;
+    let stamp = success(port.append("topic=orders", "bad")).await["stamp"].clone();
+    assert_eq!(steer(&format!("skip?stamp={}", text(&stamp))).await["was_pending"], true);
+    let group = success(port.get("/v1/groups/both")).await;
+    assert_eq!(json!([group["skipped"], group["members"][0]["host"]]), json!([[stamp], "east-1 (HTTP)"]));
+    steer("reset?to=end").await;
+    assert_eq!(success(port.get("/v1/groups/both")).await["lag_entries"], 0);
 }

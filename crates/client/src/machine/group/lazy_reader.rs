@@ -1,6 +1,6 @@
 //! A reader that is still being opened, or is open, behind one `poll`.
 
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 
 use sennit_wire::{Bookmark, ShardSet, Time};
 
@@ -70,6 +70,18 @@ impl LazyReader {
         self.poll_output(client, now, waker)?.map(ReaderCore::take_entry)
     }
 
+    /// Turns its start into a bookmark. That of `Oldest` is known only once the reader has some output.
+    pub fn poll_start(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<Bookmark, ReadError>> {
+        let reader = ready!(self.poll_output(client, now, waker))?;
+        let start = reader.bookmark();
+        Poll::Ready(reader.take_entry().transpose().map(|_| start))
+    }
+
     pub fn has_output(&self) -> bool {
         matches!(&self.stage, ReaderStage::Open(reader) if reader.has_output())
     }
@@ -98,5 +110,14 @@ impl LazyReader {
             ReaderStage::Opening(running) => client.close(running.mailbox()),
             ReaderStage::Open(reader) => client.close(reader.mailbox()),
         }
+    }
+}
+
+impl ReaderCore {
+    /// Up to `limit` entries, or its ending. It must have output.
+    pub(crate) fn take_some(&mut self, limit: usize) -> Option<Result<Vec<Entry>, ReadError>> {
+        let mut entries = Vec::new();
+        let taken = self.take_up_to(limit, &mut entries);
+        taken.map(|()| Some(entries).filter(|entries| !entries.is_empty())).transpose()
     }
 }

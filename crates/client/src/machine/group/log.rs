@@ -3,9 +3,13 @@
 //! | Record | Says | Tag and guard |
 //! |---|---|---|
 //! | Heartbeat | The member is alive | none |
+//! | Hello | The same, and where it runs, until a plan says that | none |
 //! | Commit | The place of the member's shards. It is a header, so the entry's other shards can have a result. | guards `plan`, unless it passes only entries whose home is another shard |
 //! | Plan | Who owns which shard in this region, and every place as of some point in this log, and the group's [`Terms`] | has and guards `plan` |
+//! | Skip | No member is to be given this entry | none |
 //! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
+//!
+//! A **reset** is a plan that begins a generation by itself, so its places replace all earlier ones.
 //!
 //! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
 //! the region whose plan names them, and only while that [has the group](super::home).
@@ -52,6 +56,11 @@ pub const RECORDS_PER_POLL: usize = 64;
 /// The most members that a plan may have. Any others wait to join.
 pub const MAX_MEMBERS: usize = 2048;
 
+/// The most skipped entries that the places may have yet to pass.
+pub const MAX_SKIPS: usize = 1024;
+
+const MAX_HOST_BYTES: usize = 128;
+
 /// A record's generation is at most this, plus the milliseconds from 1970 to when it was logged. The limit rises for
 /// ever, so no forged record can take the last generation and leave none for a deletion.
 const GENERATIONS_AT_1970: u64 = 1 << 32;
@@ -66,6 +75,21 @@ impl fmt::Display for MemberId {
     }
 }
 
+/// Where a member runs, for operators. It is short, and has no control characters.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Host(pub String);
+
+impl Host {
+    pub fn new(text: &str) -> Self {
+        let fitting = text.char_indices().take_while(|(at, it)| at + it.len_utf8() <= MAX_HOST_BYTES);
+        Self(fitting.map(|(_, it)| if it.is_control() { '?' } else { it }).collect())
+    }
+
+    fn is_sound(&self) -> bool {
+        self.0.len() <= MAX_HOST_BYTES && !self.0.contains(char::is_control)
+    }
+}
+
 /// Each member's shards, ascending. A member may have none.
 pub type Owners = BTreeMap<MemberId, Vec<Shard>>;
 
@@ -75,6 +99,9 @@ pub enum GroupRecord {
     Assignment(Box<Assignment>),
     /// The generation that follows, and the place that its author had read to.
     Deletion(u64, Box<Framed>),
+    Hello(MemberId, Host),
+    /// The generation, and the entry's stamp and home shard.
+    Skip(u64, Stamp, Shard),
 }
 
 impl GroupRecord {
@@ -82,7 +109,7 @@ impl GroupRecord {
     /// as `entry`, and so has passed all that the author can have read.
     fn is_start(&self, entry: &Entry, feed: &LazyReader) -> bool {
         let Framed(as_of) = match self {
-            Self::Heartbeat(_) => return false,
+            Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) => return false,
             Self::Assignment(plan) => &plan.as_of,
             Self::Deletion(_, as_of) => as_of,
         };
@@ -109,6 +136,15 @@ pub struct Assignment {
     pub as_of: Framed,
     /// None in a plan that was stored before release 0.5.
     pub terms: Trailing<Option<Terms>>,
+    pub notes: Trailing<Notes>,
+}
+
+/// What hellos and skips have said, and is still of use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Notes {
+    pub hosts: BTreeMap<MemberId, Host>,
+    /// Each has its home shard.
+    pub skips: BTreeMap<Stamp, Shard>,
 }
 
 impl Assignment {
@@ -136,7 +172,9 @@ impl Assignment {
         let mut owned: Ranges = self.owners.iter().flat_map(|(_, ranges)| ranges.iter().copied()).collect();
         owned.sort_unstable();
         self.places.0.shards == shards
-            && self.owners.len() <= MAX_MEMBERS
+            && self.owners.len().max(self.notes.0.hosts.len()) <= MAX_MEMBERS
+            && self.notes.0.hosts.values().all(Host::is_sound)
+            && self.notes.0.skips.len() <= MAX_SKIPS
             && self.owners.iter().all(|(_, ranges)| is_ascending(ranges))
             && is_ascending(&owned)
             && difference(&owned, &shards).is_empty()
@@ -151,6 +189,8 @@ pub enum GroupEvent {
     Planned(MemberId),
     /// The group was deleted, in any region.
     Deleted,
+    /// Its places were replaced, in any region.
+    Reset,
     /// A heartbeat, commit or plan of another region.
     Remote { region: Origin, is_commit: bool },
     /// A record that counts for nothing.
@@ -166,6 +206,7 @@ pub struct GroupState {
     /// As of this region's last plan.
     pub owners: Owners,
     pub terms: Terms,
+    pub notes: Notes,
     /// Whether the last plan of its home left a member there, or asked for the group.
     pub is_attended: bool,
     /// The region and time of the last record.
@@ -181,13 +222,26 @@ impl GroupState {
             places,
             owners: Owners::new(),
             terms,
+            notes: Notes::default(),
             is_attended: false,
             last_active: None,
         }
     }
 
     fn of(plan: &Assignment, stamp: Stamp) -> Self {
-        Self::new(&plan.topics, &plan.places.0, plan.terms(stamp))
+        Self { notes: plan.notes.0.clone(), ..Self::new(&plan.topics, &plan.places.0, plan.terms(stamp)) }
+    }
+
+    /// The skipped entries that the places have yet to pass, with their home shards.
+    pub fn pending_skips(&self) -> BTreeMap<Stamp, Shard> {
+        let mut skips = self.notes.skips.clone();
+        skips.retain(|stamp, home| self.places.is_before(*stamp, *home));
+        skips
+    }
+
+    fn add_skips(&mut self, more: impl IntoIterator<Item = (Stamp, Shard)>) {
+        self.notes.skips.extend(more);
+        self.notes.skips = self.pending_skips().into_iter().take(MAX_SKIPS).collect();
     }
 }
 
@@ -381,6 +435,17 @@ impl GroupLog {
                 GroupEvent::Heartbeat(member)
             }
             (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
+            (_, Some(GroupRecord::Hello(member, host))) => {
+                let has_room = |state: &&mut GroupState| state.notes.hosts.len() < 2 * MAX_MEMBERS;
+                if let Some(state) = self.state.as_mut().filter(has_room) {
+                    state.notes.hosts.insert(member, host);
+                }
+                GroupEvent::Heartbeat(member)
+            }
+            (_, Some(GroupRecord::Skip(generation, stamp, home))) if generation == self.generation => {
+                self.state.iter_mut().for_each(|state| state.add_skips([(stamp, home)]));
+                return GroupEvent::Other;
+            }
             (_, Some(GroupRecord::Assignment(plan))) if plan.generation >= self.generation => {
                 self.enter(plan.generation);
                 self.apply_plan(&plan, here, entry)
@@ -395,6 +460,7 @@ impl GroupLog {
             state.last_active = Some((entry.origin(), entry.time()));
         }
         match event {
+            GroupEvent::Planned(_) if self.generation > before => GroupEvent::Reset,
             _ if self.generation > before => GroupEvent::Deleted,
             GroupEvent::Heartbeat(_) | GroupEvent::Planned(_) if !is_local => GroupEvent::Remote {
                 region: entry.origin(),
@@ -420,6 +486,7 @@ impl GroupLog {
         if is_current || !terms.claim.is_creating() {
             state.places.advance_to(&plan.places.0);
         }
+        state.add_skips(plan.notes.0.skips.clone());
         if is_current {
             state.is_attended = !plan.owners.is_empty() || terms.claim.is_requested();
         }
@@ -427,6 +494,7 @@ impl GroupLog {
             state.owners.clear();
         } else if entry.origin() == here {
             state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
+            state.notes.hosts.clone_from(&plan.notes.0.hosts);
         }
         GroupEvent::Planned(plan.author)
     }
@@ -439,6 +507,8 @@ impl GroupLog {
 
     /// A plan that gives a group in this state a claim and owners, as of all that has been read.
     pub fn plan(&self, author: MemberId, state: GroupState, claim: Claim, owners: &Owners) -> Assignment {
+        let mut notes = Notes { skips: state.pending_skips(), hosts: state.notes.hosts };
+        notes.hosts.retain(|id, _| owners.contains_key(id));
         let (mut terms, places) = (state.terms, Framed(state.places.bookmark()));
         terms.set_claim(claim, &places.0);
         Assignment {
@@ -449,7 +519,17 @@ impl GroupLog {
             places,
             as_of: Framed(self.bookmark()),
             terms: Trailing(Some(terms)),
+            notes: Trailing(notes),
         }
+    }
+
+    /// The plan that moves a group in this state to `start`. It keeps the owners, and drops the skips.
+    pub fn reset(&self, old: &GroupState, start: &Bookmark) -> Assignment {
+        let mut new = GroupState::new(&old.topics, start, old.terms.clone());
+        new.terms.restart_at(new.places.bookmark());
+        new.notes.hosts.clone_from(&old.notes.hosts);
+        let plan = self.plan(MemberId(0), new, old.terms.claim, &old.owners);
+        Assignment { generation: self.generation + 1, ..plan }
     }
 
     /// The record that deletes the group, unless a plan has come since this was read.
@@ -499,6 +579,7 @@ fn decode(entry: &Entry) -> Option<GroupRecord> {
         {
             None
         }
+        GroupRecord::Hello(_, host) if !host.is_sound() => None,
         GroupRecord::Deletion(generation, _) if generation > last_generation => None,
         record => Some(record),
     }
@@ -544,6 +625,7 @@ mod tests {
             places: Framed(place.clone()),
             as_of: Framed(place),
             terms: Trailing(None),
+            notes: Trailing::default(),
         };
         let plan = GroupRecord::Assignment(Box::new(plan));
         assert_eq!(GroupRecord::from_bytes(plan.to_bytes()), Ok(plan.clone()));

@@ -77,6 +77,11 @@ impl Terms {
         Self { order, claim, forks, overlaps: Vec::new() }
     }
 
+    /// Forgets where regions parted, since a reset has replaced those places.
+    pub fn restart_at(&mut self, places: Bookmark) {
+        self.forks = Self::new(self.order, self.claim, places).forks;
+    }
+
     /// Puts in the claim that this region is about to log, with the group at `places`.
     pub fn set_claim(&mut self, claim: Claim, places: &Bookmark) {
         let is_move = claim.term != self.claim.term;

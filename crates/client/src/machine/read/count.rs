@@ -31,6 +31,8 @@ pub struct Counted {
     pub may_have_uncounted: bool,
     /// The last record that the shard's local stream has dropped. The region's order is known from there on.
     pub last_dropped: StreamState,
+    /// The next entry, if that [was asked for](CountEntries::finding_following).
+    pub following: PerOrigin<sennit_wire::Following>,
 }
 
 /// Gives an answer for each shard and place, in order. The places must not be beyond the region's end.
@@ -38,6 +40,7 @@ pub struct CountEntries {
     wanted: Vec<(Shard, PerOrigin<Stamp>)>,
     /// If given, no other origin is counted.
     only: Option<Origin>,
+    finds_following: bool,
     counted: Vec<Counted>,
     /// None until the first poll.
     unsent: Option<VecDeque<Question>>,
@@ -64,7 +67,21 @@ impl CountEntries {
     pub fn new(wanted: Vec<(Shard, PerOrigin<Stamp>)>) -> Self {
         let (counted, (unsent, asked, unfinished, scans)) =
             (vec![Counted::default(); wanted.len()], Default::default());
-        Self { wanted, only: None, counted, unsent, asked, unfinished, scans, has_progressed: false }
+        Self {
+            wanted,
+            only: None,
+            finds_following: false,
+            counted,
+            unsent,
+            asked,
+            unfinished,
+            scans,
+            has_progressed: false,
+        }
+    }
+
+    pub(crate) fn finding_following(self) -> Self {
+        Self { finds_following: true, ..self }
     }
 
     pub(crate) fn of_origin(shard: Shard, origin: Origin, at: Stamp) -> Self {
@@ -97,6 +114,7 @@ impl CountEntries {
             return None;
         }
         (counted.entries[origin], counted.uncounted[origin]) = (counting.entries(), counting.uncounted);
+        counted.following[origin] = counting.following.unwrap_or_default();
         counting.next.is_some().then_some(scan)
     }
 
@@ -189,6 +207,7 @@ impl CountEntries {
                 self.read(ctx, call, scan, 1);
             } else if let Some(question @ Question { stream, at, .. }) = unsent.pop_front() {
                 let shards = question.rows.iter().map(|row| self.wanted[*row].0).collect();
+                let at = sennit_wire::CountAt { at, finds_following: self.finds_following };
                 let call = ctx.ask(Target::Head(stream.lane), |id| Request::Count { id, stream, shards, at });
                 self.asked.push((call, question));
             } else {

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Answer, Found, Query, Ticket, Want};
 use sennit_wire::{
-    Counting, EpochVector, Lane, MAX_COUNTED_SHARDS, Refusal, Response, RunOffset, Seek, Selection, Shard,
-    Stamp, Stream, watermark,
+    CountAt, Counting, EpochVector, Lane, MAX_COUNTED_SHARDS, Refusal, Response, RunOffset, Seek, Selection,
+    Shard, Stamp, Stream, watermark,
 };
 
 use self::tallier::{MAX_ROWS, Tallier};
@@ -74,7 +74,7 @@ impl Counter {
         id: u64,
         stream: Stream,
         shards: &[Shard],
-        at: Stamp,
+        at: CountAt,
     ) -> Response {
         let is_in_lane = |shard: &Shard| ctx.layout.of(stream.origin).lane_of(*shard) == stream.lane;
         if shards.len() > MAX_COUNTED_SHARDS || !shards.iter().all(is_in_lane) {
@@ -133,7 +133,9 @@ impl Counter {
         if ctx.layout.of(stream.origin).lane_of(shard) != stream.lane {
             return None;
         }
-        let counting = self.begin_counts(ctx, replica, stream, &[shard], at)?.pop()?;
+        let counting = self
+            .begin_counts(ctx, replica, stream, &[shard], CountAt { at, finds_following: false })?
+            .pop()?;
         (counting.next.is_none() && counting.floor <= at).then(|| counting.entries())
     }
 
@@ -144,7 +146,7 @@ impl Counter {
         replica: &mut Replica,
         stream: Stream,
         shards: &[Shard],
-        at: Stamp,
+        CountAt { at, finds_following }: CountAt,
     ) -> Option<Vec<Counting>> {
         let (head, log) = replica.head()?;
         if !head.is_active(ctx) || ctx.is_rolled_back() || ctx.cluster.region(stream.origin).is_none() {
@@ -164,7 +166,8 @@ impl Counter {
         for &shard in shards {
             let mut total = logged.of(stream.origin, shard);
             total.raise(unlogged.shards.get(&shard).copied().unwrap_or_default());
-            let mut counting = begin(ctx, stream, shard, at, total, unlogged.through);
+            let mut counting =
+                Counting { finds_following, ..begin(ctx, stream, shard, at, total, unlogged.through) };
             while pages > 0
                 && let Some(further) = read_from_memory(ctx, stream, &counting)
             {

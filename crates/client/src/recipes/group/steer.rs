@@ -1,0 +1,221 @@
+//! What an operator does to a group: moving it, resetting it, passing an entry, and deleting it.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use sennit_wire::{Origin, Stamp, Wire};
+
+use super::Loaded;
+use crate::machine::{
+    Claim, GroupRecord, GroupState, HearFromRegions, Home, LEASE_WAIT, MAX_SKIPS, SESSION_TIMEOUT, Tolerance,
+};
+use crate::{Client, GroupError, MemberId, ReadError, Start, Until};
+
+/// An operator's plan is tried this often if members' plans keep coming first.
+const MAX_ATTEMPTS: usize = 16;
+
+/// The log has room for more, in case several operators skip entries at once.
+const MAX_PENDING_SKIPS: usize = 1000;
+const _: () = assert!(MAX_PENDING_SKIPS < MAX_SKIPS);
+
+/// Where [`Client::move_group`] moves a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupMove {
+    /// To the client's region, once the last commits have come from the old one. Nothing is done twice.
+    Here,
+    /// To the client's region at once. Entries whose commits have yet to arrive are done again.
+    HereByForce,
+    /// Each region that has members processes every entry, apart from the others.
+    EveryRegion,
+}
+
+impl Client {
+    /// Moves all of a group's places, back or forward, to where a read from `to` would start. Live members go on from
+    /// there, and their uncommitted work ends with [`GroupError::Replaced`]. Entries that were to be skipped no longer are.
+    ///
+    /// It must be done in the group's home region. The token must grant what a member's does.
+    pub async fn reset_group(&self, name: &str, to: Start) -> Result<(), GroupError> {
+        let mut loaded = self.load_group(name, Tolerance::Expiry).await?;
+        let before = loaded.state(name)?.clone();
+        let mut reader = self.session().read(&self.topics_of(&before).await?, to, Until::End).await?;
+        poll_fn(|context| reader.poll_output(context)).await;
+        let start = reader.bookmark();
+        reader.next().await.transpose().map_err(GroupError::Read)?;
+        for _ in 0..MAX_ATTEMPTS {
+            // Reading this back gives a lease.
+            loaded.mark().await?;
+            loaded = self.load_group(name, Tolerance::Expiry).await?;
+            let state = loaded.state(name)?;
+            if state.topics != before.topics {
+                return Err(GroupError::Deleted);
+            } else if let Some(home) = state.terms.claim.other_home(self.origin()) {
+                return Err(GroupError::NotHome { region: self.region_name(home) });
+            }
+            // G7. Like a commit, it must not follow another region's takeover.
+            let (record, conditions) = loaded.log.reset(state, &start).into_append(None);
+            let conditions = if self.cluster().regions.len() > 1 { conditions.leased() } else { conditions };
+            match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
+                Err(error) if error.conflict().is_some() => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+        Err(GroupError::TimedOut)
+    }
+
+    /// Has a group pass over one entry, wherever that is in its backlog. A member that holds the entry already is not given
+    /// it again. Returns false if the group has committed the entry. The token must grant what a member's does.
+    pub async fn skip_entry(&self, name: &str, stamp: Stamp) -> Result<bool, GroupError> {
+        let loaded = self.load_group(name, Tolerance::Nothing).await?;
+        let (state, session) = (loaded.state(name)?, &loaded.session);
+        let mut reader =
+            match session.read(&self.topics_of(state).await?, Start::Stamp(stamp), Until::End).await {
+                Err(ReadError::UnknownStamp(_)) => return Err(GroupError::NoSuchEntry(stamp)),
+                opened => opened?,
+            };
+        // Concurrent entries of other regions may come first.
+        let entry = loop {
+            match reader.next().await.transpose()? {
+                Some(entry) if entry.stamp == stamp => break entry,
+                Some(entry) if entry.origin() != stamp.origin() => {}
+                _ => return Err(GroupError::NoSuchEntry(stamp)),
+            }
+        };
+        let Some(home) = state.places.unread_home(&entry) else { return Ok(false) };
+        if state.pending_skips().len() >= MAX_PENDING_SKIPS {
+            return Err(GroupError::TooManySkips);
+        }
+        session
+            .append(loaded.shard, GroupRecord::Skip(loaded.log.generation, stamp, home).to_bytes())
+            .await?;
+        Ok(true)
+    }
+
+    /// Forgets a group's topics and places, here at once and in the other regions as they hear of it. The next member
+    /// to join creates it anew, from its own `start`.
+    ///
+    /// It fails with [`GroupError::Active`] if a member has been heard from lately. One that was not heard, such as
+    /// in a split, ends with [`GroupError::Deleted`]. The token must grant reading and appending to `_group.NAME`.
+    ///
+    /// If some of the group's records are lost, it may fail with [`GroupError::DamagedIn`], which names the region to do it in.
+    pub async fn delete_group(&self, name: &str) -> Result<(), GroupError> {
+        let loaded = self.load_group(name, Tolerance::Nothing).await;
+        let is_damaged = matches!(loaded, Err(GroupError::Read(ReadError::Damaged { .. })));
+        let (loaded, has_expired) = match loaded {
+            Err(GroupError::Expired | GroupError::Read(ReadError::Damaged { .. })) => {
+                (self.load_group(name, Tolerance::Loss).await?, true)
+            }
+            loaded => (loaded?, false),
+        };
+        let is_active = |state: &GroupState| {
+            let has_members = |origin| match state.terms.claim.home {
+                Home::EveryRegion => origin != self.origin() || !state.owners.is_empty(),
+                Home::Region(_) => state.is_attended,
+            };
+            state
+                .last_active
+                .is_some_and(|(origin, time)| has_members(origin) && self.age(time) < SESSION_TIMEOUT)
+        };
+        match &loaded.log.state {
+            None if !has_expired => return Err(GroupError::Unknown(name.into())),
+            Some(state) if is_active(state) => return Err(GroupError::Active),
+            _ => {}
+        }
+        let (record, conditions) = loaded.log.deletion();
+        match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
+            Err(error) if error.conflict().is_some() => return Err(GroupError::Active),
+            outcome => outcome.map(drop)?,
+        }
+        if !is_damaged {
+            return Ok(());
+        }
+        // A load gets past lost records only at a later record of the region that wrote them.
+        match self.load_group(name, Tolerance::Nothing).await {
+            Err(GroupError::Read(ReadError::Damaged { region, .. })) => Err(GroupError::DamagedIn { region }),
+            loaded => loaded.map(drop),
+        }
+    }
+
+    /// Makes the client's region the group's home, or lets it run in every region. Members elsewhere stand by as soon as
+    /// they hear, and do not take the group back before the new home has had a member.
+    ///
+    /// [`GroupMove::Here`] fails with [`GroupError::Elsewhere`] if the old home is out of reach. The token must grant
+    /// what a member's does.
+    pub async fn move_group(&self, name: &str, to: GroupMove) -> Result<(), GroupError> {
+        let here = self.origin();
+        let home = if to == GroupMove::EveryRegion { Home::EveryRegion } else { Home::Region(here) };
+        let mut heard = None;
+        for _ in 0..MAX_ATTEMPTS {
+            let loaded = self.load_group(name, Tolerance::Nothing).await?;
+            let state = loaded.log.state.clone().ok_or_else(|| GroupError::Unknown(name.into()))?;
+            let claim = state.terms.claim;
+            let next = if claim.home == home && !claim.is_requested() {
+                return Ok(());
+            } else if to != GroupMove::Here {
+                claim.forced(home)
+            } else if claim.home != home {
+                // A request that could not be settled would stop the old home when the link heals.
+                loaded.hear_from(&claim.request(here).awaited(), Duration::ZERO).await?;
+                claim.request(here)
+            } else if heard == Some(claim) {
+                claim.reserved()
+            } else {
+                loaded.hear_from(&claim.awaited(), LEASE_WAIT).await?;
+                loaded.hear_from(&claim.awaited(), Duration::ZERO).await?;
+                // Reading this back renews the lease.
+                loaded.mark().await?;
+                heard = Some(claim);
+                continue;
+            };
+            loaded.log_claim(state, next).await?;
+        }
+        Err(GroupError::TimedOut)
+    }
+
+    /// The round trip of a [`Claim`], for a group that keeps a log of its own. It waits until this region has all that those
+    /// had logged when they got the local entry `mark`, and then for `linger`. With no mark, they must all be retired.
+    pub async fn hear_from(
+        &self,
+        regions: &[Origin],
+        mark: Option<Stamp>,
+        linger: Duration,
+    ) -> Result<(), GroupError> {
+        let hear = HearFromRegions::new(mark.map(|it| it.epoch()), None).only(regions).then_wait(linger);
+        self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
+    }
+
+    /// The round trip of a [proposal](Claim::proposed). In a split, it waits only for the regions on this side.
+    pub async fn hear_from_regions_in_reach(&self, mark: Stamp) -> Result<(), GroupError> {
+        let hear = HearFromRegions::new(Some(mark.epoch()), None).within_reach();
+        self.shared().run(hear).await.map_err(|region| GroupError::Elsewhere { region })
+    }
+}
+
+impl Loaded {
+    fn state(&self, name: &str) -> Result<&GroupState, GroupError> {
+        let missing =
+            || if self.log.has_expired { GroupError::Expired } else { GroupError::Unknown(name.into()) };
+        self.log.state.as_ref().ok_or_else(missing)
+    }
+
+    /// Waits until this region has all that those had logged when they got all that is in the log now.
+    async fn hear_from(&self, regions: &[Origin], linger: Duration) -> Result<(), GroupError> {
+        self.session.client().hear_from(regions, Some(self.mark().await?), linger).await
+    }
+
+    /// Appends a record that counts for nothing.
+    async fn mark(&self) -> Result<Stamp, GroupError> {
+        Ok(self.session.append(self.shard, "").await?)
+    }
+
+    /// It does nothing if another plan has come first.
+    async fn log_claim(&self, state: GroupState, claim: Claim) -> Result<(), GroupError> {
+        let (owners, current) = (state.owners.clone(), state.terms.claim);
+        // A claim of a new term settles nothing, and so needs no lease.
+        let settled = (claim.term == current.term).then_some(current);
+        let (record, conditions) = self.log.plan(MemberId(0), state, claim, &owners).into_append(settled);
+        match self.session.append_if([self.shard], record.to_bytes(), &conditions).await {
+            Err(error) if error.conflict().is_none() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
