@@ -7,7 +7,7 @@
 //! Each key, name and value is its length + 1 and then its bytes, or 0 if it is null. The first form begins with the
 //! key's length + 1, which is under 2048, so the first number tells the two apart.
 
-use sennit_wire::{HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint};
+use sennit_wire::{HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint, varint_width};
 
 use crate::{AsEntry, BadEntry};
 
@@ -98,28 +98,52 @@ impl RichEntry<Vec<u8>> {
 impl<B: AsRef<[u8]>> RichEntry<B> {
     /// The whole payload.
     pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut payload = Vec::with_capacity(self.encoded_len());
+        self.encode_into(&mut payload);
+        payload
+    }
+
+    #[inline]
+    pub(crate) fn encode_into(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.metadata_len() as u64);
+        self.visit_metadata(|number, bytes| {
+            put_varint(out, number);
+            out.extend_from_slice(bytes);
+        });
+        out.extend_from_slice(self.data());
+    }
+
+    #[inline]
+    pub(crate) fn encoded_len(&self) -> usize {
+        let length = self.metadata_len();
+        varint_width(length as u64) + length + self.data().len()
+    }
+
+    #[inline]
+    fn metadata_len(&self) -> usize {
+        let mut length = 0;
+        self.visit_metadata(|number, bytes| length += varint_width(number) + bytes.len());
+        length
+    }
+
+    /// Gives each number of the metadata, with the bytes that follow it.
+    #[inline(always)]
+    fn visit_metadata(&self, mut visit: impl FnMut(u64, &[u8])) {
         let flags =
             if self.data.is_none() { NULL_DATA } else { 0 } | self.timestamp_ms.map_or(0, |_| HAS_TIMESTAMP);
-        let numbers = || std::iter::once(SECOND_FORM + flags).chain(self.timestamp_ms.map(|ms| ms as u64));
-        let fields = || {
-            let headers = self.headers.iter().flat_map(|(name, value)| [Some(name), value.as_ref()]);
-            std::iter::once(self.key.as_ref()).chain(headers).map(|field| match field.map(B::as_ref) {
-                Some(bytes) => (bytes.len() as u64 + 1, bytes),
-                None => (0, &[][..]),
-            })
-        };
-        let width = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
-        let length = numbers().map(width).sum::<usize>()
-            + fields().map(|(prefix, bytes)| width(prefix) + bytes.len()).sum::<usize>();
-        let mut payload = Vec::with_capacity(width(length as u64) + length + self.data().len());
-        put_varint(&mut payload, length as u64);
-        numbers().for_each(|number| put_varint(&mut payload, number));
-        for (prefix, bytes) in fields() {
-            put_varint(&mut payload, prefix);
-            payload.extend_from_slice(bytes);
+        visit(SECOND_FORM + flags, &[]);
+        if let Some(ms) = self.timestamp_ms {
+            visit(ms as u64, &[]);
         }
-        payload.extend_from_slice(self.data());
-        payload
+        let mut visit_field = |field: Option<&B>| match field.map(B::as_ref) {
+            Some(bytes) => visit(bytes.len() as u64 + 1, bytes),
+            None => visit(0, &[]),
+        };
+        visit_field(self.key.as_ref());
+        for (name, value) in &self.headers {
+            visit_field(Some(name));
+            visit_field(value.as_ref());
+        }
     }
 }
 

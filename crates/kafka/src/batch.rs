@@ -11,7 +11,7 @@
 use bytes::{Buf, BufMut};
 use kafka_protocol::ResponseError;
 use sennit::{ProducerId, RecordSequence, RichEntry};
-use sennit_wire::{checksum, put_varint, take_varint};
+use sennit_wire::{checksum, put_varint, take_varint, varint_width};
 
 use crate::failure::Failure;
 
@@ -70,6 +70,11 @@ impl<'a> Batch<'a> {
         Ok(Self { sequence, codec: attributes & CODEC_MASK, compressed, base_timestamp_ms, count })
     }
 
+    /// How many records it claims to have.
+    pub fn count(&self) -> usize {
+        self.count as usize
+    }
+
     /// Gives `visit` each record of the decompressed body.
     pub fn visit_records(
         &self,
@@ -118,8 +123,6 @@ pub struct BatchWriter {
     base_timestamp_ms: i64,
     max_timestamp_ms: i64,
     count: i32,
-    /// A record's length comes first, so each is built here.
-    record: Vec<u8>,
 }
 
 impl BatchWriter {
@@ -132,12 +135,15 @@ impl BatchWriter {
             base_timestamp_ms: 0,
             max_timestamp_ms: i64::MIN,
             count: 0,
-            record: Vec::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    pub fn next_offset(&self) -> u64 {
+        self.base_offset + self.count as u64
     }
 
     pub fn size(&self) -> usize {
@@ -150,10 +156,17 @@ impl BatchWriter {
             self.base_timestamp_ms = timestamp_ms;
         }
         self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
-        let out = &mut self.record;
-        out.clear();
-        out.put_u8(0);
-        put_zigzag(out, timestamp_ms.wrapping_sub(self.base_timestamp_ms));
+        let timestamp_delta = timestamp_ms.wrapping_sub(self.base_timestamp_ms);
+        let numbers = [0, timestamp_delta, self.count.into(), record.headers.len() as i64];
+        let headers = record.headers.iter().map(|(name, value)| bytes_width(Some(name)) + bytes_width(*value));
+        let length = numbers.map(zigzag_width).iter().sum::<usize>()
+            + bytes_width(record.key)
+            + bytes_width(record.data)
+            + headers.sum::<usize>();
+        let out = &mut self.bytes;
+        put_zigzag(out, length as i64);
+        out.push(0);
+        put_zigzag(out, timestamp_delta);
         put_zigzag(out, self.count.into());
         put_bytes(out, record.key);
         put_bytes(out, record.data);
@@ -162,7 +175,6 @@ impl BatchWriter {
             put_bytes(out, Some(name));
             put_bytes(out, *value);
         }
-        put_bytes(&mut self.bytes, Some(out));
         self.count += 1;
     }
 
@@ -203,7 +215,19 @@ fn take_zigzag(input: &mut &[u8]) -> Option<i64> {
 }
 
 fn put_zigzag(out: &mut Vec<u8>, number: i64) {
-    put_varint(out, ((number << 1) ^ (number >> 63)) as u64);
+    put_varint(out, zigzag(number));
+}
+
+fn zigzag(number: i64) -> u64 {
+    ((number << 1) ^ (number >> 63)) as u64
+}
+
+fn zigzag_width(number: i64) -> usize {
+    varint_width(zigzag(number))
+}
+
+fn bytes_width(bytes: Option<&[u8]>) -> usize {
+    bytes.map_or(1, |bytes| zigzag_width(bytes.len() as i64) + bytes.len())
 }
 
 /// The inner option is None for null.

@@ -110,12 +110,13 @@ impl Submitter<'_> {
             .ok_or_else(|| Failure::new(ResponseError::NotEnoughReplicas, "the broker is short of memory"))?;
 
         let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
-        let mut runs = vec![Run::new(partition.shard)];
+        let new_run = || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
+        let mut runs = vec![new_run()];
         batch.visit_records(&body, max_record_bytes, |record| {
             check_key(&partition, record)?;
             let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
             while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
-                runs.push(Run::new(partition.shard));
+                runs.push(new_run());
             }
             Ok(())
         })?;

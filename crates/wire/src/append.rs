@@ -252,9 +252,15 @@ pub struct WriterState {
 /// Adds an entry to a [`Body::Batch`].
 #[inline]
 pub fn put_batch_entry(batch: &mut impl BufMut, shard: Shard, data: &[u8]) {
-    put_varint(batch, shard.0);
-    put_varint(batch, data.len() as u64);
+    put_batch_entry_prefix(batch, shard, data.len());
     batch.put_slice(data);
+}
+
+/// The same, but the caller then writes the data.
+#[inline]
+pub fn put_batch_entry_prefix(batch: &mut impl BufMut, shard: Shard, length: usize) {
+    put_varint(batch, shard.0);
+    put_varint(batch, length as u64);
 }
 
 /// The entries of a [`Body::Batch`]. It stops after the first error.

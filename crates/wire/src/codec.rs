@@ -99,6 +99,12 @@ pub fn put_varint(out: &mut impl BufMut, mut value: u64) {
     out.put_u8(value as u8);
 }
 
+/// How many bytes [`put_varint`] writes.
+#[inline]
+pub fn varint_width(value: u64) -> usize {
+    value.max(1).ilog2() as usize / 7 + 1
+}
+
 /// Takes a number written by [`put_varint`] from the front of `input`.
 #[inline]
 pub fn take_varint(input: &mut &[u8]) -> Result<u64, Malformed> {

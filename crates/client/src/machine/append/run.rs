@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use sennit_wire::{
     Body, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence, Shard,
-    Stamp, Time, put_batch_entry,
+    Stamp, Time, put_batch_entry_prefix,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
@@ -33,7 +33,13 @@ pub struct Run {
 impl Run {
     /// Its entries go to this shard whatever their keys are.
     pub fn new(shard: impl Into<Shard>) -> Self {
-        Self { header: RunHeader { shard: shard.into(), entries: 0, sequence: None }, encoded: Vec::new() }
+        Self::with_capacity(shard, 0)
+    }
+
+    /// The same, with room for entries of about so many bytes.
+    pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
+        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None };
+        Self { header, encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)) }
     }
 
     /// Makes it an idempotent producer's. It is then appended only if it is that producer's next run on the shard, and
@@ -46,15 +52,24 @@ impl Run {
     /// Returns false, and adds nothing, if the run would then have more than 1 MiB or 65,536 entries. An empty run takes
     /// an entry of any size. So the same entries are always cut into the same runs.
     pub fn push(&mut self, entry: &impl AsEntry) -> Result<bool, BadEntry> {
+        // This spares each of a Kafka producer's records an allocation and a copy.
+        if let Some(rich) = entry.as_rich().filter(|_| self.header.shard.topic().is_some()) {
+            return Ok(self.push_payload(rich.encoded_len(), |out| rich.encode_into(out)));
+        }
         let Addressed { payload, .. } = Addressed::new([self.header.shard], entry)?;
-        let fits = self.encoded.len() + ENTRY_PREFIX_BYTES + payload.len() <= MAX_BATCH_BYTES
+        Ok(self.push_payload(payload.len(), |out| out.extend_from_slice(&payload)))
+    }
+
+    fn push_payload(&mut self, length: usize, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let fits = self.encoded.len() + ENTRY_PREFIX_BYTES + length <= MAX_BATCH_BYTES
             && self.len() < MAX_BATCH_ENTRIES;
         if !fits && !self.is_empty() {
-            return Ok(false);
+            return false;
         }
-        put_batch_entry(&mut self.encoded, self.header.shard, &payload);
+        put_batch_entry_prefix(&mut self.encoded, self.header.shard, length);
+        write(&mut self.encoded);
         self.header.entries += 1;
-        Ok(true)
+        true
     }
 
     pub fn len(&self) -> usize {
