@@ -1,7 +1,9 @@
 """Where a consumer starts, and that no partition keeps it from another."""
 
+import itertools
 import json
 import os
+import re
 import signal
 import time
 
@@ -9,6 +11,7 @@ from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
 from clients import FRANZ, PATIENCE_S
+from members import poll_until
 from wire import EARLIEST, LATEST, Connection, batch
 
 
@@ -42,7 +45,7 @@ def test_partitions_take_turns_when_an_answer_has_room_for_only_one(cluster):
     topic, broker = cluster.create_topic(3), Connection(cluster.brokers()["east-1"])
     offsets = dict.fromkeys(range(3), 0)
     for partition in offsets:
-        broker.produce(topic, batch([b"x" * 200] * 20), partition)
+        broker.produce(topic, batch([b"x" * 10_000] * 20), partition)
         offsets[partition] += broker.fetch(topic, {partition: 0}, max_bytes=100)[partition].count
     for _ in range(9):
         for partition, fetched in broker.fetch(topic, offsets, max_bytes=100).items():
@@ -65,6 +68,43 @@ def test_one_consumer_reads_thousands_of_partitions(cluster):
         assert sorted((it.topic(), it.partition()) for it in consumed) == sorted(partitions)
         assert all(it.value().decode() == f"{it.topic()} {it.partition()} {it.offset()}" for it in consumed)
     consumer.close()
+
+
+def test_a_backlog_wider_than_the_brokers_memory_is_read_whole_past_consumers_that_have_stalled(cluster):
+    topic, address, partitions = cluster.create_topic(100), cluster.brokers()["east-1"], range(100)
+    producer = Producer({"bootstrap.servers": cluster.bootstrap(), "enable.idempotence": True})
+    for partition, _ in itertools.product(partitions, range(6)):
+        producer.produce(topic, b"x" * 10_000, partition=partition)
+    assert producer.flush(PATIENCE_S) == 0
+    stalled = [Connection(address) for _ in range(5)]
+    for connection in stalled:
+        connection.fetch(topic, dict.fromkeys(partitions, 0), max_bytes=1)
+    poll_until(lambda: cluster.pool_use("east-1", "kafka_read_ahead_bytes") > 700 << 20)
+    broker, offsets, deadline = Connection(address), dict.fromkeys(partitions, 0), time.monotonic() + PATIENCE_S
+    while set(offsets.values()) != {6}:
+        for partition, fetched in broker.fetch(topic, offsets).items():
+            assert fetched.error == 0 and time.monotonic() < deadline
+            assert not fetched.count or int.from_bytes(fetched.batch[:8]) == offsets[partition]
+            offsets[partition] += fetched.count
+
+
+def test_a_consumer_that_falls_far_behind_another_misses_nothing(cluster, topic):
+    quick, slow = (Connection(cluster.brokers()["east-1"]) for _ in range(2))
+    producer, offsets = Producer({"bootstrap.servers": cluster.bootstrap()}), {quick: 0, slow: 0}
+
+    def catch_up(connection, end):
+        while offsets[connection] < end:
+            fetched = connection.fetch(topic, {0: offsets[connection]})[0]
+            expected = range(offsets[connection], offsets[connection] + fetched.count)
+            assert fetched.error == 0 and [int(it) for it in re.findall(rb"<(\d+)>x", fetched.batch)] == list(expected)
+            offsets[connection] = expected.stop
+
+    for number in range(60):
+        producer.produce(topic, b"<%d>" % number + b"x" * (100_000 if 5 < number < 55 else 1))
+        assert producer.flush(PATIENCE_S) == 0
+        catch_up(quick, number + 1)
+        if not 5 < number < 55:
+            catch_up(slow, number + 1)
 
 
 def test_a_dead_lane_holds_up_only_its_own_partitions(own_cluster):

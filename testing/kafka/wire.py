@@ -57,7 +57,11 @@ class Fetched:
 
     @property
     def count(self):
-        return int.from_bytes(self.batch[57:61])
+        start, count = 0, 0
+        while start < len(self.batch):
+            count += int.from_bytes(self.batch[start + 57 : start + 61])
+            start += 12 + int.from_bytes(self.batch[start + 8 : start + 12])
+        return count
 
 
 class Connection:

@@ -19,7 +19,9 @@ const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
 /// For fetched records that their consumers have yet to take.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// Each partition that a connection fetches has one.
-const MAX_CURSORS: usize = 4096;
+const MAX_CURSORS: usize = 16_384;
+/// For records that have been read for consumers that are behind. Each such partition reserves 3 MiB, and the rest wait their turn.
+const MAX_READ_AHEAD_BYTES: usize = 768 << 20;
 /// How far each cursor's reader fetches ahead.
 const READER_BYTES: usize = 512 << 10;
 /// Kafka's clients wait 30 s by default, so they get our answer before they give up.
@@ -44,6 +46,7 @@ pub struct Broker {
     pub decompressed_bytes: Arc<Pool>,
     pub answer_bytes: Arc<Pool>,
     pub cursors: Arc<Pool>,
+    pub read_ahead_bytes: Arc<Pool>,
     pub producer_ids: ProducerIds,
 }
 
@@ -58,6 +61,7 @@ impl Broker {
             decompressed_bytes: host.pool("kafka_decompressed_bytes", MAX_DECOMPRESSED_BYTES),
             answer_bytes: host.pool("kafka_answer_bytes", MAX_ANSWER_BYTES),
             cursors: host.pool("kafka_cursors", MAX_CURSORS),
+            read_ahead_bytes: host.pool("kafka_read_ahead_bytes", MAX_READ_AHEAD_BYTES),
             producer_ids: ProducerIds::new(host.me().id),
             options,
             host,

@@ -1,5 +1,6 @@
 //! One connection. Its requests begin in order, and are answered in order, but a producer's may wait together.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::api::{self, Arrival};
 use crate::broker::{Broker, Caller};
+use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Prefix};
 use crate::sasl;
@@ -37,7 +39,7 @@ const MAX_UNANSWERED: usize = 1024;
 const MAX_UNANSWERED_BEFORE_OTHERS: usize = 4;
 const IDLE_CURSORS_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
+pub async fn serve(broker: Arc<Broker>, readers: Rc<Readers>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
     let handshake = async {
         let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
         let credentials = authenticate(&*broker.host, &mut socket).await?;
@@ -57,7 +59,7 @@ pub async fn serve(broker: Arc<Broker>, tcp: TcpStream, slot: HandshakeSlot) -> 
     let work = async {
         // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
         let receiving = receive(&caller, input, arrived).map(Ok);
-        let stages = try_join3(receiving, begin_requests(&caller, waiting, begun), send_answers(output, due));
+        let stages = try_join3(receiving, begin_requests(&caller, Fetcher::new(readers), waiting, begun), send_answers(output, due));
         tokio::select! {
             biased;
             ended = stages => ended.and_then(|(why_it_stopped, (), ())| why_it_stopped),
@@ -114,10 +116,10 @@ async fn receive(
 
 async fn begin_requests(
     caller: &Arc<Caller>,
+    mut fetcher: Fetcher,
     mut waiting: mpsc::Receiver<(Arrival, Permit)>,
     begun: mpsc::Sender<(Answer, Permit)>,
 ) -> Result<()> {
-    let mut fetcher = Fetcher::default();
     loop {
         let place = begun.reserve().await?;
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {

@@ -1,68 +1,68 @@
 //! A consumer's place in one partition. Finding an offset takes a search, so the reader stays open between fetches.
+//!
+//! Each cursor begins with a reader of its own. Once it is level with an older one of its token, it shares that one's
+//! batches. So records are read and encoded once, however many consumers keep up with them.
 
-use std::collections::VecDeque;
-use std::task::{Context, Poll};
-use std::time::{Duration, Instant, SystemTime};
+use std::cell::{Ref, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::task::Waker;
 
-use futures::future::RemoteHandle;
-use futures::{FutureExt, StreamExt};
-use sennit::{Entry, ReadError, Reader, Session, Shard, Start, Until};
-use sennit_gateway::Permit;
-use sennit_wire::MAX_ATOMIC_SHARDS;
+use bytes::Bytes;
+use sennit::{Session, Shard};
+use sennit_gateway::{Fingerprint, Permit};
 
-use crate::batch::BatchWriter;
+use crate::broker::Caller;
 use crate::failure::Failure;
+use crate::read_ahead::ReadAhead;
 use crate::source::Source;
+use crate::window::{ConsumerId, Ending, Window};
 
-/// How often a cursor that is sending records asks for its partition's end.
-const END_INTERVAL: Duration = Duration::from_secs(1);
-/// About what a record takes beyond its key, value and headers.
-const RECORD_OVERHEAD_BYTES: usize = 16;
-/// The last header of each record of a merged topic. It names the record's own topic and partition.
-const SOURCE_HEADER: &[u8] = b"sennit-source";
+/// The readers that a broker has open.
+#[derive(Default)]
+pub struct Readers(RefCell<BTreeMap<ReadersKey, Rc<Siblings>>>);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct ReadersKey {
+    token: Fingerprint,
+    shards: Vec<Shard>,
+    is_merged: bool,
+}
+
+/// Readers that give the same records, oldest first.
+type Siblings = RefCell<Vec<Weak<ReadAhead>>>;
 
 pub struct Cursor {
-    session: Session,
-    source: Source,
-    reader: Reader,
+    reader: Rc<ReadAhead>,
+    id: ConsumerId,
     /// The offset of the first record that has yet to be sent.
     offset: u64,
-    /// An atomic entry is here once for each of its shards in the source.
-    ready: VecDeque<(Entry, Shard)>,
-    ready_bytes: usize,
-    /// How many of the reader's first records lie before the offset that was asked for.
-    unwanted: u64,
-    /// What the consumer is told once it has had all that is ready.
-    failure: Option<Failure>,
-    end: u64,
-    end_asked_at: Instant,
-    next_end: Option<RemoteHandle<Result<u64, ReadError>>>,
+    least_end: u64,
+    readers: Rc<Readers>,
+    key: ReadersKey,
+    siblings: Rc<Siblings>,
     _permit: Permit,
 }
 
 impl Cursor {
     pub async fn open(
+        caller: &Caller,
+        readers: Rc<Readers>,
         session: Session,
         source: Source,
         offset: u64,
-        permit: Permit,
+        _permit: Permit,
     ) -> Result<Self, Failure> {
-        let end = session.end_offset(source.shards.clone());
-        let ((reader, unwanted), end) = tokio::try_join!(read_from(&session, &source, offset), end)?;
-        Ok(Self {
-            session,
-            source,
-            reader,
-            offset,
-            ready: VecDeque::new(),
-            ready_bytes: 0,
-            unwanted,
-            failure: None,
-            end,
-            end_asked_at: Instant::now(),
-            next_end: None,
-            _permit: permit,
-        })
+        let token = caller.credentials.authorization.fingerprint;
+        let key = ReadersKey { token, shards: source.shards.clone(), is_merged: source.is_merged() };
+        let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
+        let reader = Rc::new(ReadAhead::open(session, source, offset, memory, principal).await?);
+        let (id, least_end) =
+            (reader.shared.window.borrow_mut().add_consumer(offset), reader.shared.end.get());
+        let siblings = readers.0.borrow_mut().entry(key.clone()).or_default().clone();
+        siblings.borrow_mut().retain(|reader| reader.strong_count() > 0);
+        siblings.borrow_mut().push(Rc::downgrade(&reader));
+        Ok(Self { reader, id, offset, least_end, readers, key, siblings, _permit })
     }
 
     pub fn offset(&self) -> u64 {
@@ -71,117 +71,68 @@ impl Cursor {
 
     /// It is past all that was acknowledged before the cursor was opened, so a consumer that stops there misses none of that.
     pub fn high_watermark(&self) -> u64 {
-        self.end.max(self.offset + self.ready.len() as u64)
+        self.least_end.max(self.reader.shared.end.get()).max(self.window().next_offset())
     }
 
     pub fn ready_bytes(&self) -> usize {
-        self.ready_bytes
+        self.window().bytes_from(self.offset)
     }
 
-    pub fn has_failed(&self) -> bool {
-        self.failure.is_some()
+    /// Whether it must be opened again, since its next records were dropped to save memory.
+    pub fn is_lost(&self) -> bool {
+        !self.window().serves(self.offset)
     }
 
-    /// Takes what the reader has, until so many bytes are ready. If fewer are, the task is woken when there are more.
-    pub fn fill(&mut self, context: &mut Context<'_>, bytes: usize) {
-        while self.ready_bytes < bytes && !self.has_failed() {
-            let Poll::Ready(next) = self.reader.poll_next_unpin(context) else { return };
-            match next.expect("a follower ends only after an error") {
-                Ok(entry) => self.add(entry),
-                Err(error) => self.failure = Some(error.into()),
-            }
+    pub fn expects_more(&self) -> bool {
+        self.window().ending.is_none() && !self.is_lost()
+    }
+
+    pub fn wake_on_change(&self, waker: &Waker) {
+        self.reader.shared.window.borrow_mut().wake_on_change(self.id, waker);
+    }
+
+    /// Moves to the oldest reader that has its next records.
+    pub fn share(&mut self) {
+        let is_level = |reader: &Rc<ReadAhead>| {
+            let window = reader.shared.window.borrow();
+            window.ending.is_none() && window.serves(self.offset)
+        };
+        let oldest = self.siblings.borrow().iter().filter_map(Weak::upgrade).find(is_level);
+        if let Some(oldest) = oldest.filter(|oldest| !Rc::ptr_eq(oldest, &self.reader)) {
+            self.least_end = self.high_watermark();
+            self.reader.shared.window.borrow_mut().remove_consumer(self.id);
+            self.id = oldest.shared.window.borrow_mut().add_consumer(self.offset);
+            oldest.shared.taken.notify_waiters();
+            self.reader = oldest;
         }
     }
 
-    fn add(&mut self, entry: Entry) {
-        if !entry.has_offset() {
-            self.failure = Some(ReadError::Uncounted(entry.shards()[0]).into());
-        } else if let &[shard] = entry.shards() {
-            self.add_record(entry, shard);
-        } else {
-            for &shard in entry.shards() {
-                if self.source.has(shard) {
-                    self.add_record(entry.clone(), shard);
-                }
-            }
+    /// See [`Window::take`].
+    pub fn take_batches(&mut self, max_bytes: usize, needs_one: bool) -> Result<Bytes, Failure> {
+        let mut window = self.reader.shared.window.borrow_mut();
+        if self.offset == window.next_offset() {
+            return match &window.ending {
+                Some(Ending::Failed(failure)) => Err(failure.clone()),
+                _ => Ok(Bytes::new()),
+            };
         }
+        let (batches, offset) = window.take(self.id, max_bytes, needs_one);
+        self.offset = offset;
+        self.reader.shared.taken.notify_waiters();
+        Ok(batches)
     }
 
-    fn add_record(&mut self, entry: Entry, shard: Shard) {
-        if self.unwanted > 0 {
-            self.unwanted -= 1;
-            return;
-        }
-        self.ready_bytes += size_of_record(&entry);
-        self.ready.push_back((entry, shard));
-    }
-
-    /// A batch of about `max_bytes` at most. With `needs_one`, the first record goes whatever its size (KIP-74).
-    pub fn take_batch(&mut self, max_bytes: usize, needs_one: bool) -> Result<Vec<u8>, Failure> {
-        if self.ready.is_empty() {
-            return self.failure.clone().map_or(Ok(Vec::new()), Err);
-        }
-        self.refresh_end();
-        let mut batch = BatchWriter::new(self.offset, self.ready_bytes.min(max_bytes));
-        while let Some((entry, shard)) = self.ready.front() {
-            let bytes = size_of_record(entry);
-            if batch.size() + bytes > max_bytes && !(needs_one && batch.is_empty()) {
-                break;
-            }
-            let label = self.source.label(*shard);
-            let mut record = entry.to_rich();
-            record.timestamp_ms.get_or_insert_with(|| timestamp_ms(entry));
-            record.headers.extend(label.as_ref().map(|label| (SOURCE_HEADER, Some(label.as_bytes()))));
-            batch.push(&record);
-            self.ready.pop_front();
-            self.ready_bytes -= bytes;
-            self.offset += 1;
-        }
-        Ok(batch.finish())
-    }
-
-    /// Clients work out their lag from the high watermark. No fetch waits for it.
-    fn refresh_end(&mut self) {
-        if let Some(end) = self.next_end.as_mut().and_then(FutureExt::now_or_never) {
-            (self.end, self.next_end) = (end.unwrap_or(self.end), None);
-        }
-        if self.next_end.is_none() && self.end_asked_at.elapsed() >= END_INTERVAL {
-            let (session, shards) = (self.session.clone(), self.source.shards.clone());
-            self.next_end = Some(in_background(async move { session.end_offset(shards).await }));
-            self.end_asked_at = Instant::now();
-        }
+    fn window(&self) -> Ref<'_, Window> {
+        self.reader.shared.window.borrow()
     }
 }
 
-/// A reader, and how far before the offset it starts. It cannot start among the offsets of one atomic entry.
-async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(Reader, u64), ReadError> {
-    let (max_early, mut early) = (source.shards.len().min(MAX_ATOMIC_SHARDS) as u64 - 1, 0);
-    loop {
-        match session.read(source.shards.clone(), Start::Offset(offset - early), Until::Forever).await {
-            Err(ReadError::NoSuchOffset { offset, first, end })
-                if early < max_early && first < offset && offset < end =>
-            {
-                early += 1
-            }
-            opened => return Ok((opened?, early)),
+impl Drop for Cursor {
+    fn drop(&mut self) {
+        self.reader.shared.window.borrow_mut().remove_consumer(self.id);
+        // The other reference is that of `readers`.
+        if Rc::strong_count(&self.siblings) == 2 {
+            self.readers.0.borrow_mut().remove(&self.key);
         }
     }
-}
-
-/// The work goes on between requests, until the handle is dropped.
-pub fn in_background<T: 'static>(work: impl Future<Output = T> + 'static) -> RemoteHandle<T> {
-    let (work, handle) = work.remote_handle();
-    tokio::task::spawn_local(work);
-    handle
-}
-
-fn size_of_record(entry: &Entry) -> usize {
-    entry.bytes() + RECORD_OVERHEAD_BYTES
-}
-
-/// The producer's time, or for a native entry the log's.
-pub fn timestamp_ms(entry: &Entry) -> i64 {
-    let logged =
-        || entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
-    entry.timestamp_ms().unwrap_or_else(logged)
 }

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::future::poll_fn;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -22,9 +23,10 @@ use sennit_gateway::Permit;
 use tokio::time::timeout;
 
 use crate::broker::Caller;
-use crate::cursor::{Cursor, in_background};
+use crate::cursor::{Cursor, Readers};
 use crate::failure::Failure;
 use crate::frame::Request;
+use crate::read_ahead::in_background;
 use crate::source::Source;
 
 const MAX_ANSWER_BYTES: usize = 8 << 20;
@@ -38,8 +40,8 @@ const CURSOR_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const UNKNOWN_END: i64 = -1;
 
 /// The partitions that one connection is reading.
-#[derive(Default)]
 pub struct Fetcher {
+    readers: Rc<Readers>,
     feeds: HashMap<PartitionName, Feed>,
 }
 
@@ -67,7 +69,11 @@ struct Charged {
 }
 
 impl Fetcher {
-    pub async fn fetch(&mut self, caller: &Caller, request: &Request) -> Result<Bytes> {
+    pub fn new(readers: Rc<Readers>) -> Self {
+        Self { readers, feeds: HashMap::new() }
+    }
+
+    pub async fn fetch(&mut self, caller: &Arc<Caller>, request: &Request) -> Result<Bytes> {
         let asked: FetchRequest = request.decode()?;
         if asked.session_epoch > 0 {
             let code = ResponseError::FetchSessionIdNotFound.code();
@@ -79,7 +85,7 @@ impl Fetcher {
         gather(&mut feeds, &asked, max_bytes).await;
 
         let ready_bytes: usize = feeds.iter().map(|(_, feed)| feed.ready_bytes()).sum();
-        let _permit = caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes).await;
+        let _permit = caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes.min(MAX_ANSWER_BYTES)).await;
         let mut partitions = self.drain(feeds, max_bytes).into_iter();
         let topics = asked.topics.into_iter().map(|topic| {
             FetchableTopicResponse::default()
@@ -96,7 +102,7 @@ impl Fetcher {
     }
 
     /// Each with its position in the request.
-    fn take_feeds(&mut self, caller: &Caller, client: &Client, request: &FetchRequest) -> Vec<(usize, Feed)> {
+    fn take_feeds(&mut self, caller: &Arc<Caller>, client: &Client, request: &FetchRequest) -> Vec<(usize, Feed)> {
         let (now, mut feeds) = (Instant::now(), Vec::new());
         for topic in &request.topics {
             let topic_name = Arc::<str>::from(topic.topic.as_str());
@@ -107,7 +113,7 @@ impl Fetcher {
                     Some(kept) => Feed { max_bytes, ..kept },
                     None => {
                         let state =
-                            open(caller, client, &topic_name, asked).unwrap_or_else(FeedState::Failed);
+                            open(caller, &self.readers, client, &topic_name, asked).unwrap_or_else(FeedState::Failed);
                         Feed { name, state, max_bytes, named_at: now, sent_at: None }
                     }
                 };
@@ -131,7 +137,7 @@ impl Fetcher {
                     PartitionData::default()
                         .with_high_watermark(end)
                         .with_last_stable_offset(end)
-                        .with_records(Some(records.into()))
+                        .with_records(Some(records))
                 }
                 Err(failure) => refuse(&feed.name, failure),
             };
@@ -145,7 +151,7 @@ impl Feed {
     fn is_at(&self, asked: i64) -> bool {
         match &self.state {
             FeedState::Opening { offset, .. } => *offset as i64 == asked,
-            FeedState::Open(cursor) => cursor.offset() as i64 == asked,
+            FeedState::Open(cursor) => cursor.offset() as i64 == asked && !cursor.is_lost(),
             FeedState::Failed(_) => false,
         }
     }
@@ -168,28 +174,29 @@ impl Feed {
     fn is_complete(&self) -> bool {
         match &self.state {
             FeedState::Opening { .. } => false,
-            FeedState::Open(cursor) => cursor.has_failed() || cursor.ready_bytes() >= self.max_bytes,
+            FeedState::Open(cursor) => !cursor.expects_more() || cursor.ready_bytes() >= self.max_bytes,
             FeedState::Failed(_) => true,
         }
     }
 
-    fn fill(&mut self, context: &mut Context<'_>, spare_bytes: usize) {
+    fn watch(&mut self, context: &mut Context<'_>) {
         if let FeedState::Opening { cursor, .. } = &mut self.state
             && let Poll::Ready(opened) = cursor.poll_unpin(context)
         {
             self.state = opened.map_or_else(FeedState::Failed, FeedState::Open);
         }
         if let FeedState::Open(cursor) = &mut self.state {
-            cursor.fill(context, self.max_bytes.min(spare_bytes));
+            cursor.wake_on_change(context.waker());
         }
     }
 
     /// Its records, and its high watermark.
-    fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Vec<u8>, i64), Failure> {
+    fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Bytes, i64), Failure> {
         match &mut self.state {
-            FeedState::Opening { .. } => Ok((Vec::new(), UNKNOWN_END)),
+            FeedState::Opening { .. } => Ok((Bytes::new(), UNKNOWN_END)),
             FeedState::Open(cursor) => {
-                let records = cursor.take_batch(self.max_bytes.min(spare_bytes), needs_one)?;
+                let records = cursor.take_batches(self.max_bytes.min(spare_bytes), needs_one)?;
+                cursor.share();
                 Ok((records, cursor.high_watermark() as i64))
             }
             FeedState::Failed(failure) => Err(failure.clone()),
@@ -204,7 +211,8 @@ impl AsRef<[u8]> for Charged {
 }
 
 fn open(
-    caller: &Caller,
+    caller: &Arc<Caller>,
+    readers: &Rc<Readers>,
     client: &Client,
     topic: &Arc<str>,
     asked: &FetchPartition,
@@ -216,9 +224,10 @@ fn open(
         return Err(Failure::new(ResponseError::KafkaStorageError, reason));
     };
     let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
+    let (caller, readers) = (caller.clone(), readers.clone());
     let cursor = in_background(async move {
         let source = Source::find(&client, &topic, index).await?;
-        Cursor::open(client.session(), source, offset, permit).await.map(Box::new)
+        Cursor::open(&caller, readers, client.session(), source, offset, permit).await.map(Box::new)
     });
     Ok(FeedState::Opening { offset, cursor })
 }
@@ -227,17 +236,17 @@ fn open(
 async fn gather(feeds: &mut [(usize, Feed)], request: &FetchRequest, max_bytes: usize) {
     let max_wait = Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
     let min_bytes = (request.min_bytes.max(0) as usize).min(max_bytes);
-    timeout(max_wait, fill(feeds, min_bytes, max_bytes)).await.ok();
+    timeout(max_wait, wait_for(feeds, min_bytes)).await.ok();
     if feeds.iter().any(|(_, feed)| feed.may_be_behind()) {
-        timeout(BACKLOG_WAIT.saturating_sub(max_wait), fill(feeds, 1, max_bytes)).await.ok();
+        timeout(BACKLOG_WAIT.saturating_sub(max_wait), wait_for(feeds, 1)).await.ok();
     }
 }
 
-async fn fill(feeds: &mut [(usize, Feed)], min_bytes: usize, max_bytes: usize) {
+async fn wait_for(feeds: &mut [(usize, Feed)], min_bytes: usize) {
     let poll = poll_fn(|context| {
         let (mut ready_bytes, mut is_one_complete) = (0, false);
         for (_, feed) in &mut *feeds {
-            feed.fill(context, max_bytes.saturating_sub(ready_bytes));
+            feed.watch(context);
             ready_bytes += feed.ready_bytes();
             is_one_complete |= feed.is_complete();
         }

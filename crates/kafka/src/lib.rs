@@ -12,6 +12,7 @@
 //! | `broker` | What do all connections share, and who is calling? |
 //! | `partition`, `source`, `metadata` | Which brokers, topics and partitions are there? |
 //! | `produce` | How does a batch become entries? |
+//! | `window`, `read_ahead` | How do entries become batches, and in how much memory? |
 //! | `cursor`, `fetch`, `list_offsets` | How does a consumer find its place, and read on? |
 //! | `admin` | How are topics created, configured and trimmed? |
 //! | `group` | How do consumers share partitions, and keep their places? |
@@ -37,10 +38,13 @@ mod metadata;
 mod partition;
 mod produce;
 mod producer_ids;
+mod read_ahead;
 mod sasl;
 mod source;
+mod window;
 
 use std::net::TcpListener;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use sennit_gateway::{Host, accept};
@@ -48,6 +52,7 @@ use tracing::debug;
 
 use self::broker::Broker;
 pub use self::broker::Options;
+use self::cursor::Readers;
 pub use self::group::move_group;
 
 pub const THREAD_NAME: &str = "kafka";
@@ -55,8 +60,9 @@ pub const THREAD_NAME: &str = "kafka";
 /// Serves Kafka's clients for ever. It must run in a local runtime.
 pub async fn serve(host: Arc<dyn Host>, listener: TcpListener, options: Options) {
     let broker = Arc::new(Broker::new(host, options));
+    let readers = Rc::<Readers>::default();
     let callers = accept(listener, |tcp, address, slot| {
-        let connection = connection::serve(broker.clone(), tcp, slot);
+        let connection = connection::serve(broker.clone(), readers.clone(), tcp, slot);
         async move {
             if let Err(error) = connection.await {
                 debug!(%address, "closed a Kafka connection: {error:#}");

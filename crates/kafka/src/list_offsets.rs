@@ -15,7 +15,7 @@ use sennit::{Client, ReadError, Session, Shard, Start, Until};
 use tokio::time::timeout;
 
 use crate::broker::Caller;
-use crate::cursor::timestamp_ms;
+use crate::read_ahead::timestamp_ms;
 use crate::failure::Failure;
 use crate::source::Source;
 

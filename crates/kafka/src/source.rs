@@ -49,6 +49,10 @@ impl Source {
         Ok(Self { shards, merged })
     }
 
+    pub fn is_merged(&self) -> bool {
+        !self.merged.is_empty()
+    }
+
     pub fn has(&self, shard: Shard) -> bool {
         self.shards.binary_search(&shard).is_ok()
     }

@@ -1,0 +1,217 @@
+//! A task that reads one partition into a [window](Window), a bounded way ahead of its consumers.
+//!
+//! A window whose consumers keep up stays small, and its reader holds nothing. Any other needs a *reservation* from the
+//! broker's memory. When that runs short they take turns, so a backlog of any width is read in bounded memory.
+//! See journal/311.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable, RemoteHandle};
+use sennit::{Entry, ReadError, Reader, Session, Start, Until};
+use sennit_gateway::{Holder, Permit, Pool};
+use sennit_wire::{MAX_ATOMIC_SHARDS, Principal};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::batch::BatchWriter;
+use crate::source::Source;
+use crate::window::{Ending, Window};
+
+/// As the default `batch.size` of Kafka's producer.
+const BATCH_BYTES: usize = 16 << 10;
+/// A window of up to this size needs no reservation.
+const SMALL_WINDOW_BYTES: usize = 32 << 10;
+/// It stops reading when it is this far ahead of its quickest consumer.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+const MAX_WINDOW_BYTES: usize = 2 << 20;
+/// For a full window, and for what its reader fetches ahead.
+const RESERVATION_BYTES: usize = 3 << 20;
+/// How long it may keep a reservation that others are waiting for.
+const TURN: Duration = Duration::from_secs(1);
+/// How often it asks for the partition's end, while records are being sent.
+const END_INTERVAL: Duration = Duration::from_secs(1);
+/// About what a record takes beyond its key, value and headers.
+const RECORD_OVERHEAD_BYTES: usize = 8;
+/// The last header of each record of a merged topic. It names the record's own topic and partition.
+const SOURCE_HEADER: &[u8] = b"sennit-source";
+
+/// The task ends when this is dropped.
+pub struct ReadAhead {
+    pub shared: Rc<Shared>,
+    _task: RemoteHandle<()>,
+}
+
+/// What the task and its consumers both use.
+pub struct Shared {
+    pub window: RefCell<Window>,
+    /// The partition's end, when that was last asked for.
+    pub end: Cell<u64>,
+    /// A consumer has taken some batches.
+    pub taken: Notify,
+}
+
+struct Filler {
+    shared: Rc<Shared>,
+    source: Source,
+    end_at_opening: u64,
+    memory: Arc<Pool>,
+    holder: Holder,
+    reservation: Option<Reservation>,
+}
+
+struct Reservation {
+    since: Instant,
+    _permit: Permit,
+}
+
+impl ReadAhead {
+    /// If the offset is behind the end, this waits for a reservation.
+    pub async fn open(
+        session: Session,
+        source: Source,
+        offset: u64,
+        memory: Arc<Pool>,
+        principal: Principal,
+    ) -> Result<Self, ReadError> {
+        let (abort, eviction) = AbortHandle::new_pair();
+        let (holder, shards) = (Holder { principal, abort }, source.shards.clone());
+        let end = session.end_offset(&shards).await?;
+        let reservation = match offset < end {
+            true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
+            false => None,
+        };
+        let (reader, unwanted) = read_from(&session, &source, offset).await?;
+        let window = Window::starting_at(offset).into();
+        let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
+        let mut filler = Filler { shared: shared.clone(), source, end_at_opening: end, memory, holder, reservation };
+        let task = async move {
+            let shared = filler.shared.clone();
+            // Clients work out their lag from the end. No fetch waits for it.
+            let refresh_end = async {
+                loop {
+                    tokio::join!(sleep(END_INTERVAL), shared.taken.notified());
+                    shared.end.set(session.end_offset(&shards).await.unwrap_or(shared.end.get()));
+                }
+            };
+            tokio::select! {
+                _ = Abortable::new(filler.fill(reader, unwanted), eviction) => {}
+                _ = refresh_end => {}
+            }
+            shared.window.borrow_mut().end(Ending::Displaced);
+        };
+        Ok(Self { shared, _task: in_background(task) })
+    }
+}
+
+impl Filler {
+    /// Returns when it must give up its memory.
+    async fn fill(&mut self, mut reader: Reader, mut unwanted: u64) {
+        let shared = self.shared.clone();
+        while self.fit_in_memory() {
+            let wants_more = {
+                let window = shared.window.borrow();
+                window.ending.is_none() && window.unsent_bytes() < MAX_UNSENT_BYTES
+            };
+            tokio::select! {
+                biased;
+                entries = reader.next_batch(), if wants_more => {
+                    let entries = entries.expect("a follower ends only after an error");
+                    if let Err(error) = entries.and_then(|entries| self.encode(&entries, &mut unwanted)) {
+                        shared.window.borrow_mut().end(Ending::Failed(error.into()));
+                    }
+                }
+                _ = timeout(TURN, shared.taken.notified()), if self.reservation.is_some() => {}
+            }
+        }
+    }
+
+    /// Shrinks the window, and takes or returns a reservation. False if it needs one and may not have it.
+    fn fit_in_memory(&mut self) -> bool {
+        let mut window = self.shared.window.borrow_mut();
+        window.drop_finished(SMALL_WINDOW_BYTES);
+        let is_behind = window.next_offset() < self.end_at_opening;
+        let needs_one = |window: &Window| is_behind || window.bytes() > SMALL_WINDOW_BYTES;
+        self.reservation = match self.reservation.take() {
+            _ if !needs_one(&window) => None,
+            None => self.memory.try_acquire(&self.holder, RESERVATION_BYTES).map(Reservation::new),
+            Some(held) if self.memory.is_exhausted() && held.since.elapsed() >= TURN => None,
+            held => held,
+        };
+        window.drop_sent(if self.reservation.is_some() { MAX_WINDOW_BYTES } else { SMALL_WINDOW_BYTES });
+        self.reservation.is_some() || !needs_one(&window)
+    }
+
+    /// An atomic entry becomes a record for each of its shards in the source. The first `unwanted` records are left out.
+    fn encode(&self, entries: &[Entry], unwanted: &mut u64) -> Result<(), ReadError> {
+        let mut window = self.shared.window.borrow_mut();
+        let mut left_bytes: usize = entries.iter().map(size_of_record).sum();
+        let mut open = None::<BatchWriter>;
+        let counted = entries.iter().take_while(|entry| entry.has_offset()).count();
+        for entry in &entries[..counted] {
+            let bytes = size_of_record(entry);
+            for &shard in entry.shards().iter().filter(|shard| self.source.has(**shard)) {
+                if *unwanted > 0 {
+                    *unwanted -= 1;
+                    continue;
+                }
+                if let Some(full) = open.take_if(|batch| batch.size() + bytes > BATCH_BYTES) {
+                    window.push(full);
+                }
+                let label = self.source.label(shard);
+                let mut record = entry.to_rich();
+                record.timestamp_ms.get_or_insert_with(|| timestamp_ms(entry));
+                if let Some(label) = &label {
+                    record.headers.push((SOURCE_HEADER, Some(label.as_bytes())));
+                }
+                let begin = || BatchWriter::new(window.next_offset(), left_bytes.min(BATCH_BYTES).max(bytes));
+                open.get_or_insert_with(begin).push(&record);
+            }
+            left_bytes -= bytes;
+        }
+        open.into_iter().for_each(|batch| window.push(batch));
+        entries.get(counted).map_or(Ok(()), |entry| Err(ReadError::Uncounted(entry.shards()[0])))
+    }
+}
+
+impl Reservation {
+    fn new(permit: Permit) -> Self {
+        Self { since: Instant::now(), _permit: permit }
+    }
+}
+
+/// A reader, and how far before the offset it starts. It cannot start among the offsets of one atomic entry.
+async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(Reader, u64), ReadError> {
+    let (max_early, mut early) = (source.shards.len().min(MAX_ATOMIC_SHARDS) as u64 - 1, 0);
+    loop {
+        match session.read(source.shards.clone(), Start::Offset(offset - early), Until::Forever).await {
+            Err(ReadError::NoSuchOffset { offset, first, end })
+                if early < max_early && first < offset && offset < end =>
+            {
+                early += 1
+            }
+            opened => return Ok((opened?, early)),
+        }
+    }
+}
+
+/// The work goes on between requests, until the handle is dropped.
+pub fn in_background<T: 'static>(work: impl Future<Output = T> + 'static) -> RemoteHandle<T> {
+    let (work, handle) = work.remote_handle();
+    tokio::task::spawn_local(work);
+    handle
+}
+
+fn size_of_record(entry: &Entry) -> usize {
+    entry.bytes() + RECORD_OVERHEAD_BYTES
+}
+
+/// The producer's time, or for a native entry the log's.
+pub fn timestamp_ms(entry: &Entry) -> i64 {
+    let logged =
+        || entry.time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
+    entry.timestamp_ms().unwrap_or_else(logged)
+}
