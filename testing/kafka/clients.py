@@ -60,6 +60,12 @@ def require(language):
         pytest.skip(f"the clients in {language} are not installed")
 
 
+def debian_path(pattern):
+    require("debian")
+    [path] = (INSTALLED / "debian").glob(pattern)
+    return path
+
+
 def run(command, stdin=""):
     ran = subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     if ran.returncode != 0:

@@ -2,16 +2,20 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 import tomllib
 import uuid
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPConnection
 
 import pytest
 
+import apache
 from clients import CLIENTS, PATIENCE_S, require
 
+# It is empty when the tests run on Apache Kafka.
 BINARY = os.environ["SENNIT_BINARY"]
 
 
@@ -59,6 +63,13 @@ class Cluster:
         """The entries as a native reader gets them."""
         return [json.loads(line) for line in self.run("read", "--topic", topic, "--json", *flags).splitlines()]
 
+    def pool_use(self, node, pool):
+        [address] = [it["http"] for region in self.description["regions"] for it in region["nodes"] if it["name"] == node]
+        with closing(HTTPConnection(address)) as connection:
+            connection.request("GET", "/metrics")
+            [used] = re.findall(rf'sennit_pool_used.*"{pool}".* (\d+)', connection.getresponse().read().decode())
+        return int(used)
+
     def tune(self, region, setting):
         """Restarts the region with a line under `[tuning]`."""
         for node in self.brokers(region):
@@ -93,17 +104,26 @@ def running(folder, *flags, mend=None):
             process.terminate()
 
 
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if not BINARY and (reason := apache.DIFFERENCES.get(item.name) or apache.DIFFERENCES.get(item.originalname)):
+            item.add_marker(pytest.mark.xfail(reason=reason, strict=True))
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """Regions east and far, of three nodes each. Tests share it, so they must leave it healthy."""
     flags = ["--regions", "east,far", "--nodes", "3", "--lanes", "4", "--rtt", "20ms"]
-    with running(tmp_path_factory.mktemp("dev"), *flags) as cluster:
+    folder = tmp_path_factory.mktemp("dev")
+    with running(folder, *flags) if BINARY else apache.running(folder) as cluster:
         yield cluster
 
 
 @pytest.fixture
 def own_cluster(tmp_path_factory):
     """Starts a cluster for this test alone, given the flags of `sennit dev`."""
+    if not BINARY:
+        pytest.skip("it needs Sennit's own cluster")
     with ExitStack() as stack:
         yield lambda *flags: stack.enter_context(running(tmp_path_factory.mktemp("dev"), *flags))
 

@@ -1,0 +1,56 @@
+"""Commits outlast their topic's retention while their group is in use, and go after 30 days without.
+
+The cluster is resumed again and again, with its clock set ahead by libfaketime.
+"""
+
+from contextlib import contextmanager
+
+from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import AdminClient
+
+from clients import debian_path
+from conftest import running
+from members import committed, poll_until, send
+
+
+def commit(cluster, group, partition, offset):
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": group})
+    consumer.commit(offsets=[TopicPartition("orders", partition, offset)], asynchronous=False)
+    consumer.close()
+
+
+def groups(cluster):
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap()})
+    listed = admin.list_consumer_groups().result()
+    assert not listed.errors
+    return {group.group_id: committed(cluster.bootstrap(), group.group_id) for group in listed.valid}
+
+
+def test_snapshots_keep_a_busy_groups_oldest_commit_and_an_idle_group_expires(tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(debian_path("usr/lib/*/faketime/libfaketimeMT.so.1")))
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+    @contextmanager
+    def on_day(day):
+        monkeypatch.setenv("FAKETIME", f"+{day}d")
+        with running(tmp_path, "--regions", "east", "--nodes", "1", "--lanes", "2") as cluster:
+            yield cluster
+
+    def stored(cluster):
+        return {entry["stamp"] for entry in cluster.read("_kafka.groups", "--from", "oldest")}
+
+    with on_day(0) as cluster:
+        cluster.run("topic", "create", "orders", "--shards", 2)
+        send(cluster.bootstrap(), "orders", range(200), 2)
+        commit(cluster, "busy", 0, 7)
+        commit(cluster, "idle", 0, 8)
+        old = stored(cluster)
+    for day, idle in [(2, {"idle": {0: 8}}), (29, {"idle": {0: 8}}), (31, {}), (58, {})]:
+        with on_day(day) as cluster:
+            commit(cluster, "busy", 1, day)
+            assert groups(cluster) == {"busy": {0: 7, 1: day}} | idle
+            poll_until(lambda cluster=cluster, old=old: not stored(cluster) & old)
+            old = stored(cluster)
+    with on_day(58) as cluster:
+        commit(cluster, "idle", 1, 9)
+        assert groups(cluster) == {"busy": {0: 7, 1: 58}, "idle": {1: 9}}
