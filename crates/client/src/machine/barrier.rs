@@ -9,25 +9,45 @@ use std::time::Duration;
 use sennit_wire::{Anchor, Epoch, Lane, Refusal, Request, Selection, Time};
 
 use super::append::Completion;
-use super::calls::CallId;
-use super::view::SHORT_WAIT;
+use super::calls::{CallId, Calls, Mailbox};
+use super::view::{SHORT_WAIT, View};
 use super::{ClientCore, OpContext, Operation, Pending, PendingOp};
 use crate::{AppendError, Refused};
 
 /// How long the lanes have before the epoch lane is asked too.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// A node that is batching would hold the appends that follow a barrier. So there is then one barrier in each of its
+/// intervals, which begins this long before they are [due](super::append::Cadence). See journal/312.
+const LEAD: Duration = Duration::from_micros(500);
 
 /// One barrier runs at a time. It may have asked a lane before a later caller came, so those share the next.
 #[derive(Default)]
 pub(super) struct Barriers {
     running: Option<(PendingOp<Barrier>, Arc<Completion>)>,
-    next: Option<Arc<Completion>>,
+    next: Option<Planned>,
+}
+
+struct Planned {
+    begin_at: Time,
+    /// It has an alarm for that time.
+    mailbox: Mailbox,
+    completion: Arc<Completion>,
+}
+
+impl Planned {
+    fn new(now: Time, view: &mut View, calls: &mut Calls) -> Self {
+        let send_at = view.cadences.values_mut().filter_map(|cadence| cadence.send_at(now + LEAD)).min();
+        let (begin_at, mailbox) = (send_at.map_or(now, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
+        calls.set_alarm(mailbox, begin_at);
+        Self { begin_at, mailbox, completion: Arc::default() }
+    }
 }
 
 impl ClientCore {
     /// See [`Client::barrier`](crate::Client::barrier).
     pub fn barrier(&mut self, now: Time) -> Pending {
-        let pending = Pending::new(self.barriers.next.get_or_insert_default(), 0);
+        let plan = || Planned::new(now, &mut self.view, &mut self.calls);
+        let pending = Pending::new(&self.barriers.next.get_or_insert_with(plan).completion, 0);
         if self.barriers.running.is_none() {
             self.advance_barriers(now);
         }
@@ -50,7 +70,8 @@ impl ClientCore {
     }
 
     fn begin_barrier(&mut self, now: Time) -> Option<(PendingOp<Barrier>, Arc<Completion>)> {
-        let completion = self.barriers.next.take()?;
+        let Planned { mailbox, completion, .. } = self.barriers.next.take_if(|next| next.begin_at <= now)?;
+        self.calls.close(mailbox, &mut self.view);
         let is_lane_down = (0..self.view.layout.lanes).any(|lane| self.view.head(Lane(lane)).is_none());
         let ask_at = if is_lane_down { now } else { now + PATIENCE };
         let new_epoch = NewEpoch { ask_at, call: None, first_seen: None };
