@@ -7,6 +7,7 @@ name is the default. Run `testing/kafka/check install` first, to fetch the jars.
 
 import argparse
 import json
+import math
 import os
 import random
 import re
@@ -14,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -25,9 +27,11 @@ sys.path.append(str(ROOT / "testing/kafka"))
 from real_kafka import Brokers, real_kafka  # noqa: E402
 
 RECORD_BYTES = 200
+# A producer is stopped once it is this late.
+GRACE_S = 6
 JARS = ROOT / "target/kafka/java"
 CLASS_PATH = ["-cp", f"{JARS}:{JARS}/lib/*"]
-CLIENT_JAVA = ["java", "-Xms1g", "-Xmx1g", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", *CLASS_PATH]
+CLIENT_JAVA = ["java", "-Xms256m", "-Xmn64m", "-XX:+AlwaysPreTouch", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", *CLASS_PATH]
 # As Kafka's own start script, with the larger heap that its documents advise.
 BROKER_JAVA = ["java", "-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", *CLASS_PATH]
 SYSTEMS = ["sennit", "kafka", "kafka-fsync"]
@@ -35,6 +39,7 @@ SYSTEMS = ["sennit", "kafka", "kafka-fsync"]
 
 @dataclass
 class Scene:
+    name: str
     rate: int
     partitions: int = 12
     producers: int = 4
@@ -42,23 +47,24 @@ class Scene:
     has_keys: bool = False
     # Each is a group of its own, and reads every record as it comes.
     consumers: int = 0
+    is_replayed: bool = False
 
 
-SCENES = {
-    "light": Scene(50_000),
-    "default": Scene(400_000),
-    "large-batches": Scene(1_000_000, settings=("batch.size=262144",)),
-    "lz4": Scene(400_000, settings=("compression.type=lz4",)),
-    "keys": Scene(400_000, has_keys=True),
-    "400-partitions": Scene(200_000, partitions=400, has_keys=True),
-    "1-partition": Scene(100_000, partitions=1, producers=1),
-    "1-consumer": Scene(400_000, consumers=1),
-    "8-consumers": Scene(100_000, has_keys=True, consumers=8),
-}
+SCENES = [
+    Scene("default", 400_000, is_replayed=True),
+    Scene("light", 50_000),
+    Scene("1-partition", 50_000, partitions=1, producers=1),
+    Scene("400-partitions", 200_000, partitions=400, has_keys=True, consumers=1),
+    Scene("8-consumers", 100_000, has_keys=True, consumers=8),
+    Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),
+    Scene("large-batches", 1_000_000, settings=("batch.size=262144",)),
+]
+# It comes first and is not reported, so that Kafka's code is compiled before it is measured.
+WARM_UP = Scene("warm-up", 200_000, consumers=1)
 
 
-def tool(name: str, brokers: Brokers, *arguments: object) -> list[str]:
-    words = [f"org.apache.kafka.tools.{name}", "--bootstrap-server", brokers.bootstrap(), "--topic", "load"]
+def tool(name: str, brokers: Brokers, scene: Scene, *arguments: object) -> list[str]:
+    words = [f"org.apache.kafka.tools.{name}", "--bootstrap-server", brokers.bootstrap(), "--topic", scene.name]
     return [*CLIENT_JAVA, *words, *map(str, arguments)]
 
 
@@ -102,14 +108,12 @@ def start(system: str, folder: Path, options: argparse.Namespace) -> AbstractCon
     return real_kafka(folder, [*pinned, *BROKER_JAVA], 3, ["min.insync.replicas=2", *flushing])
 
 
-def consume(brokers: Brokers, records: int, group: str) -> float:
-    """Returns the records a second, once it had joined."""
-    command = tool("ConsumerPerformance", brokers, "--num-records", records, "--group", group, "--timeout", 60_000)
+def consume(brokers: Brokers, scene: Scene, records: int) -> float:
+    """Returns the records a second, once it had joined a group of its own, or NaN if it did not get them all."""
+    command = tool("ConsumerPerformance", brokers, scene, "--num-records", records, "--group", uuid.uuid4())
     names, values = subprocess.check_output(command, text=True).splitlines()[-2:]
     report = dict(zip(names.split(", "), values.split(", "), strict=True))
-    if int(report["data.consumed.in.nMsg"]) != records:
-        raise RuntimeError(f"{records} records were sent, but a consumer reports {report}")
-    return float(report["fetch.nMsg.sec"])
+    return float(report["fetch.nMsg.sec"]) if int(report["data.consumed.in.nMsg"]) >= records else math.nan
 
 
 @dataclass
@@ -125,50 +129,57 @@ class Produced:
 
     rate: float
     cores: float
-    p50_ms: int
-    p99_ms: int
+    # These are NaN if it fell so far behind that it was stopped.
+    p50_ms: float
+    p99_ms: float
 
 
 def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_up: int) -> Produced:
     arguments = ["--num-records", records, "--warmup-records", warm_up, "--throughput", scene.rate // scene.producers]
     arguments += ["--key-distribution", "random", "--record-key-range", 100_000] if scene.has_keys else []
     arguments += ["--payload-file", payloads, "--reporting-interval", 200, "--command-property", "acks=all"]
-    command = tool("ProducerPerformance", brokers, *arguments, *scene.settings)
+    command = tool("ProducerPerformance", brokers, scene, *arguments, *scene.settings)
     sent, samples, line = 0, [], ""
+    deadline = time.monotonic() + records * scene.producers / scene.rate + GRACE_S
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         for line in process.stdout or []:
             if "records sent" in line and "99th" not in line:
                 sent += int(line.split()[0])
                 samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers)))
-    first, *_, last = [sample for sample in samples if sample.records >= warm_up]
-    [(p50_ms, p99_ms)] = re.findall(r"steady state .* (\d+) ms 50th, .* (\d+) ms 99th", line)
+            if time.monotonic() > deadline:
+                process.kill()
+    warm_at = samples[0].at + warm_up * scene.producers / scene.rate
+    first, *_, last = [sample for sample in samples if sample.at >= warm_at]
+    [(p50_ms, p99_ms)] = re.findall(r"steady state .* (\d+) ms 50th, .* (\d+) ms 99th", line) or [(math.nan, math.nan)]
     seconds = last.at - first.at
     cores = (last.cpu_seconds - first.cpu_seconds) / seconds
-    return Produced((last.records - first.records) / seconds, cores, int(p50_ms), int(p99_ms))
+    return Produced((last.records - first.records) / seconds, cores, float(p50_ms), float(p99_ms))
 
 
 def measure(brokers: Brokers, scene: Scene, payloads: Path, options: argparse.Namespace) -> list[float]:
-    creation = tool("TopicCommand", brokers, "--create", "--partitions", scene.partitions, "--replication-factor", 3)
+    creation = tool("TopicCommand", brokers, scene, "--create", "--partitions", scene.partitions, "--replication-factor", 3)
     subprocess.run(creation, check=True, stdout=subprocess.DEVNULL)
     share = scene.rate // scene.producers
     records, warm_up = share * (options.warm_up + options.seconds), share * options.warm_up
     total = records * scene.producers
     with ThreadPoolExecutor(scene.producers + scene.consumers) as threads:
-        consumers = [threads.submit(consume, brokers, total, f"tail-{n}") for n in range(scene.consumers)]
+        consumers = [threads.submit(consume, brokers, scene, total) for _ in range(scene.consumers)]
         runs = list(threads.map(lambda _: produce(brokers, scene, payloads, records, warm_up), range(scene.producers)))
-        for consumer in consumers:
-            consumer.result()
     rate, cores = sum(it.rate for it in runs), sum(it.cores for it in runs) / len(runs)
+    if any(math.isnan(it.p99_ms) for it in runs) or any(math.isnan(it.result()) for it in consumers):
+        return [rate, rate / cores, *[math.nan] * 4]
+    figures = [rate, rate / cores, max(it.p50_ms for it in runs), max(it.p99_ms for it in runs)]
+    if not scene.is_replayed:
+        return figures
     before = cpu_seconds(brokers)
-    replay_rate = consume(brokers, total, "replay")
-    replay = [replay_rate, total / (cpu_seconds(brokers) - before)]
-    return [rate, rate / cores, max(it.p50_ms for it in runs), max(it.p99_ms for it in runs), *replay]
+    replay_rate = consume(brokers, scene, total)
+    return [*figures, replay_rate, total / (cpu_seconds(brokers) - before)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="where the data goes: 600 bytes a record, for one run at a time")
-    parser.add_argument("--scenes", nargs="+", choices=SCENES, default=list(SCENES))
+    parser.add_argument("folder", type=Path, help="where the data goes: up to 40 GB")
+    parser.add_argument("--scenes", nargs="+", choices=[scene.name for scene in SCENES])
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--sennit", type=Path, default=ROOT / "target/release/sennit")
     parser.add_argument("--cores", help="for the servers, as taskset takes them")
@@ -177,14 +188,17 @@ def main() -> None:
     options = parser.parse_args()
     print("| Scene | System | Records a second | For each core | p50, ms | p99, ms | Replayed a second | For each core |")
     print("|---|---|--:|--:|--:|--:|--:|--:|")
-    for name in options.scenes:
-        for system in options.systems:
-            with tempfile.TemporaryDirectory(dir=options.folder) as folder:
-                payloads = Path(folder, "payloads")
-                write_payloads(payloads)
-                with start(system, Path(folder), options) as brokers:
-                    figures = measure(brokers, SCENES[name], payloads, options)
-            print("|", " | ".join([name, system, *(f"{it:,.0f}" for it in figures)]), "|", flush=True)
+    for system in options.systems:
+        with tempfile.TemporaryDirectory(dir=options.folder) as folder, start(system, Path(folder), options) as brokers:
+            payloads = Path(folder, "payloads")
+            write_payloads(payloads)
+            if system != "sennit":
+                measure(brokers, WARM_UP, payloads, options)
+            for scene in SCENES:
+                if not options.scenes or scene.name in options.scenes:
+                    figures = measure(brokers, scene, payloads, options)
+                    cells = ["behind" if math.isnan(it) else f"{it:,.0f}" for it in figures]
+                    print("|", " | ".join([scene.name, system, *cells]), "|", flush=True)
 
 
 if __name__ == "__main__":

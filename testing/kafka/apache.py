@@ -14,7 +14,18 @@ from members import poll_until
 from real_kafka import real_kafka
 from wire import LATEST, Connection
 
-DIFFERENCES = {}
+KEYS = "Kafka takes a key on any partition. So does Sennit, unless the topic was created natively."
+DIFFERENCES = {
+    "test_a_retry_is_known_whichever_broker_it_reaches": "In Kafka, only a partition's leader takes its records.",
+    "test_a_time_finds_the_first_record_that_was_logged_since": "Kafka searches the producers' timestamps.",
+    "test_partitions_take_turns_when_an_answer_has_room_for_only_one": "Kafka sends each producer's batch whole.",
+    "test_keys_go_where_native_clients_put_them_or_are_refused[sarama]": KEYS,
+    "test_a_misplaced_key_is_refused_with_the_setting_that_mends_it": KEYS,
+    "test_a_batch_of_many_runs_keeps_its_order_and_offsets[none]": "Kafka limits a batch to 1 MiB, and Sennit a record.",
+    "test_a_batch_that_is_too_large_or_damaged_is_refused_whole": "Kafka does not limit what a batch decompresses to.",
+    "test_a_request_that_is_too_large_ends_its_connection": "Kafka takes requests of up to 100 MiB.",
+    "test_what_is_not_supported_says_so": "Kafka supports most of those, and words its refusals differently.",
+}
 
 
 class Cluster:
@@ -31,6 +42,8 @@ class Cluster:
 
     def create_topic(self, partitions=1):
         """The first broker leads every partition, since tests that speak the protocol themselves ask that one."""
+        if partitions > 1000:
+            pytest.skip("Kafka needs longer than a test waits to create so many replicas")
         name, admin = f"t{uuid.uuid4().hex[:12]}", AdminClient({"bootstrap.servers": self.bootstrap()})
         admin.create_topics([NewTopic(name, partitions, replica_assignment=[[0, 1, 2]] * partitions)])[name].result()
         leader = Connection(self.addresses[0])
@@ -44,5 +57,6 @@ class Cluster:
 @contextmanager
 def running(folder):
     require("java")
-    with real_kafka(folder, JAVA, 3) as brokers:
+    # Kafka's retention goes by the producers' timestamps, and some tests' are years old.
+    with real_kafka(folder, JAVA, 3, ["log.retention.ms=-1"]) as brokers:
         yield Cluster(brokers.addresses)

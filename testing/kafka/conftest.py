@@ -87,6 +87,8 @@ class Cluster:
 @contextmanager
 def running(folder, *flags, mend=None):
     """`mend` is a command that a resumed cluster needs before it can be healthy."""
+    if not BINARY:
+        pytest.skip("it needs Sennit's own cluster")
     log = folder / "dev.log"
     command = [BINARY, "dev", "--dir", folder, "--port", "0", *flags]
     with log.open("w") as out, subprocess.Popen(command, cwd=folder.parent, stdout=out, stderr=out) as process:
@@ -122,8 +124,6 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def own_cluster(tmp_path_factory):
     """Starts a cluster for this test alone, given the flags of `sennit dev`."""
-    if not BINARY:
-        pytest.skip("it needs Sennit's own cluster")
     with ExitStack() as stack:
         yield lambda *flags: stack.enter_context(running(tmp_path_factory.mktemp("dev"), *flags))
 
