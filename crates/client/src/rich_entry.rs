@@ -7,7 +7,9 @@
 //! Each key, name and value is its length + 1 and then its bytes, or 0 if it is null. The first form begins with the
 //! key's length + 1, which is under 2048, so the first number tells the two apart.
 
-use sennit_wire::{HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint, varint_width};
+use sennit_wire::{
+    HAS_TIMESTAMP, SECOND_FORM, put_varint, take_number, take_slice, take_varint, varint_width,
+};
 
 use crate::{AsEntry, BadEntry};
 

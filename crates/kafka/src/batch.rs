@@ -129,13 +129,7 @@ impl BatchWriter {
     pub fn new(base_offset: u64, expected_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + expected_bytes);
         bytes.resize(HEADER_BYTES, 0);
-        Self {
-            bytes,
-            base_offset,
-            base_timestamp_ms: 0,
-            max_timestamp_ms: i64::MIN,
-            count: 0,
-        }
+        Self { bytes, base_offset, base_timestamp_ms: 0, max_timestamp_ms: i64::MIN, count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -158,7 +152,8 @@ impl BatchWriter {
         self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
         let timestamp_delta = timestamp_ms.wrapping_sub(self.base_timestamp_ms);
         let numbers = [0, timestamp_delta, self.count.into(), record.headers.len() as i64];
-        let headers = record.headers.iter().map(|(name, value)| bytes_width(Some(name)) + bytes_width(*value));
+        let headers =
+            record.headers.iter().map(|(name, value)| bytes_width(Some(name)) + bytes_width(*value));
         let length = numbers.map(zigzag_width).iter().sum::<usize>()
             + bytes_width(record.key)
             + bytes_width(record.data)

@@ -39,7 +39,12 @@ const MAX_UNANSWERED: usize = 1024;
 const MAX_UNANSWERED_BEFORE_OTHERS: usize = 4;
 const IDLE_CURSORS_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn serve(broker: Arc<Broker>, readers: Rc<Readers>, tcp: TcpStream, slot: HandshakeSlot) -> Result<()> {
+pub async fn serve(
+    broker: Arc<Broker>,
+    readers: Rc<Readers>,
+    tcp: TcpStream,
+    slot: HandshakeSlot,
+) -> Result<()> {
     let handshake = async {
         let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
         let credentials = authenticate(&*broker.host, &mut socket).await?;
@@ -59,7 +64,11 @@ pub async fn serve(broker: Arc<Broker>, readers: Rc<Readers>, tcp: TcpStream, sl
     let work = async {
         // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
         let receiving = receive(&caller, input, arrived).map(Ok);
-        let stages = try_join3(receiving, begin_requests(&caller, Fetcher::new(readers), waiting, begun), send_answers(output, due));
+        let stages = try_join3(
+            receiving,
+            begin_requests(&caller, Fetcher::new(readers), waiting, begun),
+            send_answers(output, due),
+        );
         tokio::select! {
             biased;
             ended = stages => ended.and_then(|(why_it_stopped, (), ())| why_it_stopped),

@@ -85,7 +85,8 @@ impl Fetcher {
         gather(&mut feeds, &asked, max_bytes).await;
 
         let ready_bytes: usize = feeds.iter().map(|(_, feed)| feed.ready_bytes()).sum();
-        let _permit = caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes.min(MAX_ANSWER_BYTES)).await;
+        let _permit =
+            caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes.min(MAX_ANSWER_BYTES)).await;
         let mut partitions = self.drain(feeds, max_bytes).into_iter();
         let topics = asked.topics.into_iter().map(|topic| {
             FetchableTopicResponse::default()
@@ -102,7 +103,12 @@ impl Fetcher {
     }
 
     /// Each with its position in the request.
-    fn take_feeds(&mut self, caller: &Arc<Caller>, client: &Client, request: &FetchRequest) -> Vec<(usize, Feed)> {
+    fn take_feeds(
+        &mut self,
+        caller: &Arc<Caller>,
+        client: &Client,
+        request: &FetchRequest,
+    ) -> Vec<(usize, Feed)> {
         let (now, mut feeds) = (Instant::now(), Vec::new());
         for topic in &request.topics {
             let topic_name = Arc::<str>::from(topic.topic.as_str());
@@ -112,8 +118,8 @@ impl Fetcher {
                 let feed = match self.feeds.remove(&name).filter(|feed| feed.is_at(asked.fetch_offset)) {
                     Some(kept) => Feed { max_bytes, ..kept },
                     None => {
-                        let state =
-                            open(caller, &self.readers, client, &topic_name, asked).unwrap_or_else(FeedState::Failed);
+                        let state = open(caller, &self.readers, client, &topic_name, asked)
+                            .unwrap_or_else(FeedState::Failed);
                         Feed { name, state, max_bytes, named_at: now, sent_at: None }
                     }
                 };

@@ -15,8 +15,8 @@ use sennit::{Client, ReadError, Session, Shard, Start, Until};
 use tokio::time::timeout;
 
 use crate::broker::Caller;
-use crate::read_ahead::timestamp_ms;
 use crate::failure::Failure;
+use crate::read_ahead::timestamp_ms;
 use crate::source::Source;
 
 const LATEST: i64 = -1;

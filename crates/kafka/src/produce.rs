@@ -110,7 +110,8 @@ impl Submitter<'_> {
             .ok_or_else(|| Failure::new(ResponseError::NotEnoughReplicas, "the broker is short of memory"))?;
 
         let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
-        let new_run = || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
+        let new_run =
+            || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
         let mut runs = vec![new_run()];
         batch.visit_records(&body, max_record_bytes, |record| {
             check_key(&partition, record)?;

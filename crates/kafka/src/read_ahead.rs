@@ -87,7 +87,8 @@ impl ReadAhead {
         let (reader, unwanted) = read_from(&session, &source, offset).await?;
         let window = Window::starting_at(offset).into();
         let shared = Rc::new(Shared { window, end: end.into(), taken: Notify::new() });
-        let mut filler = Filler { shared: shared.clone(), source, end_at_opening: end, memory, holder, reservation };
+        let mut filler =
+            Filler { shared: shared.clone(), source, end_at_opening: end, memory, holder, reservation };
         let task = async move {
             let shared = filler.shared.clone();
             // Clients work out their lag from the end. No fetch waits for it.

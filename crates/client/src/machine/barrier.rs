@@ -37,7 +37,8 @@ struct Planned {
 impl Planned {
     fn new(now: Time, view: &mut View, calls: &mut Calls) -> Self {
         let send_at = view.cadences.values_mut().filter_map(|cadence| cadence.send_at(now + LEAD)).min();
-        let (begin_at, mailbox) = (send_at.map_or(now, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
+        let (begin_at, mailbox) =
+            (send_at.map_or(now, |at| now + (at - now).saturating_sub(LEAD)), calls.open());
         calls.set_alarm(mailbox, begin_at);
         Self { begin_at, mailbox, completion: Arc::default() }
     }
