@@ -179,9 +179,12 @@ mod tests {
     #[test]
     fn every_shipped_workload_is_sound() {
         let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/workloads");
-        let files = [folder.into(), format!("{folder}/targets")].map(|it| std::fs::read_dir(it).unwrap());
+        let files = ["", "targets", "drills", "../scenes"]
+            .map(|it| std::fs::read_dir(format!("{folder}/{it}")).unwrap());
         let paths = files.into_iter().flatten().map(|file| file.unwrap().path());
-        let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
+        let paths: Vec<_> = paths
+            .filter(|path| path.extension() == Some("toml".as_ref()) && !path.ends_with("pass.toml"))
+            .collect();
         assert!(paths.iter().any(|path| path.ends_with("kestrel.toml")));
         paths.iter().for_each(|path| drop(Workload::from_file(path).unwrap()));
     }
