@@ -1,6 +1,6 @@
 # An update settles an unknown outcome with its own guard
 
-2027-01-01. Status: adopted. Code: `crates/client/src/recipes/state_machine.rs`. Repeat with `SEEDS=300 cargo test -p ledger -- --include-ignored`.
+2027-01-01. Status: adopted. Code: `crates/client/src/recipes/state_machine/mod.rs`. Repeat with `SEEDS=300 cargo test -p ledger -- --include-ignored`.
 
 ## The problem
 

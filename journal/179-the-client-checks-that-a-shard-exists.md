@@ -1,7 +1,7 @@
 # The client checks that a topic's shard exists, and a guard covers a key's first shard too
 
 2027-01-02. Status: in use. It follows [105](105-the-catalogue-is-in-the-epoch-lane.md). Code: `expect_shards` in `client/src/topics.rs`, and `shards_of` in
-`client/src/recipes/state_machine.rs`. Repeat with `cargo test -p sennit-sim --test topics --test snapshots`.
+`client/src/recipes/state_machine/mod.rs`. Repeat with `cargo test -p sennit-sim --test topics --test snapshots`.
 
 ## An append to a shard that no topic has
 

@@ -406,7 +406,7 @@ class SnapshotReader(_base.SnapshotReader):
 
 
 class StateMachine(_base.StateMachine[State]):
-    """One replica of some state, for one task at a time. The state changes only during calls."""
+    """One replica of some state, which changes only during calls. Tasks' updates of different keys run together."""
 
     async def catch_up(self) -> State:
         """Applies all that was acknowledged in the region before this call."""

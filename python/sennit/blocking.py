@@ -412,7 +412,7 @@ class SnapshotReader(_base.SnapshotReader):
 
 
 class StateMachine(_base.StateMachine[State]):
-    """One replica of some state, for one thread at a time. The state changes only during calls."""
+    """One replica of some state, which changes only during calls. Threads' updates of different keys run together."""
 
     def catch_up(self) -> State:
         """Applies all that was acknowledged in the region before this call."""

@@ -6,6 +6,8 @@ import os
 import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -139,3 +141,28 @@ def test_a_machine_that_cannot_trim_in_the_background_logs_why(cluster, name, to
             except sennit.SennitError as error:
                 assert error.retryable or isinstance(error, sennit.OutcomeUnknown)
             time.sleep(0.05)
+
+
+def test_threads_share_one_replica_with_a_follower_and_lose_no_update(cluster, shard):
+    client = cluster.connect()
+    topic = client.create_topic(f"counts-{shard}", 4)
+    machine = client.session().state_machine(topic.name, topic, {}, lambda counts, it: counts.update({it.key.decode(): int(it.data)}))
+
+    def follow():
+        while machine.state.get("end") is None:
+            with contextlib.suppress(TimeoutError):
+                machine.follow(timeout=1)
+
+    def count(key):
+        return machine.update(key, lambda counts: str(counts.get(key, 0) + 1))
+
+    with ThreadPoolExecutor(17) as pool:
+        follower = pool.submit(follow)
+        try:
+            assert len(set(pool.map(count, "abcdefgh" * 10))) == 80
+        finally:
+            count("end")
+        follower.result()
+    assert machine.catch_up() == dict.fromkeys("abcdefgh", 10) | {"end": 1}
+    with pytest.raises(RuntimeError, match="its own functions"):
+        machine.update("a", lambda _: machine.catch_up())

@@ -79,7 +79,7 @@ pub use recipes::group::{
     GroupMove, GroupPlace, GroupStatus, Member, MemberStatus, RepeatedWork, ShardLag, StampRange,
 };
 pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
-pub use recipes::state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
+pub use recipes::state_machine::{Functions, SharedStateMachine, StateMachine, StateOptions, UPDATE_HEADER};
 #[doc(inline)]
 pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;

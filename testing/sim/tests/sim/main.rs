@@ -55,6 +55,7 @@ mod seeds;
 mod settings;
 mod shard_counts;
 mod shared_cursors;
+mod shared_state;
 mod slow_heals;
 mod slow_starts;
 mod snapshots;

@@ -1,6 +1,9 @@
 //! A replicated state machine: state that is built from a topic, restored from snapshots, and changed by
 //! read-check-append. See journal/118.
 
+mod shared;
+mod update;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,15 +14,14 @@ use sennit_wire::{Bookmark, Shard, Stamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::shared::SharedStateMachine;
+use self::update::Attempts;
 use crate::lossless;
 use crate::recipes::snapshot::{Floor, Series};
 use crate::{
-    ApplicationError, AsEntry, Conditions, Entry, ReadError, Reader, RichEntry, Session, Snapshot,
-    SnapshotError, Start, StateError, Topic, Until,
+    ApplicationError, AsEntry, Entry, ReadError, Reader, Session, Snapshot, SnapshotError, Start, StateError,
+    Topic, Until,
 };
-
-/// How many of the client's timeouts an update spends on learning an outcome that is unknown.
-const MAX_SETTLING_ATTEMPTS: u32 = 3;
 
 /// One replica of some state. Any number of processes, in any regions, can each have one.
 ///
@@ -56,6 +58,7 @@ pub struct StateMachine<S> {
     schedule: Schedule,
     /// The last warning about its work in the background.
     warning: Warning,
+    attempts: Attempts,
 }
 
 #[derive(Clone, Default)]
@@ -105,13 +108,6 @@ struct Schedule {
     /// Replicas apply the same entries. Each waits up to half as long again, so that they do not all save at once.
     delay_percent: u64,
     saving: Option<oneshot::Receiver<Result<Option<Stamp>, SnapshotError>>>,
-}
-
-/// An append whose outcome an update has yet to learn.
-struct UpdateAttempt {
-    id: String,
-    entry: RichEntry<Vec<u8>>,
-    conditions: Conditions,
 }
 
 impl Session {
@@ -165,9 +161,10 @@ impl<S> StateMachine<S> {
             restored_from: None,
             schedule: Schedule::default(),
             warning: Warning::default(),
+            attempts: Attempts::default(),
         };
         // It saves nothing yet, so that a state which cannot be saved still opens.
-        machine.read_to_end(&mut |_| {}).await?;
+        machine.read_to_end().await?;
         if machine.options.trim && machine.options.snapshot_every.is_some() {
             let (own, name, topic) =
                 (session.client().session(), machine.name.clone(), machine.topic.clone());
@@ -197,7 +194,7 @@ impl<S> StateMachine<S> {
     /// Applies all that was acknowledged in the region before this call.
     pub async fn catch_up(&mut self) -> Result<&S, StateError> {
         self.check_saving()?;
-        self.read_to_end(&mut |_| {}).await?;
+        self.read_to_end().await?;
         self.save_if_due()?;
         Ok(&self.state)
     }
@@ -209,7 +206,7 @@ impl<S> StateMachine<S> {
         if !std::mem::replace(&mut self.is_following, true) {
             reader.resume(Until::Forever);
         }
-        match self.apply_batch(&mut |_| {}).await {
+        match self.apply_batch().await {
             Err(StateError::Read(ReadError::Trimmed { .. })) => self.catch_up().await,
             outcome => outcome.and_then(|_| self.save_if_due()).map(|()| &self.state),
         }
@@ -227,84 +224,15 @@ impl<S> StateMachine<S> {
     pub async fn update<D: AsEntry, E>(
         &mut self,
         keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
-        mut decide: impl FnMut(&S) -> Result<D, E>,
+        decide: impl FnMut(&S) -> Result<D, E>,
     ) -> Result<Result<Stamp, E>, StateError> {
-        let keys: Vec<Vec<u8>> = keys.into_iter().map(|key| key.as_ref().into()).collect();
-        if keys.is_empty() {
-            return Err(StateError::NoKeys);
-        }
-        let mut shards: Vec<_> = keys.iter().flat_map(|key| self.shards_of(key)).collect();
-        shards.sort_unstable();
-        shards.dedup();
-        loop {
-            let attempt = match decide(self.catch_up().await?) {
-                Ok(entry) => {
-                    self.prepare(&keys, RichEntry::copy_of(&entry).map_err(crate::AppendError::from)?)
-                }
-                Err(reason) => return Ok(Err(reason)),
-            };
-            let stamp =
-                match self.session.append_if(&shards, attempt.entry.clone(), &attempt.conditions).await {
-                    Ok(stamp) => Some(stamp),
-                    Err(error) if error.conflict().is_some() => None,
-                    Err(error) if error.is_definite() => return Err(error.into()),
-                    Err(unknown) => self.resolve(&shards, &attempt).await?.ok_or(unknown)?,
-                };
-            if let Some(stamp) = stamp {
-                let outcome = self.read_to_end(&mut |_| {}).await;
-                has_read_back(outcome, Some(stamp))?;
-                return Ok(Ok(stamp));
-            }
-        }
+        let keys = Vec::from_iter(keys.into_iter().map(|key| key.as_ref().into()));
+        update::run(self.session.clone(), self, &keys, decide).await
     }
 
-    /// Where an update guards a key. Replicas may hold different counts of shards, if the count was raised at
-    /// version 4, so each also uses the shard that the key had at first. The two are the same otherwise.
-    fn shards_of(&self, key: &[u8]) -> impl Iterator<Item = Shard> + use<S> {
-        let placed = self.topic.key(key).0;
-        let (present, first) = (placed.shard(), placed.as_at_first().shard());
-        std::iter::once(present).chain((first != present).then_some(first))
-    }
-
-    fn prepare(&self, keys: &[Vec<u8>], mut decided: RichEntry<Vec<u8>>) -> UpdateAttempt {
-        let id = format!("@{:016x}", self.session.client().shared().random());
-        decided.key.get_or_insert_with(|| keys[0].clone());
-        let entry = decided.with_header(UPDATE_HEADER, &id);
-        let tag = |conditions, key: &Vec<u8>| {
-            self.shards_of(key).fold(conditions, |it: Conditions, shard| it.tag_on(shard, key))
-        };
-        // The reader's place is a watermark on every shard of the topic. The session's context is not.
-        let conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
-        UpdateAttempt { id, entry, conditions }
-    }
-
-    /// Learns whether an append whose outcome was unknown is in the log, and if so its stamp. None if it cannot.
-    ///
-    /// The entry guards its own tags, so at most one repeat lands. Once one has met a conflict, none can land
-    /// later, and a read to the end shows whether one did.
-    async fn resolve(
-        &mut self,
-        shards: &[Shard],
-        attempt: &UpdateAttempt,
-    ) -> Result<Option<Option<Stamp>>, StateError> {
-        let (restores, mut found) = (self.restores, None);
-        for _ in 0..MAX_SETTLING_ATTEMPTS {
-            match self.session.append_if(shards, attempt.entry.clone(), &attempt.conditions).await {
-                Ok(stamp) => return Ok(Some(Some(stamp))),
-                Err(error) if error.conflict().is_some() => {}
-                Err(_) => continue,
-            }
-            let mut watch = |entry: &Entry| {
-                found = found.or((entry.header(UPDATE_HEADER) == Some(&attempt.id)).then_some(entry.stamp));
-            };
-            let outcome = self.read_to_end(&mut watch).await;
-            let is_read = has_read_back(outcome, found)?;
-            // A snapshot does not say which entries went into it.
-            if found.is_some() || is_read && self.restores == restores {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
+    /// Lets many tasks use it at once, so that their updates of different keys run together.
+    pub fn into_shared(self) -> SharedStateMachine<S> {
+        SharedStateMachine::new(self)
     }
 
     /// Catches up, and saves a snapshot now. With [`StateOptions::trim`], it also trims behind that one.
@@ -312,7 +240,7 @@ impl<S> StateMachine<S> {
         if let Some(saving) = self.schedule.saving.take() {
             saving.await.ok();
         }
-        self.read_to_end(&mut |_| {}).await?;
+        self.read_to_end().await?;
         let data = self.encode()?;
         let mut snapshot = self.session.save_snapshot(&self.name, &self.bookmark(), data).await?;
         self.schedule.newest = Some(snapshot.stamp);
@@ -328,8 +256,8 @@ impl<S> StateMachine<S> {
         self.reader.as_ref().expect("the state has been restored").bookmark()
     }
 
-    /// Restores whenever it must, and shows `watch` each entry that it applies.
-    async fn read_to_end(&mut self, watch: &mut (impl FnMut(&Entry) + Send)) -> Result<(), StateError> {
+    /// Restores whenever it must.
+    async fn read_to_end(&mut self) -> Result<(), StateError> {
         self.is_following = false;
         self.reader.iter_mut().for_each(|reader| reader.resume(Until::End));
         let mut tried = None;
@@ -337,7 +265,7 @@ impl<S> StateMachine<S> {
             if self.reader.is_none() {
                 self.restore().await?;
             }
-            match self.apply_batch(watch).await {
+            match self.apply_batch().await {
                 Ok(true) => {}
                 Ok(false) => return Ok(()),
                 // A trim has overtaken it, so there is a newer snapshot. If not, those entries are lost.
@@ -350,13 +278,13 @@ impl<S> StateMachine<S> {
     }
 
     /// Returns false at the end.
-    async fn apply_batch(&mut self, watch: &mut (impl FnMut(&Entry) + Send)) -> Result<bool, StateError> {
+    async fn apply_batch(&mut self) -> Result<bool, StateError> {
         let batch = self.reader.as_mut().expect("the state has been restored").next_batch().await.transpose();
         // The reader is put back only if the state has kept up with it.
         let reader = self.reader.take_if(|_| !batch.as_ref().is_err_and(ReadError::is_retryable));
         let batch = batch?;
         for entry in batch.iter().flatten() {
-            watch(entry);
+            self.attempts.notice(entry);
             (self.functions.apply)(&mut self.state, entry).map_err(StateError::Application)?;
             self.schedule.entries += 1;
             self.schedule.bytes += entry.bytes() as u64;
@@ -444,15 +372,6 @@ impl Schedule {
         self.saving.is_none()
             && has_reached(self.entries, every.max(1))
             && has_reached(self.bytes, self.snapshot_bytes)
-    }
-}
-
-/// Whether an update has read to the end after its append. A failed read leaves the state whole, and is left for the
-/// next call. A failure of the application's own functions may not.
-fn has_read_back(outcome: Result<(), StateError>, stamp: Option<Stamp>) -> Result<bool, StateError> {
-    match outcome {
-        Err(StateError::Application(error)) => Err(StateError::AfterAppend { stamp, error }),
-        outcome => Ok(outcome.is_ok()),
     }
 }
 
