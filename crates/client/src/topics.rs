@@ -283,8 +283,10 @@ impl Client {
     ) -> Result<(), AppendError> {
         for id in shards.iter().filter_map(|shard| shard.topic()) {
             let machine = &self.shared().state.lock().machine;
-            let checked =
-                machine.known_topic(id).map(|topic| conditions.check_counts(topic, shards, chooser));
+            let checked = machine
+                .known_topic(id)
+                .filter(|topic| !topic.has_fixed_count())
+                .map(|topic| conditions.check_counts(topic, shards, chooser));
             checked.transpose().map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         }
         Ok(())

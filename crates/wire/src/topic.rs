@@ -32,6 +32,9 @@ pub const MERGED_PREFIX: &str = "_merged.";
 /// A consumer group keeps its log in the topic of this prefix and its name.
 pub const GROUP_PREFIX: &str = "_group.";
 
+/// Such a topic begins with one shard. A large group adds another, for its leader's digests.
+pub const GROUP_SHARDS: u32 = 2;
+
 /// The shortest retention of such a topic. So a group keeps its place through a pause of this long.
 pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
 
@@ -132,7 +135,7 @@ pub enum BadTopic {
     Name,
     #[error("a topic has 1 to {MAX_TOPIC_SHARDS} shards")]
     ShardCount,
-    #[error("a consumer group's own topic has one shard")]
+    #[error("a consumer group's own topic has one shard, or two")]
     GroupShardCount,
     #[error("a topic of snapshots has {SNAPSHOT_SHARDS} shards")]
     SnapshotShardCount,
@@ -479,7 +482,7 @@ impl TopicDefinition {
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
         validate_configs(&self.options.configs)?;
-        if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
+        if self.name.starts_with(GROUP_PREFIX) && self.shards > GROUP_SHARDS {
             return Err(BadTopic::GroupShardCount);
         } else if self.name.starts_with(SNAPSHOT_PREFIX) && self.shards != SNAPSHOT_SHARDS {
             return Err(BadTopic::SnapshotShardCount);

@@ -126,7 +126,7 @@ async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
     run("read --shard 3 --group billing").await.fails(2, "one whole topic");
     run("read --topic orders --group billing --bookmark file").await.fails(2, "cannot be used with");
     run("group describe nobody").await.fails(1, "no group called nobody");
-    run("topic create _group.mine --shards 2").await.fails(1, "has one shard");
+    run("topic create _group.mine --shards 3").await.fails(1, "has one shard");
     assert_eq!(read().await, 2);
 
     run("group delete billing").await.succeeds();

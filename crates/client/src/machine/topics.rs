@@ -121,7 +121,7 @@ impl Topic {
         gcd(key_stride, gcd(shards, self.listing.first_shards))
     }
 
-    /// Whether it is a group's or of snapshots, to which every region gives the same count.
+    /// Whether it is a group's or of snapshots. Those place no keys, so their counts do not matter.
     pub(crate) fn has_fixed_count(&self) -> bool {
         after_own_prefix(self.name()).is_some()
     }
@@ -369,7 +369,7 @@ impl CreateTopic {
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
         if name != wanted.name {
             Err(TopicError::Collision(name))
-        } else if shards != wanted.shards {
+        } else if shards != wanted.shards && !topic.has_fixed_count() {
             Err(TopicError::Exists { name, shards })
         } else if ![Retain::Default, retain].contains(&wanted.retain) {
             Err(TopicError::OtherRetention { name, retain })

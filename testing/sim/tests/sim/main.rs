@@ -19,6 +19,7 @@ mod forming;
 mod full_disks;
 mod group_edges;
 mod group_regions;
+mod group_scale;
 mod group_steering;
 mod group_topics;
 mod groups;

@@ -11,14 +11,14 @@ pub fn assign_classes(
     live: &[MemberId],
     shards: &[Shard],
     stride: u32,
-    giver: Option<MemberId>,
+    givers: &[MemberId],
 ) -> Owners {
     let mut classes = vec![Vec::new(); stride as usize];
     shards.iter().for_each(|shard| classes[(shard.number() % stride) as usize].push(*shard));
     let lowest =
         |own: &[Shard]| Vec::from_iter(own.iter().copied().filter(|it| *it <= shards[stride as usize - 1]));
     let owners = owners.iter().map(|(id, own)| (*id, lowest(own))).collect();
-    let mut next = assign(&owners, live.iter().copied(), lowest(shards).into_iter(), giver);
+    let mut next = assign(&owners, live.iter().copied(), lowest(shards).into_iter(), givers);
     for own in next.values_mut() {
         *own = own.iter().flat_map(|first| &classes[first.number() as usize]).copied().collect();
         own.sort_unstable();
@@ -27,12 +27,12 @@ pub fn assign_classes(
 }
 
 /// Gives every shard that no live member owns to the live members with the fewest. Of the other shards, only those of
-/// `giver` move, since only their owner knows when it has no uncommitted work on them.
+/// `givers` move, since only their owner knows when it has no uncommitted work on them.
 fn assign(
     owners: &Owners,
     live: impl Iterator<Item = MemberId>,
     shards: impl Iterator<Item = Shard>,
-    giver: Option<MemberId>,
+    givers: &[MemberId],
 ) -> Owners {
     let mut next: Owners = live.map(|id| (id, owners.get(&id).cloned().unwrap_or_default())).collect();
     let mut owned: Vec<_> = next.values().flatten().copied().collect();
@@ -43,7 +43,7 @@ fn assign(
     for _ in &free {
         fewest(&counts).into_iter().for_each(|member| counts[member] += 1);
     }
-    if let Some(giver) = next.keys().position(|id| Some(*id) == giver) {
+    for giver in givers.iter().filter_map(|giver| next.keys().position(|id| id == giver)) {
         while let Some(taker) = fewest(&counts).filter(|taker| counts[*taker] + 1 < counts[giver]) {
             (counts[giver], counts[taker]) = (counts[giver] - 1, counts[taker] + 1);
         }
@@ -70,7 +70,7 @@ mod tests {
         for _ in 0..500 {
             let live: Vec<_> = (0..16).filter(|id| *id == 0 || random.bool()).map(MemberId).collect();
             for giver in live.iter().cycle().take(3 * live.len()) {
-                let next = assign(&owners, live.iter().copied(), shards(), Some(*giver));
+                let next = assign(&owners, live.iter().copied(), shards(), &[*giver]);
                 for id in live.iter().filter(|id| *id != giver) {
                     assert!(owners.get(id).into_iter().flatten().all(|shard| next[id].contains(shard)));
                 }

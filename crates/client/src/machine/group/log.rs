@@ -6,6 +6,7 @@
 //! | Hello | The same, and where it runs, until a plan says that | none |
 //! | Commit | The place of the member's shards. It is a header, so the entry's other shards can have a result. | guards `plan`, unless it passes only entries whose home is another shard |
 //! | Plan | Who owns which shard in this region, and every place as of some point in this log, and the group's [`Terms`] | has and guards `plan` |
+//! | Wish | The member wants [the leader](super::leader) to take shards from it, or to let it leave | none |
 //! | Skip | No member is to be given this entry | none |
 //! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
 //!
@@ -102,6 +103,15 @@ pub enum GroupRecord {
     Hello(MemberId, Host),
     /// The generation, and the entry's stamp and home shard.
     Skip(u64, Stamp, Shard),
+    Wish(MemberId, Wish),
+}
+
+/// It holds until the next plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum Wish {
+    /// The member has more than its share, and no uncommitted work.
+    Give,
+    Leave,
 }
 
 impl GroupRecord {
@@ -109,7 +119,7 @@ impl GroupRecord {
     /// as `entry`, and so has passed all that the author can have read.
     fn is_start(&self, entry: &Entry, feed: &LazyReader) -> bool {
         let Framed(as_of) = match self {
-            Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) => return false,
+            Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) | Self::Wish(..) => return false,
             Self::Assignment(plan) => &plan.as_of,
             Self::Deletion(_, as_of) => as_of,
         };
@@ -185,6 +195,7 @@ impl Assignment {
 pub enum GroupEvent {
     /// A heartbeat or a commit in this region.
     Heartbeat(MemberId),
+    Wish(MemberId, Wish),
     /// A plan for this region, by this member.
     Planned(MemberId),
     /// The group was deleted, in any region.
@@ -192,7 +203,10 @@ pub enum GroupEvent {
     /// Its places were replaced, in any region.
     Reset,
     /// A heartbeat, commit or plan of another region.
-    Remote { region: Origin, is_commit: bool },
+    Remote {
+        region: Origin,
+        is_commit: bool,
+    },
     /// A record that counts for nothing.
     Other,
 }
@@ -260,6 +274,11 @@ pub struct GroupLog {
     tolerance: Tolerance,
     /// Where this stage has gone on after lost records. Two regions' losses could each lead back to the other.
     resumed_at: Vec<Stamp>,
+    /// The place that it last [passed on to](Self::pause_at), and whether it is still there.
+    passed_to: Option<Bookmark>,
+    is_paused: bool,
+    /// The state may lack commits from before that place.
+    lacks_places: bool,
 }
 
 /// What a log may lack since its last plan, and still be loaded from what is left.
@@ -299,6 +318,9 @@ impl GroupLog {
             stage,
             tolerance,
             resumed_at: Vec::new(),
+            passed_to: None,
+            is_paused: false,
+            lacks_places: false,
         }
     }
 
@@ -396,13 +418,47 @@ impl GroupLog {
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<GroupEvent, ReadError>> {
+        if self.is_paused {
+            return Poll::Pending;
+        }
         let entry = ready!(self.feed.poll(client, now, waker)).expect("a follower ends only with an error");
         Poll::Ready(entry.map(|entry| self.apply(client.view.origin, &entry)))
     }
 
     /// The place after the last record that was applied, in a log that is loaded.
     pub fn bookmark(&self) -> Bookmark {
-        self.feed.bookmark().expect("a loaded log is open")
+        self.feed.bookmark().or_else(|| self.passed_to.clone()).expect("a loaded log is open")
+    }
+
+    /// G8. Stops reading, and passes over the records up to `place`. They must change nothing but other members' places.
+    pub fn pause_at(&mut self, client: &mut ClientCore, place: Bookmark) {
+        let own = self.bookmark();
+        let place = if place.shards == own.shards && place.covers(&own) { place } else { own };
+        self.read(client, Start::Bookmark(place.clone()));
+        self.feed.follow();
+        (self.passed_to, self.is_paused, self.lacks_places) = (Some(place), true, true);
+    }
+
+    pub fn resume(&mut self) {
+        self.is_paused = false;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    pub fn has_all_places(&self) -> bool {
+        !self.lacks_places
+    }
+
+    /// `loaded` was opened after this last passed over any record. If it has another generation, this will come to that.
+    pub fn take_places_of(&mut self, loaded: &Self) {
+        if let (Some(own), Some(other)) = (&mut self.state, &loaded.state)
+            && self.generation == loaded.generation
+        {
+            own.places.advance_to(&other.places.bookmark());
+            self.lacks_places = false;
+        }
     }
 
     pub fn close(&self, client: &mut ClientCore) {
@@ -435,6 +491,7 @@ impl GroupLog {
                 GroupEvent::Heartbeat(member)
             }
             (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
+            (_, Some(GroupRecord::Wish(member, wish))) => GroupEvent::Wish(member, wish),
             (_, Some(GroupRecord::Hello(member, host))) => {
                 let has_room = |state: &&mut GroupState| state.notes.hosts.len() < 2 * MAX_MEMBERS;
                 if let Some(state) = self.state.as_mut().filter(has_room) {
@@ -462,10 +519,12 @@ impl GroupLog {
         match event {
             GroupEvent::Planned(_) if self.generation > before => GroupEvent::Reset,
             _ if self.generation > before => GroupEvent::Deleted,
-            GroupEvent::Heartbeat(_) | GroupEvent::Planned(_) if !is_local => GroupEvent::Remote {
-                region: entry.origin(),
-                is_commit: entry.header(COMMIT_HEADER).is_some(),
-            },
+            GroupEvent::Heartbeat(_) | GroupEvent::Wish(..) | GroupEvent::Planned(_) if !is_local => {
+                GroupEvent::Remote {
+                    region: entry.origin(),
+                    is_commit: entry.header(COMMIT_HEADER).is_some(),
+                }
+            }
             event => event,
         }
     }
@@ -476,6 +535,7 @@ impl GroupLog {
         if state.topics != plan.topics {
             return GroupEvent::Other;
         }
+        self.lacks_places &= !self.passed_to.as_ref().is_some_and(|place| plan.as_of.0.covers(place));
         let terms = plan.terms(entry.stamp);
         let is_current = !state.terms.claim.beats(terms.claim);
         // A proposal's places are only where it would start. If it loses, they must pass over nothing.
@@ -501,7 +561,7 @@ impl GroupLog {
 
     fn enter(&mut self, generation: u64) {
         if generation > self.generation {
-            (self.state, self.generation) = (None, generation);
+            (self.state, self.generation, self.lacks_places) = (None, generation, false);
         }
     }
 

@@ -132,10 +132,7 @@ impl MemberCore {
             *trip = RoundTrip::Hearing(since, Box::new(client.begin(now, hear)));
         }
         let RoundTrip::Hearing(since, hearing) = trip else { return Ok(()) };
-        // This is no call of the application's, so its timeout must not send the client's other members back (G5).
-        let failures = client.view.passing_failures;
-        let heard = hearing.poll(client, now);
-        client.view.passing_failures = failures;
+        let heard = client.in_background(|client| hearing.poll(client, now));
         match heard {
             None => client.wake_on_mail(hearing.mailbox(), waker),
             // A region that has not answered by now counts as cut off (promise 8).

@@ -54,9 +54,10 @@ pub(crate) fn create_topic(
         // Each member asks for what its topic needs. Whoever came first needed no grant to trim, and must not shorten that.
         let known = &known[&topic].definition;
         let retention = known.retention.created_again(definition.retain());
-        if retention != known.retention && known.name == new.name {
-            tracing::info!(name = new.name, retain = %new.retain, "lengthening the retention of a group's log");
-            log(ctx, builder, TopicDefinition { retention, ..known.clone() });
+        let shards = known.shards.max(new.shards);
+        if (&retention, shards) != (&known.retention, known.shards) && known.name == new.name {
+            tracing::info!(name = new.name, retain = %new.retain, shards, "extending a group's log");
+            log(ctx, builder, TopicDefinition { retention, shards, ..known.clone() });
         }
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
