@@ -1,11 +1,15 @@
 //! `sennit group`: lists, describes, steers and deletes consumer groups. `sennit read --group` joins one.
 
+use std::time::Duration;
+
 use clap::Subcommand;
 use sennit::{GroupMove, GroupStatus, MemberStatus, Stamp, Start};
 use serde_json::json;
 
 use crate::read::parse_start;
 use crate::target::Target;
+
+const ALL_GROUPS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
 pub enum Group {
@@ -17,8 +21,12 @@ pub enum Group {
     },
     /// Show a group's lag in the region, and each shard's owner, place and next entry
     Describe {
-        name: String,
-        /// Print it all as one JSON object
+        #[arg(required_unless_present = "all")]
+        name: Option<String>,
+        /// Describe every group
+        #[arg(long, conflicts_with = "name")]
+        all: bool,
+        /// Print each group as one JSON object
         #[arg(long)]
         json: bool,
     },
@@ -62,8 +70,22 @@ impl Group {
             Self::List { json: true } => {
                 client.groups().await?.iter().for_each(|name| println!("{}", json!({ "name": name })))
             }
-            Self::Describe { name, json: true } => println!("{}", json!(client.describe_group(&name).await?)),
-            Self::Describe { name, json: false } => print(&client.describe_group(&name).await?),
+            Self::Describe { name: Some(name), json, .. } => {
+                print(&client.describe_group(&name).await?, json)
+            }
+            Self::Describe { name: None, json, .. } => {
+                let groups = client.describe_groups(client.group_names().await?, ALL_GROUPS_TIMEOUT).await;
+                for (name, group) in &groups {
+                    match group {
+                        Ok(group) => print(group, json),
+                        Err(error) => eprintln!("{name}: {error}"),
+                    }
+                }
+                anyhow::ensure!(
+                    groups.iter().all(|(_, group)| group.is_ok()),
+                    "some groups could not be described"
+                );
+            }
             Self::Move { name, every_region: true, .. } => {
                 client.move_group(&name, GroupMove::EveryRegion).await?
             }
@@ -84,7 +106,10 @@ impl Group {
     }
 }
 
-fn print(group: &GroupStatus) {
+fn print(group: &GroupStatus, json: bool) {
+    if json {
+        return println!("{}", json!(group));
+    }
     println!("{group}");
     let spell = |member: &MemberStatus| match &member.host {
         Some(host) => format!("member {} on {host}", member.id),

@@ -317,3 +317,35 @@ async fn a_group_works_in_one_region_through_a_split_a_forced_move_a_kill_and_a_
     // A member that wakes may print an entry before it learns that it was replaced.
     while !eastern.line().await.unwrap().ends_with("third") {}
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn groups_that_are_described_together_look_as_each_does_alone() {
+    let rig = Rig::one_region(|_| {}).await;
+    let (client, session) = (rig.client(EAST), rig.client(EAST).session());
+    let orders = client.create_topic("orders", 3).await.unwrap();
+    rig.shell
+        .feed("append --topic orders", String::from_iter((0..99).map(|it| format!("{it}\n"))).as_bytes())
+        .await
+        .succeeds();
+    let mut members = Vec::new();
+    for commits in [0, 1, 2, 3, 4, 5, 6, 7, 70] {
+        let mut member =
+            session.join_group(&format!("g{commits}"), &orders, GroupOptions::default()).await.unwrap();
+        for _ in 0..commits {
+            member.next().await.unwrap().unwrap();
+            member.commit().await.unwrap();
+        }
+        members.push(member);
+    }
+    members[3].leave().await;
+    client.delete_group("g3").await.unwrap();
+    let together = rig.shell.run("group describe --all --json").await.json();
+    assert_eq!((together.len(), &together[7]["lag_entries"]), (8, &json!(29)));
+    for group in together {
+        let alone = json!(client.describe_group(group["name"].as_str().unwrap()).await.unwrap());
+        assert!(
+            ["members", "shards", "bookmark"].iter().all(|field| group[field] == alone[field]),
+            "{group} {alone}"
+        );
+    }
+}

@@ -184,6 +184,10 @@ impl ClientCore {
         self.view.topics.get(&id)
     }
 
+    pub(crate) fn known_topic_named(&self, name: &str) -> Option<&Topic> {
+        self.known_topic(TopicId::of(name).ok()?)
+    }
+
     /// The first of these that is a topic's shard, and that this client has not heard of. A topic never loses one.
     #[inline]
     pub fn first_unknown(&self, shards: &[Shard]) -> Option<Shard> {

@@ -44,6 +44,20 @@ pub struct Backlog {
     pub is_exact: bool,
 }
 
+/// Some shards' counts at the region's end.
+pub(crate) struct Totals {
+    shards: Vec<Shard>,
+    end: Place,
+    at_end: Vec<Counted>,
+}
+
+impl Totals {
+    /// How many entries each shard has had.
+    pub fn each(&self) -> impl Iterator<Item = (Shard, u64)> {
+        self.shards.iter().copied().zip(self.at_end.chunks(1).map(sum))
+    }
+}
+
 impl Session {
     /// The offsets of one shard. Given several, this and the other methods number their merged order, in which an
     /// atomic entry takes one offset for each of its shards among them.
@@ -185,17 +199,25 @@ impl Session {
         .await
     }
 
+    /// The shards must ascend.
+    pub(crate) async fn totals(&self, shards: Vec<Shard>) -> Result<Totals, ReadError> {
+        let Search { end, at_end, .. } = Search::new(self, &shards).await?;
+        Ok(Totals { shards, end, at_end })
+    }
+
     /// Like [`Self::count_after`], with the next entry from each origin that has one. None if the totals cannot tell, since
-    /// some history after the bookmark may be gone, or was stored before release 0.5.
+    /// some history after the bookmark may be gone, or was stored before release 0.5. Calls for the same topics can share `totals`.
     pub(crate) async fn survey_after(
         &self,
         bookmark: &Bookmark,
         topics: &[Topic],
+        totals: &tokio::sync::OnceCell<Totals>,
     ) -> Result<Option<Vec<(Backlog, Vec<Following>)>>, ReadError> {
         let (shards, client) = (&listed(topics)?, self.client());
         let survey = async {
-            let Search { end, at_end, .. } = Search::new(self, shards).await?;
-            let places = Vec::from_iter(client.places_in(bookmark, shards)?.iter().map(|it| it.lowest(&end)));
+            let Totals { shards, end, at_end } =
+                totals.get_or_try_init(|| self.totals(shards.clone())).await?;
+            let places = Vec::from_iter(client.places_in(bookmark, shards)?.iter().map(|it| it.lowest(end)));
             let wanted = shards.iter().copied().zip(places.iter().copied()).collect();
             let at_place = client.shared().run(CountEntries::new(wanted).finding_following()).await?;
             let backlog = |row: usize| {

@@ -33,7 +33,8 @@ use std::time::SystemTime;
 use bytes::Bytes;
 pub use sennit_wire::COMMIT_HEADER;
 use sennit_wire::{
-    Bookmark, Origin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference, is_ascending,
+    Bookmark, Origin, PerOrigin, Ranges, Shard, Stamp, Time, TopicId, Trailing, Wire, difference,
+    is_ascending,
 };
 
 use super::PLAN_TAG;
@@ -115,15 +116,15 @@ pub enum Wish {
 }
 
 impl GroupRecord {
-    /// Whether the log can be replayed from the place that its author had read to. `feed` has just given the record,
-    /// as `entry`, and so has passed all that the author can have read.
-    fn is_start(&self, entry: &Entry, feed: &LazyReader) -> bool {
+    /// Whether the log can be replayed from the place that its author had read to. The reader at `read` has given the
+    /// record, as `entry`, and so has passed all that the author can have read.
+    fn is_start(&self, entry: &Entry, read: impl FnOnce() -> Option<Bookmark>) -> bool {
         let Framed(as_of) = match self {
             Self::Heartbeat(_) | Self::Hello(..) | Self::Skip(..) | Self::Wish(..) => return false,
             Self::Assignment(plan) => &plan.as_of,
             Self::Deletion(_, as_of) => as_of,
         };
-        feed.bookmark().is_some_and(|read| {
+        read().is_some_and(|read| {
             let has_passed = |part: &sennit_wire::BookmarkPart| part.place().covers(&as_of.context().seen);
             (read.cluster, &read.shards) == (as_of.cluster, &as_of.shards)
                 && read.parts().iter().all(has_passed)
@@ -339,7 +340,7 @@ impl GroupLog {
             match (&mut self.stage, next) {
                 (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
-                    let is_start = |record: &GroupRecord| record.is_start(&entry, &self.feed);
+                    let is_start = |record: &GroupRecord| record.is_start(&entry, || self.feed.bookmark());
                     *found =
                         decode(&entry).filter(is_start).map(|record| (record, entry.stamp)).or(found.take());
                 }
@@ -405,6 +406,35 @@ impl GroupLog {
         }
         waker.wake_by_ref();
         Poll::Pending
+    }
+
+    /// Works the state out from all the `records` between two places, which another reader has read. Returns false if they do
+    /// not reach back far enough.
+    pub fn load_from(
+        &mut self,
+        here: Origin,
+        records: &[Entry],
+        start: &PerOrigin<Stamp>,
+        end: &Bookmark,
+    ) -> bool {
+        let last_start = records.iter().rev().find_map(|entry| {
+            Some((
+                decode(entry).filter(|it| it.is_start(entry, || end.split([self.shard]).ok()))?,
+                entry.stamp,
+            ))
+        });
+        let as_of = match last_start {
+            Some((GroupRecord::Assignment(plan), stamp)) => {
+                (self.state, self.generation) = (Some(GroupState::of(&plan, stamp)), plan.generation);
+                plan.as_of.0.lowest_place()
+            }
+            Some((GroupRecord::Deletion(_, as_of), _)) => as_of.0.lowest_place(),
+            _ => PerOrigin::default(),
+        };
+        for entry in records.iter().filter(|entry| as_of[entry.origin()] < entry.stamp) {
+            self.apply(here, entry);
+        }
+        as_of.covers(start)
     }
 
     pub fn is_loaded(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Consumer groups: a member as an application uses it, and a group's log as others read it.
 
+mod bulk;
 mod status;
 mod steer;
 
@@ -320,6 +321,13 @@ impl Client {
         })
         .await?;
         Ok(loaded)
+    }
+
+    async fn state_of(&self, name: &str, preloaded: Option<GroupLog>) -> Result<GroupState, GroupError> {
+        match preloaded {
+            Some(log) => log.state.ok_or_else(|| GroupError::Unknown(name.into())),
+            None => self.load_group(name, Tolerance::Nothing).await?.into_state(name),
+        }
     }
 
     /// By name.

@@ -2,19 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use sennit_wire::{Bookmark, GROUP_PREFIX, Origin, Shard, Stamp};
 use serde::Serialize;
+use tokio::sync::OnceCell;
 
 use super::{MAX_DESCRIBED_AT_ONCE, is_gone};
-use crate::machine::{Follow, GroupState, Home, Tolerance};
+use crate::machine::{Follow, GroupLog, GroupState, Home};
+use crate::offsets::Totals;
 use crate::{Client, Entry, GroupError, GroupOrder, MemberId, ReadError, Start, Topic, Until};
 
 /// This much of a backlog is read if it has entries that are too old to be in their shards' totals.
 const MAX_SAMPLED_ENTRIES: u64 = 1000;
 const MAX_SAMPLED_BYTES: usize = 1 << 20;
+
+/// By the names of the topics, so that groups of the same topics ask for their totals once.
+type SharedTotals = parking_lot::Mutex<BTreeMap<String, Arc<OnceCell<Totals>>>>;
 
 /// A consumer group as one region sees it.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -129,7 +135,7 @@ impl GroupPlace {
 impl Client {
     /// A group's stored place. The token must grant reading `_group.NAME`.
     pub async fn group_place(&self, name: &str) -> Result<GroupPlace, GroupError> {
-        let state = self.load_group(name, Tolerance::Nothing).await?.into_state(name)?;
+        let state = self.state_of(name, None).await?;
         Ok(GroupPlace { topics: self.topics_of(&state).await?, state })
     }
 
@@ -137,18 +143,28 @@ impl Client {
     ///
     /// Those that were deleted or have expired are left out, if the token may read `_group.NAME` to learn that.
     pub async fn groups(&self) -> Result<Vec<String>, GroupError> {
-        let exists = |name: String| async move {
-            let loaded =
-                self.load_group(&name, Tolerance::Nothing).await.and_then(|log| log.into_state(&name));
+        let exists = |(name, log): (String, Option<GroupLog>)| async move {
+            let loaded = self.state_of(&name, log).await;
             (!loaded.is_err_and(|error| is_gone(&error))).then_some(name)
         };
-        let names = futures::stream::iter(self.group_names().await?).map(exists);
+        let names = self.preload(self.group_names().await?).map(exists);
         Ok(names.buffered(MAX_DESCRIBED_AT_ONCE).filter_map(std::future::ready).collect().await)
     }
 
     /// A group's members and lag. The token must grant reading its topics and `_group.NAME`.
     pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
-        let GroupPlace { topics, state } = self.group_place(name).await?;
+        self.describe(name, None, &SharedTotals::default()).await
+    }
+
+    async fn describe(
+        &self,
+        name: &str,
+        log: Option<GroupLog>,
+        totals: &SharedTotals,
+    ) -> Result<GroupStatus, GroupError> {
+        let state = self.state_of(name, log).await?;
+        let topics = self.topics_of(&state).await?;
+        let totals = totals.lock().entry(state.topics.clone()).or_default().clone();
         let rows: BTreeMap<_, _> = topics.iter().flat_map(Topic::shards).zip(0..).collect();
         let owners: BTreeMap<_, _> =
             state.owners.iter().flat_map(|(id, own)| own.iter().map(move |shard| (*shard, *id))).collect();
@@ -208,7 +224,7 @@ impl Client {
             skipped: state.pending_skips().keys().map(Stamp::to_string).collect(),
             bookmark: state.places.bookmark().to_string(),
         };
-        self.count_lag(&topics, &rows, &state, &mut status).await?;
+        self.count_lag(&topics, &totals, &rows, &state, &mut status).await?;
         status.shards.iter_mut().for_each(|shard| shard.next.sort_by_key(|it| it.parse::<Stamp>().ok()));
         Ok(status)
     }
@@ -226,11 +242,16 @@ impl Client {
         timeout: Duration,
     ) -> Vec<(String, Result<GroupStatus, GroupError>)> {
         let deadline = tokio::time::Instant::now() + timeout;
-        let describe = |name: String| async move {
-            let described = tokio::time::timeout_at(deadline, self.describe_group(&name)).await;
+        let totals = &SharedTotals::default();
+        // One lane that is down must not hide the other lanes' groups.
+        let mut loaded: Vec<_> =
+            self.preload(names.clone()).take_until(tokio::time::sleep(timeout / 2)).collect().await;
+        loaded.extend(names.into_iter().skip(loaded.len()).map(|name| (name, None)));
+        let describe = |(name, log): (String, Option<GroupLog>)| async move {
+            let described = tokio::time::timeout_at(deadline, self.describe(&name, log, totals)).await;
             (name, described.unwrap_or(Err(GroupError::TimedOut)))
         };
-        let described = futures::stream::iter(names).map(describe).buffered(MAX_DESCRIBED_AT_ONCE);
+        let described = futures::stream::iter(loaded).map(describe).buffered(MAX_DESCRIBED_AT_ONCE);
         described.filter(|(_, group)| std::future::ready(!group.as_ref().is_err_and(is_gone))).collect().await
     }
 
@@ -238,13 +259,14 @@ impl Client {
     async fn count_lag(
         &self,
         topics: &[Topic],
+        totals: &OnceCell<Totals>,
         rows: &BTreeMap<Shard, u32>,
         state: &GroupState,
         status: &mut GroupStatus,
     ) -> Result<(), ReadError> {
         let (session, place) = (self.session(), state.places.bookmark());
         self.shared().run(Follow::bookmark(session.state(), &place)).await.map_err(ReadError::Bookmark)?;
-        if let Some(backlogs) = session.survey_after(&place, topics).await? {
+        if let Some(backlogs) = session.survey_after(&place, topics, totals).await? {
             for (backlog, next) in backlogs {
                 let row = rows.get(&backlog.shard);
                 status.add_lag(row, backlog.entries);
