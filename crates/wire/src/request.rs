@@ -122,6 +122,10 @@ pub enum Request {
         shards: Vec<crate::Shard>,
         at: crate::CountAt,
     },
+    /// To any node: asks for the clock of each lane that it is a member of.
+    Clocks {
+        id: u64,
+    },
     /// To the epoch lane's head: opens the next epoch, if this one is still the newest. No answer.
     OpenEpoch {
         after: crate::Epoch,
@@ -237,6 +241,11 @@ pub enum Response {
         id: AppendId,
         offset: Box<crate::RunOffset>,
     },
+    Clocks {
+        id: u64,
+        /// In order of lane.
+        lanes: Vec<LaneClock>,
+    },
     /// The trim is committed.
     Trimmed {
         id: u64,
@@ -274,6 +283,13 @@ impl Response {
             _ => None,
         }
     }
+}
+
+/// The newest record that a member knows to be committed. It is of the generation that the member is still in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct LaneClock {
+    pub newest: Anchor,
+    pub clock: Stamp,
 }
 
 /// How long a batch waited for its head's group commit. Its client could have sent it that much later, and

@@ -1,16 +1,19 @@
 //! A barrier raises the client's `after` above all that its region has acknowledged or delivered, to any client.
 //!
-//! All of that lies at or below some lane's clock, so the barrier asks every lane for its end. If one is slow to answer,
-//! it has a new epoch opened instead, which is above every clock. See journal/237.
+//! All of that lies at or below some lane's clock, so the barrier asks every node for the clocks of its lanes. A head's
+//! clock counts only if all members of its generation say that they are still in it (Q1). Otherwise that head is asked
+//! for the lane's end. If an answer is slow, the barrier has a new epoch opened instead, which is above every clock.
+//! See journal/237.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit_wire::{Anchor, Epoch, Lane, Refusal, Request, Selection, Time};
+use sennit_wire::{Anchor, Epoch, Lane, LaneClock, NodeId, Refusal, Request, Response, Selection, Time};
 
 use super::append::Completion;
-use super::calls::{CallId, Calls, Mailbox};
-use super::view::{SHORT_WAIT, View};
+use super::calls::{CallId, Calls, Mailbox, Target};
+use super::view::{Reach, SHORT_WAIT, View};
 use super::{ClientCore, OpContext, Operation, Pending, PendingOp};
 use crate::{AppendError, Refused};
 
@@ -76,14 +79,25 @@ impl ClientCore {
         let is_lane_down = (0..self.view.layout.lanes).any(|lane| self.view.head(Lane(lane)).is_none());
         let ask_at = if is_lane_down { now } else { now + PATIENCE };
         let new_epoch = NewEpoch { ask_at, call: None, first_seen: None };
-        Some((self.begin(now, Barrier { unanswered: None, new_epoch }), completion))
+        Some((self.begin(now, Barrier { stage: Stage::Unasked, new_epoch }), completion))
     }
 }
 
 struct Barrier {
-    /// None until the lanes are asked.
-    unanswered: Option<Vec<(Lane, CallId)>>,
+    stage: Stage,
     new_epoch: NewEpoch,
+}
+
+enum Stage {
+    Unasked,
+    AskingNodes {
+        unanswered: Vec<(NodeId, CallId)>,
+        clocks: BTreeMap<NodeId, Vec<LaneClock>>,
+    },
+    /// About the lanes whose members did not agree.
+    AskingHeads {
+        unanswered: Vec<(Lane, CallId)>,
+    },
 }
 
 /// Waits for an epoch that was opened after the barrier began.
@@ -95,20 +109,71 @@ struct NewEpoch {
 }
 
 impl Barrier {
-    /// Returns whether it has passed. Each answer has raised `after` as it came.
+    /// Returns whether it has passed. It has then raised `after`.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, AppendError> {
         if let Some(outage) = ctx.view.outage {
             return Err(AppendError::Refused(Refused::Outage(outage)));
         }
+        Ok(self.stage.step(ctx)? || self.new_epoch.step(ctx)?)
+    }
+}
+
+impl Stage {
+    /// Returns whether the client has seen every lane's clock.
+    fn step(&mut self, ctx: &mut OpContext) -> Result<bool, Refusal> {
         let lanes = (0..ctx.view.layout.lanes).map(Lane);
-        let unanswered =
-            self.unanswered.get_or_insert_with(|| lanes.map(|lane| (lane, ask_clock(ctx, lane))).collect());
+        if let Self::Unasked = self {
+            let mut nodes = Vec::from_iter(lanes.clone().flat_map(|lane| ctx.view.replicas(lane)).copied());
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes.retain(|node| ctx.view.reach(*node) == Reach::Connected);
+            let ask = |node| (node, ctx.ask(Target::Node(node), |id| Request::Clocks { id }));
+            *self = Self::AskingNodes {
+                unanswered: nodes.into_iter().map(ask).collect(),
+                clocks: BTreeMap::new(),
+            };
+        }
+        if let Self::AskingNodes { unanswered, clocks } = self {
+            while let Some(&(node, call)) = unanswered.last() {
+                match ctx.calls.take(call) {
+                    Some(Response::Clocks { lanes, .. }) => _ = clocks.insert(node, lanes),
+                    None if ctx.view.reach(node) == Reach::Connected => return Ok(false),
+                    _ => {}
+                }
+                unanswered.pop();
+            }
+            let mut unanswered = Vec::new();
+            for lane in lanes {
+                match agreed_clock(ctx.view, clocks, lane) {
+                    Some(LaneClock { newest, clock }) => {
+                        ctx.view.see(clock);
+                        ctx.view.see_record(clock, newest);
+                    }
+                    None => unanswered.push((lane, ask_clock(ctx, lane))),
+                }
+            }
+            *self = Self::AskingHeads { unanswered };
+        }
+        let Self::AskingHeads { unanswered } = self else { unreachable!("the earlier stages are over") };
         while let Some(answer) = unanswered.last().and_then(|(_, call)| ctx.take_end(*call)) {
             answer?;
             unanswered.pop();
         }
-        Ok(unanswered.is_empty() || self.new_epoch.step(ctx)?)
+        Ok(unanswered.is_empty())
     }
+}
+
+/// Q1: the head's clock, if every member has said that it is in the route's generation. No later one had committed
+/// anything when the barrier began, since it would first have sealed one of them.
+fn agreed_clock(view: &View, clocks: &BTreeMap<NodeId, Vec<LaneClock>>, lane: Lane) -> Option<LaneClock> {
+    let route = view.routes.lanes.get(usize::from(lane.0))?;
+    let clock_at = |node: &NodeId| {
+        let lanes = clocks.get(node)?;
+        let found = lanes[lanes.binary_search_by_key(&lane, |it| it.newest.lane).ok()?];
+        (found.newest.position.generation == route.generation).then_some(found)
+    };
+    let (head, followers) = route.replicas.split_first()?;
+    clock_at(head).filter(|_| followers.iter().all(|node| clock_at(node).is_some()))
 }
 
 impl NewEpoch {
@@ -145,9 +210,10 @@ impl Operation for Barrier {
     }
 
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
-        let silent = self.unanswered.iter().flatten().next_back();
-        Err(AppendError::Refused(Refused::NeverSent(
-            silent.map_or(ctx.view.layout.epoch_lane(), |(lane, _)| *lane),
-        )))
+        let silent = match &self.stage {
+            Stage::AskingHeads { unanswered } => unanswered.last().map(|(lane, _)| *lane),
+            _ => None,
+        };
+        Err(AppendError::Refused(Refused::NeverSent(silent.unwrap_or(ctx.view.layout.epoch_lane()))))
     }
 }

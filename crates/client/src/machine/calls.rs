@@ -283,6 +283,7 @@ impl Calls {
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::SetSettings { .. } | Request::MarkBucket { .. }), Response::Settings { .. })
             | (Some(Request::Trim { .. }), Response::Trimmed { .. })
+            | (Some(Request::Clocks { .. }), Response::Clocks { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Count { .. }), Response::Counts { .. })
             | (Some(Request::Admin { .. }), Response::AdminAck { .. }) => {}

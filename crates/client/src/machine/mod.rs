@@ -176,7 +176,7 @@ impl ClientCore {
                     parts.into_iter().for_each(|part| view.see_record(stamp, part));
                 }
             }
-            Response::Verified { id, .. } | Response::End { id, .. } => {
+            Response::Verified { id, .. } | Response::End { id, .. } | Response::Clocks { id, .. } => {
                 self.calls.answer(id, response, view);
                 self.handle_verified(now);
                 self.advance_barriers(now);

@@ -66,6 +66,7 @@ impl Permissions<'_> {
             Request::Ping
             | Request::Cancel { .. }
             | Request::AdvanceClock { .. }
+            | Request::Clocks { .. }
             | Request::OpenEpoch { .. }
             | Request::Report { .. }
             | Request::Verify { .. } => None,

@@ -10,6 +10,7 @@ use super::{Lifecycle, Server, epoch_lane_mut, led_epoch_lane};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
 use crate::keep::history::doubtful_end;
 use crate::keep::retention::{Retention, cutoffs_of};
+use crate::lane::clocks::lane_clocks;
 use crate::lane::log::has_uncommitted_trim;
 use crate::lane::replica::Replica;
 use crate::messages::{
@@ -308,6 +309,9 @@ impl Server {
                         && doubtful_end(ctx, read.stream).is_none()
                 });
                 self.reads.read(ctx, from, principal, *read, is_serving);
+            }
+            Request::Clocks { id } => {
+                ctx.respond(from, Response::Clocks { id, lanes: lane_clocks(ctx, &self.replicas) })
             }
             Request::OpenEpoch { after } => {
                 self.region.open_epoch(ctx, epoch_lane_mut(&mut self.replicas), after)

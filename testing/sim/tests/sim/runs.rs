@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit::{Entry, ProducerId, RecordSequence, Refusal, Run, Start, Until};
-use sennit_sim::{Shape, World};
+use sennit_sim::{Party, Shape, World};
 use sennit_wire::{Lane, Origin, Request, Response};
 
 const EAST: Origin = Origin(0);
@@ -175,7 +175,8 @@ fn effect_follows_cause(takes_barrier: bool, is_lane_silent: bool) -> bool {
     world.drop_messages(move |it| {
         matches!(it.response(), Some(Response::Pong { .. }))
             || matches!(it.to_head(), Some((_, sennit_protocol::messages::HeadMessage::Progress(..))))
-            || is_lane_silent && matches!(it.request(), Some(Request::End { lane: Lane(0), .. }))
+            || is_lane_silent
+                && matches!(it.request(), Some(Request::End { lane: Lane(0), .. } | Request::Clocks { .. }))
     });
     let session = first.client().session();
     world.block_on(&first, async move {
@@ -211,16 +212,45 @@ fn a_barrier_passes_a_silent_lane_by_a_new_epoch() {
 }
 
 #[test]
+fn a_barrier_does_not_trust_a_deposed_head() {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let [first, second] = [(); 2].map(|()| world.new_process(EAST));
+    world.run_for(SECOND);
+    // Only the second client can reach the old head, and it hears nothing of the failover.
+    let (deposed, stale) = (Party::Node(world.replicas(EAST, Lane(0))[0]), Party::Client(second.id));
+    world.drop_messages(move |it| {
+        let has = |party| it.from == party || it.to == party;
+        let is_news = matches!(it.response(), Some(Response::Pong { .. } | Response::Routes(_)));
+        if has(stale) { is_news && !has(deposed) } else { has(deposed) }
+    });
+    let session = first.client().session();
+    let cause = world.block_on(&first, async move { session.append(0, "cause").await.unwrap() });
+    let is_stale = move |request: &Request| matches!(request, Request::Append(it) if it.after < cause);
+    let early = world.count_messages(move |it| it.from == stale && it.request().is_some_and(is_stale));
+    let client = second.client();
+    let effect = world.spawn(&second, async move {
+        client.barrier().await.unwrap();
+        client.session().append(0, "effect").await.unwrap()
+    });
+    world.run_for(SECOND);
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    assert!(effect.take().is_some_and(|stamp| stamp > cause));
+    assert_eq!(early.count(), 0);
+}
+
+#[test]
 fn callers_share_a_barrier_but_never_one_that_began_before_them() {
     let mut world = World::healthy(Shape::of(&[3], 2, 2));
     let process = world.new_process(EAST);
     world.run_for(SECOND);
-    let asked = world.count_messages(|it| matches!(it.request(), Some(Request::End { lane: Lane(0), .. })));
+    let asked =
+        world.count_messages(|it| matches!(it.request(), Some(Request::End { .. } | Request::Clocks { .. })));
     let client = process.client();
     world.block_on(&process, async move {
         for barrier in Vec::from_iter((0..100).map(|_| client.barrier())) {
             barrier.await.unwrap();
         }
     });
-    assert_eq!(asked.count(), 2);
+    assert_eq!(asked.count(), 2 * 3, "each of two barriers asks each node once");
 }
