@@ -1,5 +1,7 @@
 //! One connection. Its requests begin in order, and are answered in order, but a producer's may wait together.
 
+use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, try_join3};
 use kafka_protocol::messages::ApiKey;
 use sennit_gateway::{Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -145,21 +147,35 @@ async fn begin_requests(
     }
 }
 
+/// A group commit finishes many answers at once, and they go in one write.
 async fn send_answers(
-    mut output: impl AsyncWrite + Unpin,
+    output: impl AsyncWrite + Unpin,
     mut due: mpsc::Receiver<(Answer, Permit)>,
 ) -> Result<()> {
-    while let Some((answer, _permit)) = due.recv().await {
-        send(&mut output, &answer.await?).await?;
+    let mut output = BufWriter::new(output);
+    loop {
+        let mut next = pin!(async {
+            let (answer, permit) = due.recv().await?;
+            Some((answer.await, permit))
+        });
+        let mut ready = next.as_mut().now_or_never();
+        if !matches!(ready, Some(Some((Ok(_), _)))) {
+            in_time(output.flush()).await?;
+        }
+        if ready.is_none() {
+            ready = Some(next.await);
+        }
+        let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
+        in_time(output.write_all(&frame?)).await?;
     }
-    Ok(())
 }
 
 async fn send(output: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> Result<()> {
-    let write = async {
-        output.write_all(frame).await?;
-        output.flush().await
-    };
+    in_time(output.write_all(frame)).await?;
+    in_time(output.flush()).await
+}
+
+async fn in_time(write: impl Future<Output = io::Result<()>>) -> Result<()> {
     Ok(timeout(TRANSFER_TIMEOUT, write).await.context("it did not take an answer")??)
 }
 
