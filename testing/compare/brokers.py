@@ -59,7 +59,7 @@ SCENES = [
     Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),
     Scene("large-batches", 1_000_000, settings=("batch.size=262144",)),
 ]
-# It comes first and is not reported, so that Kafka's code is compiled before it is measured.
+# It comes first and is not reported, so that Kafka's code is compiled, and Sennit's memory touched.
 WARM_UP = Scene("warm-up", 200_000, consumers=1)
 
 
@@ -192,8 +192,7 @@ def main() -> None:
         with tempfile.TemporaryDirectory(dir=options.folder) as folder, start(system, Path(folder), options) as brokers:
             payloads = Path(folder, "payloads")
             write_payloads(payloads)
-            if system != "sennit":
-                measure(brokers, WARM_UP, payloads, options)
+            measure(brokers, WARM_UP, payloads, options)
             for scene in SCENES:
                 if not options.scenes or scene.name in options.scenes:
                     figures = measure(brokers, scene, payloads, options)

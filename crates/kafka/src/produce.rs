@@ -11,7 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
-use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, Session, Topic};
+use sennit::{Client, KeyHash, Pending, PendingRun, RecordSequence, Run, RunReceipt, Session, Topic};
 
 use crate::batch::{Batch, Record};
 use crate::broker::Caller;
@@ -105,9 +105,13 @@ impl Submitter<'_> {
         let body = decompress(batch.codec, batch.compressed, spare_bytes)?;
         self.spare_bytes = spare_bytes.saturating_sub(body.len());
         let growth = body.len().saturating_sub(batch.compressed.len());
-        let permit = self.caller.broker.decompressed_bytes.try_acquire(&self.caller.holder, growth);
-        let _permit = permit
-            .ok_or_else(|| Failure::new(ResponseError::NotEnoughReplicas, "the broker is short of memory"))?;
+        let reserve = || {
+            let permit = self.caller.broker.decompressed_bytes.try_acquire(&self.caller.holder, growth);
+            permit.ok_or_else(|| {
+                Failure::new(ResponseError::NotEnoughReplicas, "the broker is short of memory")
+            })
+        };
+        let _permit = (growth > 0).then(reserve).transpose()?;
 
         let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
         let new_run =
@@ -168,37 +172,54 @@ async fn finish_topic(
     name: TopicName,
     partitions: Vec<Submitted>,
 ) -> TopicProduceResponse {
-    let finish = async |Submitted { index, runs }| {
+    let (mut responses, mut lookups) = (Vec::with_capacity(partitions.len()), Vec::new());
+    for Submitted { index, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
-        match async { base_offset(session, runs?).await }.await {
-            Ok(offset) => response.with_base_offset(offset.map_or(NO_OFFSET, |offset| offset as i64)),
+        let position = responses.len();
+        responses.push(match async { receipts(runs?).await }.await {
+            Ok(receipts) => {
+                let offset = if let [only] = &receipts[..] { only.known_offset() } else { None };
+                if offset.is_none() {
+                    lookups.push(base_offset(session, receipts).map(move |offset| (position, offset)));
+                }
+                response.with_base_offset(offset_or_none(offset))
+            }
             Err(failure) => response
                 .with_base_offset(-1)
                 .with_error_code(failure.code())
                 .with_error_message(failure.message()),
-        }
-    };
-    TopicProduceResponse::default()
-        .with_name(name)
-        .with_partition_responses(join_all(partitions.into_iter().map(finish)).await)
+        });
+    }
+    for (position, offset) in join_all(lookups).await {
+        responses[position].base_offset = offset_or_none(offset);
+    }
+    TopicProduceResponse::default().with_name(name).with_partition_responses(responses)
 }
 
-/// Waits for every run. None if the records are durable, but their offsets are unknown or not consecutive.
-async fn base_offset(session: &Session, runs: Vec<PendingRun>) -> Result<Option<u64>, Failure> {
-    let outcomes = join_all(runs).await;
+fn offset_or_none(offset: Option<u64>) -> i64 {
+    offset.map_or(NO_OFFSET, |offset| offset as i64)
+}
+
+/// Waits for every run of a batch.
+async fn receipts(runs: Vec<PendingRun>) -> Result<Vec<RunReceipt>, Failure> {
+    let has_several = runs.len() > 1;
+    Result::from_iter(join_all(runs).await).map_err(|error| match Failure::from(error) {
+        // That code says that nothing was appended, and other runs may have been.
+        Failure { kind: ResponseError::NotEnoughReplicas, reason } if has_several => {
+            Failure::new(ResponseError::RequestTimedOut, reason)
+        }
+        failure => failure,
+    })
+}
+
+/// None if the records' offsets are unknown, or not consecutive.
+async fn base_offset(session: &Session, receipts: Vec<RunReceipt>) -> Option<u64> {
     let (mut bases, mut earlier_entries) = (Vec::new(), 0);
-    for outcome in &outcomes {
-        let receipt = outcome.map_err(|error| match Failure::from(error) {
-            // That code says that nothing was appended, and other runs may have been.
-            Failure { kind: ResponseError::NotEnoughReplicas, reason } if outcomes.len() > 1 => {
-                Failure::new(ResponseError::RequestTimedOut, reason)
-            }
-            failure => failure,
-        })?;
-        let offset = session.offset_of_run(&receipt).await.ok().flatten();
+    for receipt in &receipts {
+        let offset = session.offset_of_run(receipt).await.ok().flatten();
         bases.push(offset.and_then(|offset| offset.checked_sub(earlier_entries)));
         earlier_entries += u64::from(receipt.entries);
     }
     bases.dedup();
-    Ok(if let [base] = bases[..] { base } else { None })
+    if let [base] = bases[..] { base } else { None }
 }

@@ -58,6 +58,13 @@ impl Totals {
     }
 }
 
+impl RunReceipt {
+    /// What [`Session::offset_of_run`] would give, if that needs no round trip.
+    pub fn known_offset(&self) -> Option<u64> {
+        self.offset.filter(|offset| offset.rest.iter().next().is_none()).map(|offset| offset.counted)
+    }
+}
+
 impl Session {
     /// The offsets of one shard. Given several, this and the other methods number their merged order, in which an
     /// atomic entry takes one offset for each of its shards among them.

@@ -143,9 +143,7 @@ impl Entry {
 
     /// Every header as it was sent. It leaves out a commit's or an update's, unless that was stored before release 0.5 and so fits the entry's size.
     pub fn raw_headers(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        Decoded::new(self.metadata())
-            .headers()
-            .filter(|(name, value)| !value.is_some_and(|it| is_hidden_header(name, it)))
+        shown_headers(Decoded::new(self.metadata()))
     }
 
     /// Whether its data is null, as in a Kafka record that deletes a key. `data` is then empty.
@@ -159,13 +157,15 @@ impl Entry {
     }
 
     /// All that its producer sent. Append this to copy the entry to a topic.
+    #[inline]
     pub fn to_rich(&self) -> RichEntry<&[u8]> {
-        let Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
+        let decoded @ Decoded { key, is_null, timestamp_ms, .. } = Decoded::new(self.metadata());
         let data = (!is_null).then_some(&self.data[..]);
-        RichEntry { key, data, timestamp_ms, headers: self.raw_headers().collect() }
+        RichEntry { key, data, timestamp_ms, headers: shown_headers(decoded).collect() }
     }
 
     /// The size of its data, key and headers.
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.data.len() + self.metadata().len()
     }
@@ -176,4 +176,9 @@ impl Entry {
             EntryDetails::Boxed(details) => &details.metadata,
         }
     }
+}
+
+#[inline]
+fn shown_headers(decoded: Decoded<'_>) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    decoded.headers().filter(|(name, value)| !value.is_some_and(|it| is_hidden_header(name, it)))
 }
