@@ -2,9 +2,11 @@
 
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
+use sennit_transport::Alarm;
 use sennit_wire::Time;
 use tokio::task::{JoinError, JoinSet};
 
@@ -14,6 +16,9 @@ use crate::shared::Shared;
 
 /// The machine may never need waking, and a timer cannot be set for that.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// Setting the precise timer takes a system call, and the later deadlines change all the time.
+const LONGEST_PRECISE_SLEEP: Duration = Duration::from_millis(10);
 
 /// Keeps a panic that recurs from taking a whole core.
 const PAUSE_AFTER_PANIC: Duration = Duration::from_millis(100);
@@ -40,6 +45,8 @@ async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
     }
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let mut timer_at = Time::default();
+    let is_precise = shared.with(|state, _| state.machine.tuning().has_precise_timer);
+    let mut alarm = is_precise.then(Alarm::new).and_then(Result::ok);
     loop {
         let mut new_nodes = Vec::new();
         let wake_at = shared.with(|state, now| {
@@ -60,9 +67,13 @@ async fn run(shared: &Arc<Shared>, dialer: Option<&Arc<Dialer>>) {
         if std::mem::replace(&mut timer_at, wake_at) != wake_at {
             timer.as_mut().reset(shared.began + (wake_at - Time::default()));
         }
+        let deadline = timer.deadline().into_std();
+        let is_soon = |_: &&mut Alarm| deadline < Instant::now() + LONGEST_PRECISE_SLEEP;
+        let precise = OptionFuture::from(alarm.as_mut().filter(is_soon).map(|it| it.sleep_until(deadline)));
         tokio::select! {
             biased;
             () = shared.wake_driver.notified() => {}
+            Some(()) = precise => {}
             () = &mut timer => {}
             Some(ended) = connections.join_next() => {
                 if let Err(Ok(panic)) = ended.map_err(JoinError::try_into_panic) {

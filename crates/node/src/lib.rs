@@ -15,7 +15,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `timeouts`, `clock`, `alarm`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
+//! | `timeouts`, `clock`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
 //! | `config` | The node's settings |
 //! | `diagnostics` | Its messages, on their way to stderr |
 //! | `security`, `metrics` | TLS, tokens and grants; every metric |
@@ -25,7 +25,6 @@
 //! | `node`, `process` | Starting and stopping |
 //! | `provision`, `restore` | Making a cluster's files, anew or from a backup |
 
-mod alarm;
 mod bucket;
 mod clock;
 mod config;
@@ -47,8 +46,6 @@ mod security;
 mod shared;
 mod timeouts;
 
-#[doc(hidden)]
-pub use alarm::Alarm;
 pub use config::{LogFormat, NodeConfig, RegionConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::{Node, WrapDisk};
@@ -57,4 +54,6 @@ pub use peer::frame::{Compressor, PeerFrame};
 pub use process::{run, run_with_disk};
 pub use resources::{cpu_time, peak_rss_bytes};
 pub use security::tokens::{TokenEntry, TokensFile};
+#[doc(hidden)]
+pub use sennit_transport::Alarm;
 pub use shared::io_threads::LinkHeader;

@@ -1,7 +1,8 @@
-//! Host names, sockets, TLS, and the streams of frames that are striped over them.
+//! Host names, sockets, TLS, and the streams of frames that are striped over them, with a timer to pace them.
 //!
 //! Nodes and the SDK share these, so a link between nodes and a client's connection behave alike.
 
+mod alarm;
 pub mod connection;
 pub mod outbox;
 pub mod receiver;
@@ -9,6 +10,7 @@ mod resolver;
 mod socket;
 mod stream;
 
+pub use self::alarm::Alarm;
 pub use self::resolver::Resolver;
 pub use self::socket::Socket;
 pub use self::stream::StripedStream;

@@ -21,7 +21,7 @@ use crate::{AppendError, Refused};
 const PATIENCE: Duration = Duration::from_millis(20);
 /// A node that is batching would hold the appends that follow a barrier. So there is then one barrier in each of its
 /// intervals, which begins this long before they are [due](super::append::Cadence). See journal/312.
-const LEAD: Duration = Duration::from_micros(500);
+const LEAD: Duration = Duration::from_micros(250);
 
 /// One barrier runs at a time. It may have asked a lane before a later caller came, so those share the next.
 #[derive(Default)]

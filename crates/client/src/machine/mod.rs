@@ -298,6 +298,10 @@ impl ClientCore {
         self.view.signed_commits.resend(node);
     }
 
+    pub(crate) fn tuning(&self) -> &Tuning {
+        &self.view.tuning
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.view.outbox.is_empty()
     }

@@ -26,6 +26,9 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// How long a reader waits for a lane that holds up its merge, before it asks that lane to advance its clock.
     pub patience: Duration,
+    /// Whether the client times its short waits to the microsecond, so that what follows a barrier is in time for a
+    /// node's next group commit (journal/312). It is off because it takes a file descriptor. Turn it on in a gateway.
+    pub has_precise_timer: bool,
     /// Whether the client stops for good if its region loses records that it has seen. Only one whose
     /// sessions are all brief, and begin by following a context, can do without.
     pub stops_on_rollback: bool,
@@ -44,6 +47,7 @@ impl Default for Tuning {
             reader_bytes: 64 << 20,
             page_bytes: 512 << 10,
             patience: Duration::from_millis(1),
+            has_precise_timer: false,
             stops_on_rollback: true,
         }
     }

@@ -12,10 +12,10 @@ use std::time::Instant;
 
 use sennit_protocol::{Input, Now, Output, QueueSize, Server};
 use sennit_storage::Failure;
+use sennit_transport::Alarm;
 use sennit_wire::Time;
 
 use self::disks::{BucketThreads, Disks};
-use crate::alarm::Alarm;
 use crate::clock::{now, wall_ms};
 use crate::shared::Shared;
 use crate::shared::inbox::{Burst, Delivery};
@@ -47,7 +47,8 @@ impl Engine {
 
     /// Runs the server until it has left or halted.
     pub async fn run(mut self) -> Result<(), Failure> {
-        let (mut burst, mut alarm) = (Burst::default(), Alarm::new());
+        let (mut burst, mut alarm) =
+            (Burst::default(), Alarm::new().expect("a starting node has a file to spare"));
         loop {
             let round_began = now(self.started);
             self.server.advance(round_began);

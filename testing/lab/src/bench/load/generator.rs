@@ -47,7 +47,7 @@ impl<'run> Generator<'run> {
 
     /// Submits all that the flows hold, and returns with the last of it still in flight.
     pub async fn drive(&mut self, mut flows: Vec<Flow>) {
-        let (mut alarm, workload) = (Alarm::new(), &self.run.workload);
+        let (mut alarm, workload) = (Alarm::new().expect("the system can make a timer"), &self.run.workload);
         let (step_us, cut_off_us) = (workload.load.step.as_micros() as u64, workload.end_us() + GRACE_US);
         let mut now_us = self.run.now_us();
         while now_us < cut_off_us {

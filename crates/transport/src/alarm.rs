@@ -10,9 +10,9 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    #[expect(clippy::new_without_default, reason = "it needs a runtime")]
-    pub fn new() -> Self {
-        Self {
+    /// It needs a runtime, and a file descriptor.
+    pub fn new() -> std::io::Result<Self> {
+        Ok(Self {
             #[cfg(target_os = "linux")]
             timer: {
                 use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
@@ -23,10 +23,10 @@ impl Alarm {
                 )]
                 let watch =
                     |timer| tokio::io::unix::AsyncFd::with_interest(timer, tokio::io::Interest::READABLE);
-                timer.map_err(Into::into).and_then(watch).expect("the system can make a timer")
+                timer.map_err(Into::into).and_then(watch)?
             },
             set_for: None,
-        }
+        })
     }
 
     pub async fn sleep(&mut self, length: Duration) {
