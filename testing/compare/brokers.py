@@ -51,12 +51,12 @@ class Scene:
 
 
 SCENES = [
-    Scene("default", 400_000, is_replayed=True),
     Scene("light", 50_000),
     Scene("1-partition", 50_000, partitions=1, producers=1),
     Scene("400-partitions", 200_000, partitions=400, has_keys=True, consumers=1),
     Scene("8-consumers", 100_000, has_keys=True, consumers=8),
     Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),
+    Scene("default", 400_000, is_replayed=True),
     Scene("large-batches", 1_000_000, settings=("batch.size=262144",)),
 ]
 # It comes first and is not reported, so that Kafka's code is compiled, and Sennit's memory touched.
