@@ -148,8 +148,10 @@ def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_u
                 samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers)))
             if time.monotonic() > deadline:
                 process.kill()
-    warm_at = samples[0].at + warm_up * scene.producers / scene.rate
-    first, *_, last = [sample for sample in samples if sample.at >= warm_at]
+    steady = [it for it in samples if it.at >= samples[0].at + warm_up * scene.producers / scene.rate]
+    if len(steady) < 2:
+        return Produced(*[math.nan] * 4)
+    first, last = steady[0], steady[-1]
     [(p50_ms, p99_ms)] = re.findall(r"steady state .* (\d+) ms 50th, .* (\d+) ms 99th", line) or [(math.nan, math.nan)]
     seconds = last.at - first.at
     cores = (last.cpu_seconds - first.cpu_seconds) / seconds
