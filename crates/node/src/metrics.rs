@@ -480,6 +480,12 @@ impl Collector for Scrape {
                 MetricType::Counter,
             )?)?;
         }
+        let help = "Requests made of the bucket. Amazon bills a `list` as it does a `put`";
+        let mut family = page.encode_descriptor("bucket_requests", help, None, MetricType::Counter)?;
+        let sennit_wire::BucketRequests { get, put, list, delete } = self.report.bucket.requests;
+        for (kind, count) in [("get", get), ("put", put), ("list", list), ("delete", delete)] {
+            ConstCounter::new(count).encode(family.encode_family(&[("kind", kind)])?)?;
+        }
         for (name, help, value) in self.gauges() {
             ConstGauge::new(value).encode(page.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
         }

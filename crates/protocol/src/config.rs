@@ -60,7 +60,7 @@ pub struct Tuning {
     /// copied at once.
     #[serde(with = "humantime_serde")]
     pub repair_after: Duration,
-    /// With a bucket: the longest that a stream's entries gather before they are uploaded. A restore loses about this much.
+    /// With a bucket: the longest that a stream's entries gather before they are uploaded. A restore loses about this much, and halving it doubles what S3's requests cost.
     #[serde(with = "humantime_serde")]
     pub upload_after: Duration,
     /// How many ranges of one stream the nodes may hold between them before the smallest are merged.
@@ -95,7 +95,7 @@ impl Default for Tuning {
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             exclude_after: None,
             repair_after: Duration::from_secs(300),
-            upload_after: Duration::from_secs(10),
+            upload_after: Duration::from_secs(30),
             max_ranges: 48,
             remembered: 1 << 16,
             remembered_tags: 1 << 16,

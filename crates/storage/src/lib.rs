@@ -44,7 +44,7 @@ mod writer;
 
 pub use archive::{
     Archive, ArchiveReader, Bucket, BucketDone, BucketJob, Expectation, FileIdentity, Lost, MAX_OBJECT_BYTES,
-    Marker, MemoryBucket, Object, Publication, RegionFolder, Standing, Upload, Verified, claim, read_cutoffs,
+    Marker, MemoryBucket, NAMES_PER_PAGE, Swept, Unlisted, Object, Publication, RegionFolder, Standing, Upload, Verified, claim, read_cutoffs,
     read_manifest, upload,
 };
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};

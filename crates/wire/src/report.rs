@@ -144,7 +144,8 @@ pub struct BucketReport {
     pub lacks_identity: bool,
     /// How many records it has found to be missing from the bucket, or damaged there.
     pub lost_records: u64,
-    /// These three count since the process started.
+    /// These four count since the process started.
+    pub requests: BucketRequests,
     pub uploaded_bytes: u64,
     pub downloaded_bytes: u64,
     pub errors: u64,
@@ -162,6 +163,24 @@ pub struct BucketReport {
     pub is_unchecked: bool,
     /// The region's disks were copied or moved, so the bucket may be the original's. `lacks_identity` is set too.
     pub is_inherited: bool,
+}
+
+/// How many requests a node has made of its bucket. Each page of a listing counts, and a request's quick retries do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct BucketRequests {
+    pub get: u64,
+    pub put: u64,
+    pub list: u64,
+    pub delete: u64,
+}
+
+impl std::ops::AddAssign for BucketRequests {
+    fn add_assign(&mut self, other: Self) {
+        self.get += other.get;
+        self.put += other.put;
+        self.list += other.list;
+        self.delete += other.delete;
+    }
 }
 
 /// How a bucket differs from what a lane's log accounts for.

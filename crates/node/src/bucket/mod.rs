@@ -62,6 +62,10 @@ impl Bucket for RegionBucket {
         self.opened()?.list(folder, end)
     }
 
+    fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
+        self.opened()?.list_after(folder, after, end)
+    }
+
     fn folders(&self) -> io::Result<Vec<String>> {
         self.opened()?.folders()
     }

@@ -167,10 +167,19 @@ impl Bucket for S3Bucket {
         deleted.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
-    /// S3 lists in order, so this reads no page beyond the one with `end`.
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        self.list_after(folder, "", end)
+    }
+
+    /// S3 lists in order, so this reads no page beyond the one with `end`. Some stores ignore where a listing is to start.
+    fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
         self.wait(async |store| {
-            let names = store.list(Some(&folder.into())).map_ok(|object| name_of(&object.location));
+            let objects = match after {
+                "" => store.list(Some(&folder.into())),
+                _ => store.list_with_offset(Some(&folder.into()), &format!("{folder}/{after}").into()),
+            };
+            let names = objects.map_ok(|object| name_of(&object.location));
+            let names = names.try_filter(|name| future::ready(name.as_str() > after));
             names.try_take_while(|name| future::ok(name.as_str() < end)).try_collect().await
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_storage::{Archive, RangeSet, Upload};
+use sennit_storage::{Swept, Archive, RangeSet, Upload};
 use sennit_wire::{
     Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, Receipt, Record,
     RegionSettings, RegionUuid, Stamp, TopicId, Wire,
@@ -75,6 +75,8 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's has any names.
     #[wire(since = 6)]
     pub name_owners: NameOwners,
+    #[wire(since = 6)]
+    pub swept: Swept,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -125,6 +127,8 @@ pub(crate) enum Change {
     /// All the records of this origin's stream whose loss is accepted.
     #[wire(tag = 19, since = 5)]
     AcceptedLosses(Origin, RangeSet),
+    #[wire(tag = 80)]
+    Swept(Box<Swept>),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -230,6 +234,7 @@ impl LaneState {
             }
             Change::RivalTopic(_) | Change::OutlineSum(_) => {}
             Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
+            Change::Swept(swept) => self.swept = *swept,
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {
                 self.archives.entry(origin).or_default().set_accepted(records)

@@ -8,6 +8,9 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use sennit_wire::Wire;
 
+/// S3 lists this many in one request.
+pub const NAMES_PER_PAGE: usize = 1000;
+
 /// Objects, under paths such as `folder/name`. Every call blocks, and ends within some time limit.
 ///
 /// It is not trusted to answer, to return the right bytes, or to keep an object. It need not support conditional writes.
@@ -24,6 +27,13 @@ pub trait Bucket: Send + Sync {
 
     /// The names of a folder's objects that sort before `end`, ascending.
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>>;
+
+    /// Those of them that sort after `after`. A versioned bucket then need not pass over the deleted ones before.
+    fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
+        let mut names = self.list(folder, end)?;
+        names.retain(|name| name.as_str() > after);
+        Ok(names)
+    }
 
     /// The names of the folders at the top.
     fn folders(&self) -> io::Result<Vec<String>>;

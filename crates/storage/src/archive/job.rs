@@ -1,18 +1,19 @@
 //! Jobs for the bucket. They run on threads of their own, so that a bucket that hangs holds up no disk.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::{Mutex, MutexGuard};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Record, Stream};
+use sennit_wire::{BucketRequests, Index, Lane, Record, Stream};
 
 use super::marker::write_marker;
 use super::standing::exists;
 use super::writer::is_full;
 use super::{
-    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, Object, Publication, RegionFolder,
-    Standing, Upload, Verified, upload,
+    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication, RegionFolder,
+    Standing, Unlisted, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -20,6 +21,8 @@ use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 pub struct BucketJob {
     pub(crate) ticket: Ticket,
     pub(crate) folder: RegionFolder,
+    /// What the node found last.
+    pub(crate) known_marker: Marker,
     pub(crate) task: Box<Task>,
 }
 
@@ -55,7 +58,7 @@ pub(crate) enum Product {
     Verified(Verified),
     Surveyed(Standing),
     Found(bool),
-    Unlisted(Vec<RangeInclusive<Index>>),
+    Unlisted(Unlisted),
     Nothing,
 }
 
@@ -68,6 +71,7 @@ pub struct BucketDone {
     pub(crate) marker: Marker,
     pub(crate) uploaded_bytes: u64,
     pub(crate) downloaded_bytes: u64,
+    pub(crate) requests: BucketRequests,
 }
 
 impl BucketJob {
@@ -78,10 +82,12 @@ impl BucketJob {
 
     /// Does the work, blocking on the bucket.
     pub fn run(self, bucket: &dyn Bucket) -> BucketDone {
-        let metered = Metered { bucket, uploaded_bytes: 0.into(), downloaded_bytes: 0.into() };
+        let metered = Metered { bucket, uploaded_bytes: 0.into(), downloaded_bytes: 0.into(), requests: Mutex::default() };
         let mut marker = Marker::Unknown;
-        let result = self.task.run(&metered, self.folder, &mut marker).map(Box::new);
+        let result = self.task.run(&metered, self.folder, self.known_marker, &mut marker).map(Box::new);
+        let requests = *metered.requests();
         BucketDone {
+            requests,
             ticket: self.ticket,
             result,
             marker,
@@ -93,17 +99,17 @@ impl BucketJob {
 
 impl Task {
     /// Nothing is written before the marker has been seen. Nothing is called intact or lost unless it is seen afterwards.
-    fn run(self, bucket: &dyn Bucket, folder: RegionFolder, marker: &mut Marker) -> io::Result<Product> {
+    fn run(self, bucket: &dyn Bucket, folder: RegionFolder, known: Marker, marker: &mut Marker) -> io::Result<Product> {
         let product = match self {
             Self::Read(reader, query) => reader.answer(bucket, query).map(Product::Answer),
             Self::TrimScan(reader, trim, limit) => reader.trim_scan(bucket, trim, limit).map(Product::Trim),
             Self::Sample(reader, trimmed) => reader.sample(bucket, trimmed).map(Product::Samples),
             Self::Upload { reader, id, first, records } => {
-                marker.expect(bucket, folder)?;
+                marker.expect(bucket, folder, known)?;
                 upload(bucket, &reader, id, first, &records).map(Product::Upload)
             }
             Self::Check(reader, object, expected) => {
-                marker.expect(bucket, folder)?;
+                marker.expect(bucket, folder, known)?;
                 let standing = expected.survey(bucket, folder, *marker)?;
                 if let Standing::Accounted { .. } = standing {
                     reader.check(bucket, &object)?;
@@ -112,26 +118,26 @@ impl Task {
             }
             Self::FindObject(stream, object) => match exists(bucket, &folder.path_of(stream, &object))? {
                 true => Ok(Product::Found(true)),
-                false => marker.expect(bucket, folder).map(|()| Product::Found(false)),
+                false => marker.expect(bucket, folder, known).map(|()| Product::Found(false)),
             },
             Self::Survey(expected) => {
-                marker.expect(bucket, folder)?;
+                marker.expect(bucket, folder, known)?;
                 expected.survey(bucket, folder, *marker).map(Product::Surveyed)
             }
             Self::FindUnlisted(reader, first) => {
                 let unlisted = reader.find_unlisted(bucket, first)?;
-                marker.expect(bucket, folder).map(|()| Product::Unlisted(unlisted))
+                marker.expect(bucket, folder, known).map(|()| Product::Unlisted(unlisted))
             }
             Self::Verify(reader, records) => {
                 let verified = reader.verify(bucket, records)?;
-                marker.expect(bucket, folder).map(|()| Product::Verified(verified))
+                marker.expect(bucket, folder, known).map(|()| Product::Verified(verified))
             }
             Self::Publish(publication) => {
-                marker.expect(bucket, folder)?;
+                marker.expect(bucket, folder, known)?;
                 publication.write(bucket, folder, *marker).map(Product::Surveyed)
             }
             Self::Knock(lane) => {
-                marker.expect(bucket, folder)?;
+                marker.expect(bucket, folder, known)?;
                 let text = Bytes::from_static(b"A region that has just started is about to write here.\n");
                 match bucket.put(&folder.of_knock(lane), text) {
                     // A full bucket must still get the manifests that free it.
@@ -141,15 +147,15 @@ impl Task {
             }
             Self::FindKnock(lane) => exists(bucket, &folder.of_knock(lane)).map(Product::Found),
             Self::WriteMarker(id, replaced) => {
-                if marker.find(bucket, folder)? == replaced {
+                if marker.find(bucket, folder, known)? == replaced {
                     write_marker(bucket, folder, id)?;
                 }
-                marker.expect(bucket, folder).map(|()| Product::Nothing)
+                marker.expect(bucket, folder, known).map(|()| Product::Nothing)
             }
-            Self::FindMarker => return marker.find(bucket, folder).map(|_| Product::Nothing),
+            Self::FindMarker => return marker.find(bucket, folder, known).map(|_| Product::Nothing),
         };
         if product.as_ref().is_err_and(|error| Lost::in_error(error).is_some()) {
-            marker.expect(bucket, folder)?;
+            marker.expect(bucket, folder, known)?;
         }
         product
     }
@@ -159,29 +165,46 @@ struct Metered<'a> {
     bucket: &'a dyn Bucket,
     uploaded_bytes: AtomicU64,
     downloaded_bytes: AtomicU64,
+    requests: Mutex<BucketRequests>,
+}
+
+impl Metered<'_> {
+    fn requests(&self) -> MutexGuard<'_, BucketRequests> {
+        self.requests.lock().expect("nothing panics under this lock")
+    }
 }
 
 impl Bucket for Metered<'_> {
     fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.requests().put += 1;
         let length = bytes.len() as u64;
         self.bucket.put(path, bytes).map(|()| _ = self.uploaded_bytes.fetch_add(length, Ordering::Relaxed))
     }
 
     fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.requests().get += 1;
         let bytes = self.bucket.get(path, range)?;
         self.downloaded_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Ok(bytes)
     }
 
     fn delete(&self, path: &str) -> io::Result<()> {
+        self.requests().delete += 1;
         self.bucket.delete(path)
     }
 
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
-        self.bucket.list(folder, end)
+        self.list_after(folder, "", end)
+    }
+
+    fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
+        let names = self.bucket.list_after(folder, after, end);
+        self.requests().list += 1 + names.as_ref().map_or(0, |it| it.len() / NAMES_PER_PAGE) as u64;
+        names
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
+        self.requests().list += 1;
         self.bucket.folders()
     }
 

@@ -33,11 +33,11 @@ pub enum Marker {
 }
 
 impl Marker {
-    /// Looks in the bucket, and becomes what it finds there.
-    pub(super) fn find(&mut self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Self> {
+    /// Looks in the bucket, and becomes what it finds there. `known` is what the node found last.
+    pub(super) fn find(&mut self, bucket: &dyn Bucket, folder: RegionFolder, known: Self) -> io::Result<Self> {
         let is_not_found = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
         let result;
-        (*self, result) = match read_twice(bucket, &folder.of_marker()) {
+        (*self, result) = match read_surely(bucket, &folder.of_marker(), known) {
             Ok(bytes) => match is_copy(bucket, folder, checksum(&bytes)) {
                 Ok(false) => (Self::Present(checksum(&bytes)), Ok(())),
                 Ok(true) => (Self::Absent, Ok(())),
@@ -54,8 +54,8 @@ impl Marker {
     }
 
     /// The same, but fails unless the marker is there.
-    pub(super) fn expect(&mut self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<()> {
-        match self.find(bucket, folder)? {
+    pub(super) fn expect(&mut self, bucket: &dyn Bucket, folder: RegionFolder, known: Self) -> io::Result<()> {
+        match self.find(bucket, folder, known)? {
             Self::Present(_) => Ok(()),
             _ => Err(io::Error::other(format!(
                 "the bucket has no file {}, or only a copy of it",
@@ -103,10 +103,11 @@ fn read_original(
     Ok(recorded.filter(|(of, file)| *of == marker && file.location == location).map(|(_, file)| file))
 }
 
-/// Damage on the way must not look like another marker. Damage at rest does no harm, since every node sees the same.
-fn read_twice(bucket: &dyn Bucket, path: &str) -> io::Result<Bytes> {
+/// Damage on the way must not look like another marker, so a new one is read twice. Damage at rest does no harm, since
+/// every node sees the same.
+fn read_surely(bucket: &dyn Bucket, path: &str, known: Marker) -> io::Result<Bytes> {
     let bytes = bucket.get(path, None)?;
-    if bucket.get(path, None)? == bytes { Ok(bytes) } else { Err(damaged(path)) }
+    if known == Marker::Present(checksum(&bytes)) || bucket.get(path, None)? == bytes { Ok(bytes) } else { Err(damaged(path)) }
 }
 
 /// O10: takes an unused folder for one restore, and marks it. `id` is random, and the same if that restore is run again.

@@ -39,12 +39,12 @@ use sennit_wire::{
     Stamp, Stream, StreamState, Wire,
 };
 
-pub use self::bucket::{Bucket, FileIdentity, MemoryBucket};
+pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
 pub use self::marker::{Marker, claim};
-pub use self::reader::{ArchiveReader, Lost, Verified};
-pub use self::standing::{Expectation, Standing};
+pub use self::reader::{ArchiveReader, Lost, Unlisted, Verified};
+pub use self::standing::{Expectation, Standing, Swept};
 pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Section;
 use crate::{RangeSet, Trim};

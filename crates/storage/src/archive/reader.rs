@@ -21,6 +21,9 @@ use crate::{Answer, Query, Trim, TrimLimit, Want};
 /// Bounds the requests behind one trim scan, one verification, or one search for what a lost directory named.
 const MAX_OBJECTS_AT_ONCE: usize = 32;
 
+/// A verification reads this many blocks with one request.
+const BLOCKS_PER_REQUEST: usize = 8;
+
 /// Retention gets the exact sizes of this many of a stream's oldest objects.
 const MEASURED_OBJECTS: usize = 8;
 
@@ -58,9 +61,19 @@ pub struct Verified {
     /// The first record that it did not get to.
     pub next: Index,
     pub read_bytes: u64,
+    /// For the objects themselves, and not for the search that led to them.
+    pub requests: u32,
     /// Some of the objects were found by listing, so their lane may never have committed them. That is not
     /// said of those that only an accepted loss named.
     pub has_listed: bool,
+}
+
+/// What a listing of a stream's objects found.
+#[derive(Debug)]
+pub struct Unlisted {
+    /// Those that no object's name accounts for, ascending.
+    pub records: Vec<RangeInclusive<Index>>,
+    pub names: usize,
 }
 
 /// Where a search ended.
@@ -294,15 +307,16 @@ impl ArchiveReader {
         &self,
         bucket: &dyn Bucket,
         first: Index,
-    ) -> io::Result<Vec<RangeInclusive<Index>>> {
+    ) -> io::Result<Unlisted> {
         let mut listed = RangeSet::default();
-        let names = self.list(bucket)?;
+        let folder = self.folder.of_stream(self.stream);
+        let names = bucket.list_after(&folder, &sortable(first), &sortable(self.archive.index() + 1))?;
         let whole = names.iter().filter(|name| name.split('.').count() == 2);
         whole
             .filter_map(|name| records_named(name))
             .filter(|it| !it.is_empty())
             .for_each(|records| listed.insert(records));
-        Ok(listed.gaps(first..=self.archive.index()).collect())
+        Ok(Unlisted { records: listed.gaps(first..=self.archive.index()).collect(), names: names.len() })
     }
 
     /// An intact object that has this record, whether or not any directory names it.
@@ -448,17 +462,22 @@ impl ArchiveReader {
             )));
         }
         let directory = self.directory(bucket, object).map_err(explain)?;
-        for (end, block) in directory.blocks.iter().filter(|(end, _)| end.position.index >= place.from) {
-            let stored = bucket.get(&path, Some(block.range())).map_err(explain)?;
+        found.requests += 1;
+        let before = |index| directory.blocks.partition_point(|(end, _)| end.position.index < index);
+        let (first, last) = (before(place.from), before(until.min(place.last()).max(place.from)));
+        for blocks in directory.blocks[first..directory.blocks.len().min(last + 1)].chunks(BLOCKS_PER_REQUEST) {
+            let (start, end) = (blocks[0].1.offset, blocks[blocks.len() - 1].1.range().end);
+            let stored = bucket.get(&path, Some(start..end)).map_err(explain)?;
             found.read_bytes += stored.len() as u64;
-            if !block.is_intact(&stored) {
-                return Err(explain(damaged(&path)));
-            }
-            let last = end.position.index.min(place.last());
-            found.intact.push(found.next..=last);
-            found.next = last + 1;
-            if last >= until.min(place.last()) {
-                break;
+            found.requests += 1;
+            for (end, block) in blocks {
+                let within = (block.offset - start) as usize..(block.range().end - start) as usize;
+                if !stored.get(within).is_some_and(|bytes| block.is_intact(bytes)) {
+                    return Err(explain(damaged(&path)));
+                }
+                let last = end.position.index.min(place.last());
+                found.intact.push(found.next..=last);
+                found.next = last + 1;
             }
         }
         Ok(())

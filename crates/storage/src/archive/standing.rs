@@ -7,10 +7,11 @@
 //! the record that it is as of, the bucket's marker then, and how many objects each origin's archive had taken
 //! ```
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use sennit_wire::{Generation, Index, Lane, Position, Stream};
+use sennit_wire::{Generation, Index, Lane, Origin, Position, Stream, Wire};
 
 use super::writer::SECOND_COPY;
 use super::{Bucket, Marker, Object, RegionFolder, legacy, sortable};
@@ -29,6 +30,20 @@ pub struct Expectation {
     pub lists_cutoffs: bool,
     /// Whether to look for the latest objects even if a manifest names them.
     pub looks_for_latest: bool,
+    pub swept: Swept,
+}
+
+/// How far a lane had deleted its old manifests and objects, some minutes ago. Its listings start there, since a versioned
+/// bucket takes time over each name that was ever deleted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Swept {
+    /// It holds only for the bucket at this location, and with this marker.
+    pub location: Option<String>,
+    pub marker: Option<u32>,
+    /// What the oldest manifest that was left is as of.
+    pub manifest: Position,
+    /// No object was left that ends at or before this record of its stream.
+    pub objects: BTreeMap<Origin, Index>,
 }
 
 /// How a bucket compares with an [`Expectation`].
@@ -70,11 +85,29 @@ impl Expectation {
     pub(super) fn name_file(&self, as_of: Position, id: u64, marker: Marker) -> String {
         let Marker::Present(marker) = marker else { unreachable!("O1: nothing is written without a marker") };
         let versions = Vec::from_iter(self.versions.iter().map(u64::to_string)).join("_");
-        format!(
-            "{}-{}-{id:016x}.{marker:08x}.{versions}",
-            sortable(as_of.generation.0),
-            sortable(as_of.index)
-        )
+        format!("{}-{id:016x}.{marker:08x}.{versions}", name_position(as_of))
+    }
+
+    fn swept_under(&self, marker: Marker) -> Option<&Swept> {
+        Some(&self.swept).filter(|swept| swept.marker.map(Marker::Present) == Some(marker))
+    }
+
+    /// The lane's manifests. It has the newest, and every one of any history that shares the swept one.
+    pub(super) fn list_manifests(&self, bucket: &dyn Bucket, folder: RegionFolder, marker: Marker) -> io::Result<Vec<String>> {
+        let manifests = folder.of_manifests(self.lane);
+        if let Some(swept) = self.swept_under(marker) {
+            let names = bucket.list_after(&manifests, &name_position(swept.manifest), "~")?;
+            if under(marker, &names).next().is_some() {
+                return Ok(names);
+            }
+        }
+        bucket.list(&manifests, "~")
+    }
+
+    /// Where a listing of the stream's objects may start.
+    pub(super) fn swept_objects(&self, marker: Marker, stream: Stream) -> String {
+        let last = self.swept_under(marker).and_then(|swept| swept.objects.get(&stream.origin));
+        last.map_or_else(String::new, |last| sortable(last + 1))
     }
 
     /// Only reads. `marker` is the one that the bucket has now.
@@ -86,7 +119,7 @@ impl Expectation {
     ) -> io::Result<Standing> {
         let cutoffs =
             if self.lists_cutoffs { bucket.list(&folder.of_cutoffs(self.lane), "~")? } else { Vec::new() };
-        let mut names = bucket.list(&folder.of_manifests(self.lane), "~")?;
+        let mut names = self.list_manifests(bucket, folder, marker)?;
         if let Some(as_of) = self.first_foreign(&names).or_else(|| self.first_foreign(&cutoffs)) {
             return Ok(Standing::Foreign(as_of));
         }
@@ -100,7 +133,7 @@ impl Expectation {
             let is_wanted = self.looks_for_latest || is_unnamed(&names)?;
             if is_wanted && !exists(bucket, &folder.path_of(*stream, object))? {
                 // A head may have named the object since the listing, and then trimmed it.
-                names = bucket.list(&folder.of_manifests(self.lane), "~")?;
+                names = self.list_manifests(bucket, folder, marker)?;
                 if is_unnamed(&names)? {
                     return Ok(Standing::Behind);
                 }
@@ -122,6 +155,10 @@ impl Expectation {
         let named = under(marker, names).map(|file| version(&file.versions)).max();
         named.is_some_and(|named| named < version(&self.versions))
     }
+}
+
+fn name_position(as_of: Position) -> String {
+    format!("{}-{}", sortable(as_of.generation.0), sortable(as_of.index))
 }
 
 /// The files that were written while the bucket had this marker, oldest first.

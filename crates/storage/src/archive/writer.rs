@@ -203,12 +203,12 @@ impl Publication {
         if let Some((epoch, body)) = self.cutoffs.clone() {
             put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body.into_bytes())?;
             if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
-                delete_before(bucket, &cutoffs, oldest_needed.trim_end_matches(SECOND_COPY))?;
+                delete_between(bucket, &cutoffs, "", oldest_needed.trim_end_matches(SECOND_COPY))?;
             }
         }
         put_twice(bucket, &format!("{manifests}/{name}"), self.manifest.clone().into_bytes())?;
         // Of two histories that both passed the survey, at least one now sees the other's manifest.
-        let names = bucket.list(&manifests, "~")?;
+        let names = self.expected.list_manifests(bucket, folder, marker)?;
         if let Some(as_of) = self.expected.first_foreign(&names) {
             return Ok(Standing::Foreign(as_of));
         }
@@ -220,7 +220,8 @@ impl Publication {
         }
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
         for &(stream, last) in &self.trimmed {
-            delete_before(bucket, &folder.of_stream(stream), &sortable(last + 1))?;
+            let swept = self.expected.swept_objects(marker, stream);
+ delete_between(bucket, &folder.of_stream(stream), &swept, &sortable(last + 1))?;
         }
         Ok(Standing::Accounted { manifest: Some(self.as_of), lacking: None })
     }
@@ -279,6 +280,6 @@ fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::R
     error.map_or(Ok(None), Err)
 }
 
-fn delete_before(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<()> {
-    bucket.list(folder, end)?.iter().try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
+fn delete_between(bucket: &dyn Bucket, folder: &str, after: &str, end: &str) -> io::Result<()> {
+    bucket.list_after(folder, after, end)?.iter().try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
 }

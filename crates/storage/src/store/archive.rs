@@ -17,7 +17,7 @@ use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
     Archive, ArchiveReader, BucketDone, BucketJob, Expectation, Lost, Marker, Object, ObjectCache,
-    Publication, RegionFolder, Standing, Upload, Verified,
+    Publication, RegionFolder, Standing, Unlisted, Upload, Verified,
 };
 use crate::job::read::ReadSnapshot;
 use crate::ranges::RangeSet;
@@ -99,7 +99,7 @@ pub enum BucketOutcome {
     /// Of [`Store::find_object`] or [`Store::find_knock`].
     Found(bool),
     /// Of [`Store::find_unlisted`].
-    Unlisted(Vec<RangeInclusive<Index>>),
+    Unlisted(Unlisted),
     /// Of [`Store::check_marker`] or [`Store::knock`].
     Succeeded,
     /// Of any but the first.
@@ -195,6 +195,7 @@ impl Store {
         self.archives.ready.push_back(BucketJob {
             ticket,
             folder: self.archives.folder,
+            known_marker: self.archives.marker,
             task: Box::new(task),
         });
         ticket
@@ -446,10 +447,11 @@ impl Store {
     }
 
     pub fn handle_bucket_done(&mut self, done: BucketDone) -> Option<(Ticket, BucketOutcome)> {
-        let BucketDone { ticket, mut result, marker, uploaded_bytes, downloaded_bytes } = done;
+        let BucketDone { ticket, mut result, marker, uploaded_bytes, downloaded_bytes, requests } = done;
         let purpose = self.archives.running.remove(&ticket).expect("each job is handed back once");
         self.archives.totals.uploaded_bytes += uploaded_bytes;
         self.archives.totals.downloaded_bytes += downloaded_bytes;
+        self.archives.totals.requests += requests;
         if self.archives.moved_at.is_some_and(|moved_at| ticket < moved_at) {
             result = Err(std::io::Error::other("the region has moved to another bucket"));
         } else if marker != Marker::Unknown {

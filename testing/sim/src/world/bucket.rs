@@ -73,6 +73,11 @@ impl World {
         &self.bucket
     }
 
+    /// The most deleted objects that one listing has passed over since the last call, as it would in a versioned bucket.
+    pub fn take_slowest_listing(&mut self) -> usize {
+        std::mem::take(&mut self.deleted_objects.get_mut().expect("nothing panicked").most_passed)
+    }
+
     pub fn set_bucket_fault(&mut self, region: Origin, fault: BucketFault) {
         trace!("region {region} has {fault:?}");
         self.bucket_faults.insert(region, fault);
@@ -212,6 +217,7 @@ impl World {
             random,
             checks,
             read: Mutex::default(),
+            deleted: &self.deleted_objects,
         };
         let done = job.run(&faulty);
         let mut read = faulty.read.into_inner().expect("nothing panicked");
@@ -296,6 +302,15 @@ struct Faulty<'a> {
     random: Mutex<Rng>,
     checks: Option<&'a Archives>,
     read: Mutex<Vec<String>>,
+    deleted: &'a Mutex<DeleteMarkers>,
+}
+
+/// What a versioned bucket keeps of deleted objects.
+#[derive(Default)]
+pub(super) struct DeleteMarkers {
+    paths: BTreeSet<String>,
+    /// The most that one listing has had to pass over.
+    most_passed: usize,
 }
 
 impl Faulty<'_> {
@@ -356,12 +371,20 @@ impl Bucket for Faulty<'_> {
         self.may_fail()?;
         self.checks.inspect(|checks| checks.judge_deletion(path));
         self.bucket.delete(path)?;
+        self.deleted.lock().expect("nothing panicked").paths.insert(path.into());
         self.may_fail()
     }
 
     fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        self.list_after(folder, "", end)
+    }
+
+    fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
         self.may_fail()?;
-        self.bucket.list(folder, end)
+        let mut deleted = self.deleted.lock().expect("nothing panicked");
+        let passed = deleted.paths.range(format!("{folder}/{}", after.min(end))..format!("{folder}/{end}")).count();
+        deleted.most_passed = deleted.most_passed.max(passed);
+        self.bucket.list_after(folder, after, end)
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {

@@ -94,6 +94,7 @@ pub struct World {
     without_bucket: Vec<NodeId>,
     /// The nodes that cannot write to the bucket.
     bucket_readers: Vec<NodeId>,
+    deleted_objects: std::sync::Mutex<bucket::DeleteMarkers>,
     bucket_limit: Option<usize>,
     unwritable: Option<&'static str>,
     /// The nodes that see a bucket of their own in place of the shared one.
@@ -189,7 +190,8 @@ impl World {
             bucket_faults: BTreeMap::new(),
             without_bucket: Vec::new(),
             bucket_readers: Vec::new(),
-            bucket_limit: None,
+            deleted_objects: Default::default(),
+bucket_limit: None,
             unwritable: None,
             other_buckets: BTreeMap::new(),
             now: Time(0),

@@ -3,6 +3,7 @@
 mod addresses;
 mod backlogs;
 mod balance;
+mod bucket_cost;
 mod bucket_losses;
 mod bucket_standing;
 mod buckets;

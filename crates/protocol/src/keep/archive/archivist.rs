@@ -10,12 +10,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{
-    Archive, BucketOutcome, MAX_OBJECT_BYTES, Object, Publication, Standing, Store, Ticket, Upload,
+    Archive, BucketOutcome, MAX_OBJECT_BYTES, Marker, Object, Publication, Standing, Store, Swept, Ticket, Upload,
 };
 use sennit_wire::{
     Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
 };
 
+use super::cost::poll_scale;
 use super::knock::{Knocker, Manifest};
 use super::marker::is_marker_shared;
 use super::surveyor::{Surveyor, expectation};
@@ -26,7 +27,7 @@ use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
 use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
 use crate::timeouts::{
-    MANIFEST_REWRITE_INTERVAL, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
+    MANIFEST_REWRITE_INTERVAL, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
 };
 
 /// A manifest may be written this many times in each `upload_after`.
@@ -96,6 +97,8 @@ struct Publisher {
     rewrite_at: Time,
     /// What the published manifest is as of, and when it was in the bucket.
     written: Option<(Position, Time)>,
+    /// How far some manifest's job had deleted, and when the lane is to commit that.
+    swept: Option<(Swept, Time)>,
 }
 
 #[derive(Default)]
@@ -104,6 +107,8 @@ struct Published {
     cutoffs: ExplicitCutoffs,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
+    /// What its job leaves deleted.
+    swept: Swept,
     ends_knock: bool,
     began: Time,
 }
@@ -153,8 +158,12 @@ impl Archivist {
         ctx: &mut NodeContext,
         log: &Log,
         builder: &mut RecordBuilder,
-        surveyor: &Surveyor,
+        surveyor: &mut Surveyor,
     ) {
+        if self.knocker.wants_survey {
+            self.knocker.wants_survey = false;
+            surveyor.hasten(log.lane);
+        }
         let orders = std::mem::take(&mut self.orders);
         for uploads in self.streams.values_mut() {
             if may_write(ctx, log.lane) && losses::update_accepted(ctx, builder, uploads.stream, &orders) {
@@ -189,13 +198,21 @@ impl Archivist {
             Manifest::Wait => return,
             manifest => manifest == Manifest::EndKnock,
         };
+        self.publisher.commit_swept(ctx, builder);
         // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
         if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
             builder.prove_leadership();
-        } else if revisions(&builder.state) == revisions(&log.state) {
+        } else if revisions(&builder.state) == revisions(&log.state) && (ends_knock || !self.awaits_objects(ctx)) {
             self.publisher.tick(ctx, log, surveyor.has_heard_all, ends_knock);
         }
+    }
+
+    /// A lane's streams are uploaded together, so its manifest waits a little in order to name them all.
+    fn awaits_objects(&self, ctx: &NodeContext) -> bool {
+        let patience = ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        let is_uploading = self.streams.values().any(|it| !matches!(it.stage, ArchiveStage::Idle));
+        is_uploading && self.publisher.checked_at.is_some_and(|at| ctx.now - at < 2 * patience)
     }
 
     pub fn handle_progress(
@@ -457,6 +474,11 @@ impl Publisher {
         *self = Self { waiting_since: [named.or(unnamed).or(Some(now)), None], ..Self::default() };
     }
 
+    fn commit_swept(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        let Some((swept, _)) = self.swept.take_if(|(_, due)| ctx.now >= *due) else { return };
+        builder.change(ctx, Change::Swept(Box::new(swept)));
+    }
+
     /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
     fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
@@ -476,7 +498,9 @@ impl Publisher {
         if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
             return;
         }
-        self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL;
+        // O8 rests on the epoch lane's pace.
+        let scale = if lane == ctx.layout.epoch_lane() { 1 } else { poll_scale(ctx) };
+        self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL * scale;
         let trim = |origin| {
             let index = log.state.retention.trimmed_through(origin);
             (origin, (index, index.min(ctx.store.archived(Stream { lane, origin }))))
@@ -502,7 +526,13 @@ impl Publisher {
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
         assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
         let ticket = ctx.store.publish(publication);
-        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, ends_knock, began: ctx.now }));
+        let swept = Swept {
+            location: ctx.store.settings().bucket.clone(),
+            marker: if let Marker::Present(sum) = ctx.store.marker() { Some(sum) } else { None },
+            manifest: tip.position,
+            objects: trimmed.iter().map(|(origin, (_, uploaded))| (*origin, *uploaded)).collect(),
+        };
+        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, swept, ends_knock, began: ctx.now }));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 
@@ -513,6 +543,7 @@ impl Publisher {
         };
         let [unnamed, named] = self.waiting_since;
         if let BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }) = outcome {
+            self.swept.get_or_insert_with(|| (published.swept.clone(), now + SWEPT_DELAY));
             (self.published, self.written) = (published, manifest.map(|as_of| (as_of, now)));
             self.waiting_since = [unnamed, None];
         } else {

@@ -23,6 +23,10 @@ pub(super) struct Knocker {
     state: KnockState,
     running: Option<Ticket>,
     next_at: Time,
+    /// When the bucket last said whether there is a knock.
+    looked_at: Time,
+    /// A twin may have knocked and had no answer, so the lane must be compared with the bucket.
+    pub wants_survey: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,6 +95,10 @@ impl Knocker {
 
     pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         if self.running.take_if(|awaited| *awaited == ticket).is_some() {
+            if let BucketOutcome::Found(is_found) = outcome {
+                self.wants_survey |= *is_found || now - self.looked_at >= KNOCK_TIMEOUT;
+                self.looked_at = now;
+            }
             self.state = match (self.state, outcome) {
                 (KnockState::Knocking, BucketOutcome::Succeeded) => KnockState::Knocked(now),
                 (KnockState::Knocking, _) => KnockState::Refused(now),

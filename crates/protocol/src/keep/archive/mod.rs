@@ -13,6 +13,7 @@
 
 mod access;
 mod archivist;
+mod cost;
 mod knock;
 mod losses;
 mod marker;
@@ -177,9 +178,12 @@ impl Archiver {
         {
             self.access.writes.record(ctx.now, has_succeeded);
         }
-        self.uploader.handle_outcome(ctx, ticket, outcome);
+        let uploaded = self.uploader.handle_outcome(ctx, ticket, outcome);
         self.marker.handle_outcome(ctx, ticket);
-        self.witness.handle_outcome(ctx, ticket, outcome);
+        let found = self.witness.handle_outcome(ctx, ticket, outcome);
+        if let Some((stream, object)) = uploaded.or(found) {
+            self.surveyor.record_seen(stream, object);
+        }
         self.scrubber.handle_outcome(ctx, ticket, outcome);
         self.surveyor.handle_outcome(ctx.now, ticket, outcome);
         for (lane, archivist) in &mut self.archivists {
@@ -218,7 +222,7 @@ impl Archiver {
             let archivist =
                 self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, lane)));
             if let Some(builder) = head.builder_if_active(ctx) {
-                archivist.tick(ctx, log, builder, &self.surveyor);
+                archivist.tick(ctx, log, builder, &mut self.surveyor);
                 commit_losses(ctx, &self.scrubber, builder);
                 if lane == ctx.layout.epoch_lane() {
                     self.marker.follow_log(ctx, log, builder);

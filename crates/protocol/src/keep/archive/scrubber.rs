@@ -9,19 +9,23 @@
 //! | The objects after a lost one         | Whoever found that | At once                            |
 //! | Every object, round and round        | Its lane's head    | At a steady pace                   |
 //! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
+//!
+//! Where requests are [billed](super::cost), the routine reads are slower. The head then lists the names again and again,
+//! which finds a missing object at a 160th of the price of reading it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{BucketOutcome, Marker, Standing, Ticket};
+use sennit_storage::{BucketOutcome, Marker, NAMES_PER_PAGE, Standing, Ticket, Unlisted};
 use sennit_wire::{Index, Stream, Time};
 
+use super::cost::poll_scale;
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::replica::Replica;
 use crate::timeouts::{
-    BUCKET_SCRUB_BLOCK_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
+    BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_REQUEST_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
     OLDEST_OBJECT_INTERVAL,
 };
 
@@ -45,6 +49,7 @@ struct StreamScrub {
     /// The records that had no object then, or that an earlier head had found to be lost, and that have yet to be looked for. The oldest are last.
     unlisted: Vec<RangeInclusive<Index>>,
     oldest_at: Time,
+    relist_at: Time,
     /// After the bucket has failed.
     retry_at: Time,
     lost: Cursor,
@@ -129,7 +134,7 @@ impl Scrubber {
         let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
         for scrub in self.streams.values_mut() {
             if let Some((_, check)) = scrub.running.take_if(|(awaited, _)| *awaited == ticket) {
-                scrub.handle_outcome(ctx.now, check, outcome, sharing);
+                scrub.handle_outcome(ctx, check, outcome, sharing);
             }
         }
     }
@@ -167,6 +172,9 @@ impl StreamScrub {
             self.unlisted = committed.iter().map(|(first, last)| *first..=*last).collect();
             return self.running =
                 Some((ctx.store.find_unlisted(stream), Check::Listing(ctx.store.marker())));
+        }
+        if is_head && poll_scale(ctx) > 1 && ctx.now >= self.relist_at && self.unlisted.is_empty() {
+            return self.running = Some((ctx.store.find_unlisted(stream), Check::Listing(self.listed)));
         }
         let (check, records) = if let Some(suspect) = self.suspect {
             (Check::Suspect, suspect..=*archived.end())
@@ -210,8 +218,10 @@ impl StreamScrub {
     }
 
     /// `sharing` is how many streams this node scrubs.
-    fn handle_outcome(&mut self, now: Time, check: Check, outcome: &BucketOutcome, sharing: u32) {
-        if let (Check::Listing(marker), BucketOutcome::Unlisted(records)) = (check, outcome) {
+    fn handle_outcome(&mut self, ctx: &NodeContext, check: Check, outcome: &BucketOutcome, sharing: u32) {
+        let (now, scale) = (ctx.now, poll_scale(ctx));
+        if let (Check::Listing(marker), BucketOutcome::Unlisted(Unlisted { records, names })) = (check, outcome) {
+            self.relist_at = now + BUCKET_LISTING_PAGE_TIME * scale * (1 + names / NAMES_PER_PAGE) as u32;
             self.unlisted.extend(records.iter().cloned());
             self.unlisted.sort_by_key(|records| Reverse(*records.start()));
             return self.listed = marker;
@@ -229,12 +239,15 @@ impl StreamScrub {
                     self.unlisted.pop().map(|records| verified.next.max(*records.start())..=*records.end());
                 self.unlisted.extend(rest.filter(|records| !records.is_empty()));
             }
-            Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL,
+            Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL * scale,
             Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
             Check::All => {
                 let for_bytes = Duration::from_millis(verified.read_bytes / SCRUB_BYTES_PER_MS);
-                let pause = for_bytes.max(BUCKET_SCRUB_BLOCK_TIME * verified.intact.len() as u32) * sharing;
-                self.all = Cursor { next, at: now + pause.max(BUCKET_SCRUB_INTERVAL) };
+                // The bill is the region's, however many nodes it has.
+                let sharing_requests = if scale > 1 { super::streams(ctx).count() as u32 } else { sharing };
+                let for_requests = BUCKET_SCRUB_REQUEST_TIME * scale * verified.requests;
+                let pause = (for_bytes * sharing).max(for_requests * sharing_requests);
+                self.all = Cursor { next, at: now + pause.max(BUCKET_SCRUB_INTERVAL * scale) };
             }
         }
     }

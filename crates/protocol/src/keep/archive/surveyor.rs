@@ -21,9 +21,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sennit_storage::{Archive, BucketOutcome, Expectation, Marker, Standing, Ticket};
+use sennit_storage::{Archive, BucketOutcome, Expectation, Marker, Object, Standing, Ticket};
 use sennit_wire::{BucketMismatch, Generation, Lane, Position, Stream, Time};
 
+use super::cost::poll_scale;
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::Log;
 use crate::lane::replica::Replica;
@@ -49,11 +50,14 @@ struct LaneSurvey {
     running: Option<(Ticket, Time)>,
     /// When the last one ended. None if another is due at once.
     ended_at: Option<Time>,
-    /// How many objects the lane had committed when the last one began.
-    objects: u64,
+    has_failed: bool,
+    /// Each stream's latest object when the last one began.
+    surveyed: BTreeMap<Stream, Object>,
+    /// The last object of each stream that this node has uploaded, or found for a head (O15).
+    seen: BTreeMap<Stream, Object>,
     finding: Finding,
     is_claimed: bool,
-    /// Whether `status` has asked for one since the last began.
+    /// Whether `status` or the head has asked for one since the last began.
     is_wanted: bool,
 }
 
@@ -91,6 +95,7 @@ pub(super) fn expectation(ctx: &NodeContext, log: &Log) -> Expectation {
         latest: latest.collect(),
         lists_cutoffs: false,
         looks_for_latest: false,
+        swept: Some(&state.swept).filter(|it| it.location == ctx.store.settings().bucket).cloned().unwrap_or_default(),
     }
 }
 
@@ -129,6 +134,7 @@ impl Surveyor {
                 continue;
             };
             survey.ended_at = Some(now);
+            survey.has_failed = matches!(outcome, BucketOutcome::Failed);
             survey.look_for_claim(outcome);
             survey.finding = match (outcome, survey.finding) {
                 (BucketOutcome::Surveyed(Standing::Accounted { manifest, .. }), _) => {
@@ -152,6 +158,12 @@ impl Surveyor {
         let is_mismatch = matches!(outcome, BucketOutcome::Surveyed(Standing::Foreign(_) | Standing::Behind));
         if is_mismatch && survey.verdict() == Some(None) {
             (survey.finding, survey.running, survey.ended_at) = (Finding::Unknown, None, None);
+        }
+    }
+
+    pub fn record_seen(&mut self, stream: Stream, object: Object) {
+        if let Some(survey) = self.lanes.get_mut(&stream.lane) {
+            survey.seen.insert(stream, object);
         }
     }
 
@@ -204,13 +216,19 @@ impl LaneSurvey {
                 self.finding = Finding::Foreign;
             }
         }
-        let objects = replica.log().state.archives.values().map(Archive::version).sum();
+        let (lane, archives) = (replica.log().lane, &replica.log().state.archives);
+        let latest = archives.iter().filter_map(|(&origin, it)| Some((Stream { lane, origin }, *it.latest()?)));
+        // O9: a bucket in which this node has seen the latest objects is no old copy.
+        let has_seen_latest = latest.clone().all(|(stream, object)| {
+            [&self.seen, &self.surveyed].iter().any(|it| it.get(&stream) == Some(&object))
+        });
         let is_accounted = matches!(self.finding, Finding::Accounted(..));
         let is_calm = is_accounted && ctx.ranges.verdicts.mismatch().is_none();
+        let scale = if self.has_failed { 1 } else { poll_scale(ctx) };
         let interval = match is_head {
             true if self.is_wanted => WANTED_SURVEY_INTERVAL,
-            true if is_calm => SURVEY_INTERVAL,
-            false if is_calm && objects == self.objects => FOLLOWER_SURVEY_INTERVAL,
+            true if is_calm => SURVEY_INTERVAL * scale,
+            false if is_calm && has_seen_latest => FOLLOWER_SURVEY_INTERVAL * scale,
             _ => SURVEY_RETRY_INTERVAL,
         };
         let is_due = self.ended_at.is_none_or(|ended_at| ctx.now - ended_at >= interval);
@@ -220,7 +238,7 @@ impl LaneSurvey {
                 looks_for_latest: is_head,
                 ..expectation(ctx, replica.log())
             };
-            (self.running, self.objects) = (Some((ctx.store.survey(expected), ctx.now)), objects);
+            (self.running, self.surveyed) = (Some((ctx.store.survey(expected), ctx.now)), latest.collect());
             self.is_wanted = false;
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Want};
+use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Object, Query, Ticket, Want};
 use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
 use super::marker::is_marker_shared;
@@ -119,17 +119,18 @@ impl Uploader {
         self.sending.contains(&ticket)
     }
 
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+    /// Returns the object that it has uploaded, if any.
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) -> Option<(Stream, Object)> {
         self.sending.remove(&ticket);
         let is_awaiting =
             |upload: &&mut PendingUpload| matches!(upload.stage, UploadStage::Sending(it) if it == ticket);
-        match (self.uploads.values_mut().find(is_awaiting), outcome) {
-            (Some(upload), BucketOutcome::Uploaded(uploaded)) => {
-                upload.end(ctx, UploadProgress::Uploaded(uploaded.clone()))
-            }
-            (Some(upload), _) => upload.end(ctx, UploadProgress::Failed),
-            (None, _) => {}
-        }
+        let upload = self.uploads.values_mut().find(is_awaiting)?;
+        let BucketOutcome::Uploaded(uploaded) = outcome else {
+            upload.end(ctx, UploadProgress::Failed);
+            return None;
+        };
+        upload.end(ctx, UploadProgress::Uploaded(uploaded.clone()));
+        Some((upload.request.stream, uploaded.object))
     }
 }
 

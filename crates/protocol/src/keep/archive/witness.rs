@@ -107,8 +107,9 @@ impl Witness {
         }
     }
 
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
-        for (stream, (_, question)) in self.running.extract_if(.., |_, (awaited, _)| *awaited == ticket) {
+    /// Returns the object that it has found, if any.
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) -> Option<(Stream, Object)> {
+        let (stream, (_, question)) = self.running.extract_if(.., |_, (awaited, _)| *awaited == ticket).next()?;
             let sighting = match outcome {
                 BucketOutcome::Found(true) => Sighting::Found,
                 BucketOutcome::Found(false) if ctx.store.marker() == question.marker => Sighting::Missing,
@@ -121,8 +122,9 @@ impl Witness {
                 let head = ctx.node_name(question.head);
                 tracing::error!(%head, "this node and a head see different buckets; one of them is a copy");
             }
-            question.answer(ctx, stream, sighting);
-        }
+        let found = (sighting == Sighting::Found).then_some((stream, *question.object));
+        question.answer(ctx, stream, sighting);
+        found
     }
 
     pub fn tick(&mut self, now: Time) {

@@ -1,0 +1,116 @@
+//! BUG-2120 and BUG-2121: what a bucket costs with the default `upload_after`, and what is still noticed at that pace.
+
+use std::time::Duration;
+
+use sennit_sim::{BucketFault, ObjectHarm, Shape, World};
+use sennit_wire::{BucketRequests, Origin};
+
+const EAST: Origin = Origin(0);
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn world_with(mut shape: Shape) -> World {
+    shape.storage.has_bucket = true;
+    shape.tuning.upload_after = sennit_protocol::Tuning::default().upload_after;
+    World::healthy(shape)
+}
+
+/// Every region appends to each of these shards every two seconds.
+fn trickle(world: &mut World, regions: u8, shards: u32, time: Duration) {
+    let sessions = Vec::from_iter((0..regions).map(|region| world.new_session(Origin(region))));
+    for _ in 0..time.as_secs() / 2 {
+        for (session, shard) in sessions.iter().flat_map(|it| (0..shards).map(move |shard| (*it, shard))) {
+            world.append(session, &[shard]);
+        }
+        world.run_for(2 * SECOND);
+    }
+    sessions.into_iter().for_each(|session| world.kill_client(world.client_of(session)));
+}
+
+/// What east has spent, at Amazon's prices.
+fn dollars(world: &World) -> f64 {
+    let mut requests = BucketRequests::default();
+    for node in world.nodes_of(EAST) {
+        requests += world.server(node).unwrap().store().bucket_report().requests;
+    }
+    (requests.put + requests.list) as f64 * 5e-6 + requests.get as f64 * 4e-7
+}
+
+fn dollars_a_month(world: &mut World, time: Duration, run: impl FnOnce(&mut World, Duration)) -> f64 {
+    let before = dollars(world);
+    run(world, time);
+    (dollars(world) - before) * 730.0 * 3600.0 / time.as_secs_f64()
+}
+
+fn objects(world: &World) -> Vec<String> {
+    world.paths_of(EAST).into_iter().filter(|path| path.contains("/0/0/")).collect()
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_regions_requests_cost_100_dollars_a_month_under_a_light_load_and_10_idle() {
+    let mut world = world_with(Shape::of(&[4, 4, 4], 16, 16));
+    trickle(&mut world, 3, 16, MINUTE);
+    let busy = dollars_a_month(&mut world, 2 * MINUTE, |world, time| trickle(world, 3, 16, time));
+    world.run_for(MINUTE);
+    // That is as long as the slowest poll.
+    let idle = dollars_a_month(&mut world, 40 * MINUTE, World::run_for);
+    println!("${busy:.2} a month under a light load, and ${idle:.2} idle");
+    assert!((20.0..=100.0).contains(&busy) && (1.0..=10.0).contains(&idle), "${busy} and ${idle}");
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn listings_do_not_slow_down_as_a_versioned_bucket_ages() {
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.storage.retain_age = Some(2 * MINUTE);
+    let mut world = world_with(shape);
+    trickle(&mut world, 1, 1, 22 * MINUTE);
+    let young = world.take_slowest_listing();
+    trickle(&mut world, 1, 1, 20 * MINUTE);
+    let disks = world.back_up_region(EAST);
+    world.roll_back(&disks);
+    trickle(&mut world, 1, 1, 2 * MINUTE);
+    let old = world.take_slowest_listing();
+    assert!(young > 0 && old <= young + young / 10, "{young} and then {old}");
+    assert!(world.status().healthy && objects(&world).len() < 10, "{:?}", objects(&world));
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn an_idle_region_still_finds_and_replaces_what_the_bucket_loses() {
+    let mut world = world_with(Shape::of(&[3], 1, 1));
+    trickle(&mut world, 1, 1, 3 * MINUTE);
+    world.run_for(MINUTE);
+    let all = objects(&world);
+    for (path, harm, limit) in [
+        (&all[all.len() - 1], ObjectHarm::Delete, 4 * MINUTE),
+        (&all[2], ObjectHarm::Delete, 8 * MINUTE),
+        (&all[3], ObjectHarm::Flip, 15 * MINUTE),
+    ] {
+        world.harm_object(path, harm);
+        assert!(world.rehearse_restore(EAST).is_err());
+        world.run_for(limit);
+        world.rehearse_restore(EAST).unwrap();
+    }
+}
+
+/// The region could not answer the copy's knock, so it must not wait for its next routine survey.
+#[test]
+fn a_region_that_was_cut_off_from_its_bucket_compares_it_at_once() {
+    let [mut live, mut copy] = [(); 2].map(|()| {
+        let mut world = world_with(Shape::plain(1));
+        trickle(&mut world, 1, 1, 4 * SECOND);
+        world.run_for(MINUTE);
+        world
+    });
+    let disks = copy.back_up_region(EAST);
+    copy.roll_back(&disks);
+    trickle(&mut copy, 1, 1, 12 * SECOND);
+    live.set_bucket_fault(EAST, BucketFault::DOWN);
+    live.run_for(12 * SECOND);
+    *live.bucket().objects() = copy.bucket().objects().clone();
+    live.set_bucket_fault(EAST, BucketFault::default());
+    live.run_for(7 * SECOND);
+    assert!(live.status().problems.iter().any(|it| it.contains("a backup that its log lacks")), "{}", live.status());
+}
