@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use |
-| Code | `crates/protocol/src/keep/archive/restore.rs`, `crates/node/src/restore.rs` |
+| Code | `crates/protocol/src/keep/archive/restore.rs`, `crates/node/src/restore/mod.rs` |
 | Repeat | `cargo run -p sennit-sim -- --seeds 1000 --step 7`, and `cargo test -p sennit-cli --test documents restored -- --include-ignored` |
 
 ## The problem

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-02 |
 | Status | In use. It corrects [113](113-a-backup-dates-its-trims.md). |
-| Code | `crates/protocol/src/keep/archive/restore.rs`, `crates/node/src/restore.rs`, `testing/sim/src/check/archives.rs` |
+| Code | `crates/protocol/src/keep/archive/restore.rs`, `crates/node/src/restore/mod.rs`, `testing/sim/src/check/archives.rs` |
 | Repeat | `cargo test -p sennit-sim --test buckets --test bucket_losses restore` |
 
 ## The problem

@@ -168,6 +168,34 @@ async fn a_second_restore_to_one_prefix_is_refused() {
     shell.run(&restore("real")).await.fails(1, "another prefix");
 }
 
+/// BUG-1901. An object that is written again gets a new time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_run_again_uploads_only_what_is_missing() {
+    let folder = Scratch::new();
+    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(&folder).await);
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+    fs::create_dir(shell.path("new")).unwrap();
+    fs::create_dir(shell.path("cluster")).unwrap();
+    fs::write(shell.path("cluster/east-1"), "in the way").unwrap();
+    let restore = "restore --from old --bucket new --dir cluster east=127.0.0.1:1";
+    shell.run(restore).await.fails(1, "east-1");
+
+    let within = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
+    let objects = || {
+        let paths = within(shell.path("new")).flat_map(within).flat_map(within).flat_map(within);
+        let mut found = Vec::from_iter(paths.map(|it| (it.clone(), fs::metadata(it).unwrap().modified().unwrap())));
+        found.sort();
+        found
+    };
+    let before = objects();
+    assert!(before.len() > 1);
+    fs::rename(&before[0].0, before[0].0.with_extension("0123456789abcdef")).unwrap();
+    fs::remove_file(shell.path("cluster/east-1")).unwrap();
+    assert!(shell.run(restore).await.succeeds().contains("east: 1 entries"));
+    let after = objects();
+    assert_eq!((&after[0].0, &after[1..]), (&before[0].0, &before[1..]));
+}
+
 /// BUG-339. The region lost every disk, and was founded again by mistake.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_does_not_choose_between_two_lives_of_a_region() {

@@ -1,5 +1,7 @@
 //! Makes the files of a new cluster from a backup. [`sennit_protocol::restore`] says what is restored.
 
+mod resume;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +13,7 @@ use sennit_protocol::restore::{Backup, Restore, RestoredStream};
 use sennit_storage::{Bucket, FileDisk, Identity, Lost, RegionFolder, read_manifest};
 use sennit_wire::{Cluster, Epoch, Lane, Layout, Origin, Region, RegionSettings, Shard, Stream};
 
+use self::resume::{Target, VerifiedObjects};
 use crate::error::NodeError;
 use crate::files::{Secrecy, sync_folder_of, write_file};
 use crate::provision::{self, DATA_FOLDER, Site};
@@ -29,6 +32,9 @@ const UNFINISHED_FILE: &str = "restore-is-unfinished";
 
 /// This one has the restore's random id until it is done, so that it may take the same buckets again, and no other may.
 const ID_FILE: &str = "restore-id";
+
+/// This one says which objects it has uploaded and verified.
+const VERIFIED_FILE: &str = "restore-progress";
 
 /// An error names this many losses.
 const LISTED_LOSSES: usize = 20;
@@ -88,11 +94,15 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     let losses =
         if accepts_loss { leave_out_losses(&mut backup, &*old).map_err(about(from))? } else { Vec::new() };
     let explain = |error| explain_loss(error, backup.clone(), &*old);
-    let plan = backup.clone().plan(&*old, u64::from_le_bytes(random()), clock::wall_ms());
+    let earlier_id = fs::read_to_string(folder.join(ID_FILE)).ok().and_then(|text| text.trim().parse().ok());
+    let id = earlier_id.unwrap_or_else(|| u64::from_le_bytes(random()));
+    let plan = backup.clone().plan(&*old, id, clock::wall_ms());
     let plan = plan.map_err(explain).map_err(about(from))?;
 
     let bucket = provision::bucket_url(bucket)?;
-    let id = restore_id(&folder.join(ID_FILE))?;
+    write_file(&folder.join(ID_FILE), &format!("{id}\n"), Secrecy::Public)?;
+    let path = folder.join(VERIFIED_FILE);
+    let verified = VerifiedObjects::open(&path).map_err(|cause| NodeError::Unwritable { path, cause })?;
     let (settings, mut targets) = (plan.settings(&bucket), Vec::new());
     for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
         let location = settings.bucket_in(&region.name).expect("a restored region has a bucket");
@@ -100,9 +110,10 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         expect_unused(&*new, &plan, origin)
             .and_then(|()| plan.claim(origin, &*new, id))
             .map_err(about(&location))?;
-        targets.push((origin, new));
+        targets.push((origin, Target::new(location, new, &verified)));
     }
     let streams = copy(&plan, &*old, &targets, progress).map_err(explain).map_err(NodeError::Restore)?;
+    targets.iter().try_for_each(|(_, target)| target.delete_leftovers()).map_err(NodeError::Restore)?;
 
     let is_repeated = unfinished.exists();
     write_file(&unfinished, "Run `sennit restore` again. Do not start these nodes.\n", Secrecy::Public)?;
@@ -121,6 +132,7 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     let finished = fs::remove_file(&unfinished).and_then(|()| sync_folder_of(&unfinished));
     finished.map_err(|cause| NodeError::Unwritable { path: unfinished, cause })?;
     fs::remove_file(folder.join(ID_FILE)).ok();
+    fs::remove_file(folder.join(VERIFIED_FILE)).ok();
     let point = |(origin, region): (Origin, &Region)| {
         let own =
             || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);
@@ -153,14 +165,6 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         overtaken,
         cluster,
     })
-}
-
-fn restore_id(path: &Path) -> Result<u64, NodeError> {
-    if let Some(id) = fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok()) {
-        return Ok(id);
-    }
-    let id = u64::from_le_bytes(random());
-    write_file(path, &format!("{id}\n"), Secrecy::Public).map(|()| id)
 }
 
 /// Reads the whole backup, and ends each stream before its first loss. Returns all the losses.
@@ -314,10 +318,10 @@ fn expect_unused(bucket: &dyn Bucket, plan: &Restore, region: Origin) -> io::Res
 fn copy(
     plan: &Restore,
     source: &dyn Bucket,
-    targets: &[(Origin, Arc<dyn Bucket>)],
+    targets: &[(Origin, Target)],
     mut progress: impl FnMut(u64, u64),
 ) -> io::Result<BTreeMap<Stream, RestoredStream>> {
-    let targets: Vec<_> = targets.iter().map(|(origin, bucket)| (*origin, &**bucket)).collect();
+    let targets: Vec<_> = targets.iter().map(|(origin, bucket)| (*origin, bucket as &dyn Bucket)).collect();
     let (waiting, copied) = (Mutex::new(Vec::from_iter(plan.backup().streams())), AtomicU64::new(0));
     let attempt = |stream| {
         let own = AtomicU64::new(0);
