@@ -394,6 +394,11 @@ fn a_replacement_for_part_of_an_object_does_not_hide_the_rest() {
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
+fn has_record(path: &str, record: u64) -> bool {
+    let number = |place| path.rsplit(['/', '-', '.']).nth(place).unwrap().parse::<u64>().unwrap();
+    (number(1)..=number(2)).contains(&record)
+}
+
 /// The disks replace the end of the stream at once, new objects follow, and only then does the other region supply the
 /// rest. So the objects just before the next one do not name those replacements.
 #[test]
@@ -417,8 +422,10 @@ fn a_lost_object_hides_no_replacement() {
             let bucket = world.bucket().clone();
             ObjectHarm::Delete.apply(&bucket, &path);
             let losses = backup.find_losses(&bucket, STREAM).unwrap();
-            let last: u64 = path.rsplit(['/', '-']).nth(1).unwrap().parse().unwrap();
-            assert!(losses.iter().all(|it| *it.records.end() == last), "without {path}: {losses:?}");
+            for record in losses.iter().flat_map(|it| it.records.clone()) {
+                let holders = Vec::from_iter(objects(&world).into_iter().filter(|it| has_record(it, record)));
+                assert_eq!(holders, [path.as_str()], "{losses:?}");
+            }
         }
     }
 }

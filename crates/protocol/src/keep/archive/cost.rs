@@ -3,8 +3,6 @@
 //! An object store bills each request, so `upload_after` sets the price of polls as it does that of uploads. This never
 //! delays the checks before a write, a deletion or an eviction, nor any check while something is wrong. See journal/330.
 
-use std::time::Duration;
-
 use crate::context::NodeContext;
 use crate::timeouts::POLL_SCALE_UNIT;
 
