@@ -32,6 +32,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         ],
     ),
     ("add-node", &["sennit add-node east 10.0.1.4@rack-b --cluster prod/cluster.toml"]),
+    ("certificate", &["sennit certificate renew east-1 east-2"]),
     ("token", &["sennit token add billing --append 0-99,invoices --read all", "sennit token revoke billing"]),
     ("node", &["sennit node --config prod/east-1/node.toml"]),
     (

@@ -10,6 +10,7 @@ mod append;
 #[cfg(feature = "testing")]
 mod bench;
 mod bookmark;
+mod certificate;
 #[cfg(feature = "testing")]
 mod check;
 #[cfg(feature = "testing")]
@@ -64,7 +65,10 @@ enum Command {
     Restore(init::Restore),
     /// Make the certificate and config of one more node
     AddNode(init::AddNode),
-    /// Make, revoke or list client tokens
+    /// Renew nodes' certificates, or their authority
+    #[command(subcommand)]
+    Certificate(certificate::Certificate),
+    /// Make, renew, revoke or list client tokens
     #[command(subcommand)]
     Token(token::Token),
     /// Run one node
@@ -134,6 +138,7 @@ fn main() -> ExitCode {
         Command::Init(init) => init.run(),
         Command::Restore(restore) => restore.run(),
         Command::AddNode(add) => add.run(&target),
+        Command::Certificate(certificate) => certificate.run(&target),
         Command::Token(token) => token.run(&target),
         #[cfg(not(feature = "testing"))]
         Command::Node { config, insecure } => sennit_node::run(&config, insecure).map_err(Into::into),

@@ -26,8 +26,15 @@ pub enum Token {
         #[arg(long)]
         admin: bool,
     },
+    /// Print a new secret for a token, with the same grants, named writers and idempotency keys. Its old secrets work until `revoke --old`
+    Renew { name: String },
     /// Withdraw a token, and close its connections
-    Revoke { name: String },
+    Revoke {
+        name: String,
+        /// Withdraw only the secrets from before its last renewal
+        #[arg(long)]
+        old: bool,
+    },
     /// Show each token's name and grants
     List,
 }
@@ -73,12 +80,16 @@ impl Token {
                     TokensFile::add_noted(&path, &name, Grants { append, read, trim, admin }, note)?
                 );
             }
-            Self::Revoke { name } => TokensFile::revoke(&path, &name)?,
+            Self::Renew { name } => println!("{}", TokensFile::renew(&path, &name)?),
+            Self::Revoke { name, old: true } => TokensFile::revoke_old(&path, &name)?,
+            Self::Revoke { name, old: false } => TokensFile::revoke(&path, &name)?,
             Self::List => {
-                TokensFile::read(&path)?
-                    .tokens
-                    .iter()
-                    .for_each(|token| println!("{}\t{}", token.name, token.note));
+                for token in TokensFile::read(&path)?.tokens {
+                    match token.old_sha256.len() {
+                        0 => println!("{}\t{}", token.name, token.note),
+                        old => println!("{}\t{}\told secrets that still work: {old}", token.name, token.note),
+                    }
+                }
                 return Ok(());
             }
         }

@@ -328,3 +328,55 @@ async fn a_node_that_can_open_no_file_for_a_while_waits_and_does_not_blame_its_d
     assert!(status.contains(r#""disk_read_errors":0"#), "{status}");
     assert!(site.read("log").contains("file descriptors"));
 }
+
+#[test]
+fn a_renewed_token_keeps_its_grants_and_its_keys() {
+    let mut site = Site::new();
+    let first = site.succeed("", "token add clerk --append 0-3,orders --read all");
+    let stranger = site.succeed("", "token add other --append 0-3");
+    site.start(":");
+    let append = "append --shard 3 --idempotency-key order-7 --json once";
+    let stamp = site.succeed(&first, append);
+    let [second, third] = [(); 2].map(|()| site.succeed("", "token renew clerk"));
+    eventually(|| site.run(&third, "read --shard 3").status.success().then_some(()));
+    for token in [&first, &second, &third] {
+        assert_eq!(site.succeed(token, append), stamp);
+        assert_eq!(site.run(token, "append --shard 4 x").status.code(), Some(1));
+    }
+    assert!(site.succeed("", "token list").contains("old secrets that still work: 2"));
+
+    site.succeed("", "token revoke clerk --old");
+    eventually(|| (!site.run(&first, "read --shard 3").status.success()).then_some(()));
+    assert_eq!(site.run(&second, "read --shard 3").status.code(), Some(1));
+    assert_eq!(site.succeed(&third, append), stamp);
+    site.succeed(&third, "topic create orders --shards 1");
+    assert_ne!(site.succeed(&stranger, append), stamp);
+    assert_eq!(site.run("", "token renew nobody").status.code(), Some(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_node_takes_up_a_renewed_certificate_and_keeps_its_clients() {
+    let mut site = Site::new();
+    let (old_authority, old_key) = (site.read("authority.pem"), site.read("east-1/node.key"));
+    site.succeed("", "certificate new-authority");
+    assert_eq!(site.run("", "certificate drop-old-authority").status.code(), Some(1));
+    assert_eq!(site.run("", "certificate renew west-1").status.code(), Some(1));
+    site.start(":");
+
+    // This client trusts only the old authority, so it could not connect again.
+    let (authority, both) = (site.folder.path().join("authority.pem"), site.read("authority.pem"));
+    fs::write(&authority, &old_authority).unwrap();
+    let client = Client::start(site.options()).unwrap();
+    assert!(client.reports().await[0].1.is_some());
+    fs::write(&authority, both).unwrap();
+
+    assert_eq!(site.succeed("", "certificate renew"), "east-1");
+    site.succeed("", "certificate drop-old-authority");
+    assert!(!site.read("authority.pem").contains(old_authority.trim()));
+    eventually(|| site.run(&site.admin, "status").status.success().then_some(()));
+    assert!(client.reports().await[0].1.is_some());
+
+    fs::write(site.folder.path().join("east-1/node.key"), old_key).unwrap();
+    eventually(|| site.read("log").contains("keeping the certificate as it was").then_some(()));
+    site.succeed(&site.admin, "append --shard 0 renewed");
+}

@@ -23,7 +23,7 @@
 //! | `net`, `peer` | Accepting connections and serving clients; links to other nodes |
 //! | `dispatch`, `engine` | The threads' loops |
 //! | `node`, `process` | Starting and stopping |
-//! | `provision`, `restore` | Making a cluster's files, anew or from a backup |
+//! | `provision`, `renewal`, `restore` | Making a cluster's files, anew or from a backup, and renewing them |
 
 mod bucket;
 mod clock;
@@ -40,6 +40,7 @@ mod node;
 mod peer;
 mod process;
 pub mod provision;
+pub mod renewal;
 mod resources;
 pub mod restore;
 mod security;

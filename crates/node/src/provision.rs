@@ -36,7 +36,7 @@ const FOUNDING_FILE: &str = "founding.toml";
 const CONFIG_FILE: &str = "node.toml";
 pub const DATA_FOLDER: &str = "data";
 const AUTHORITY_FILE: &str = "authority.pem";
-const AUTHORITY_KEY_FILE: &str = "authority.key";
+pub(crate) const AUTHORITY_KEY_FILE: &str = "authority.key";
 
 const FOUNDING_NOTE: &str =
     "# `sennit admin found` gives these settings to the first regions. After that, use `sennit admin set`.\n";
@@ -191,11 +191,11 @@ fn enlist(cluster: &mut Cluster, region: &str, site: &Site) -> Result<NodeInfo, 
 
 /// P-256 is as strong as the AES-128 that carries the data. The library would choose P-384, which makes
 /// every handshake many times dearer.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
-fn authority(cluster: ClusterId) -> CertificateParams {
+pub(crate) fn authority(cluster: ClusterId) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Sennit cluster {cluster}"));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

@@ -81,12 +81,15 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usiz
             drop(place);
         }
     });
-    tokio::join!(callers, watch_tokens(&shared));
+    tokio::join!(callers, watch_credentials(&shared));
 }
 
-async fn watch_tokens(shared: &Shared) {
-    while shared.tokens.are_required() {
+async fn watch_credentials(shared: &Shared) {
+    while shared.tokens.are_required() || shared.tls.is_some() {
         sleep(TOKENS_RELOAD_INTERVAL).await;
+        if let Some(tls) = &shared.tls {
+            tls.reload();
+        }
         if shared.tokens.reload() {
             shared.io_threads.check_authorizations().await;
         }

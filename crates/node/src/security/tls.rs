@@ -9,18 +9,20 @@ use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::{Mutex, RwLock};
+use rustls::sign::CertifiedKey;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::{ClientHello, ResolvesServerCert, ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use sennit_wire::NodeId;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::config::Settings;
+use crate::config::{Settings, TlsConfig};
 use crate::error::{NodeError, read_text};
 
 pub struct Tls {
@@ -29,6 +31,23 @@ pub struct Tls {
     /// Does not ask, since a browser would then ask its user.
     pub gateway_acceptor: TlsAcceptor,
     pub connector: TlsConnector,
+    own: Arc<OwnCertificate>,
+}
+
+/// What the node shows in each new handshake.
+#[derive(Debug)]
+struct OwnCertificate {
+    source: Source,
+    current: RwLock<Arc<CertifiedKey>>,
+    /// With how often in a row it has been seen.
+    last_mistake: Mutex<(String, u32)>,
+}
+
+#[derive(Debug)]
+struct Source {
+    files: TlsConfig,
+    names: [ServerName<'static>; 2],
+    verifier: Arc<WebPkiServerVerifier>,
 }
 
 impl Tls {
@@ -37,33 +56,20 @@ impl Tls {
             return Ok(None);
         };
         let (roots, provider) = (read_roots(authority)?, Arc::new(provider()));
-        let chain = read_certificates(&files.certificate)?;
-        let key =
-            PrivateKeyDer::from_pem_slice(read_text(&files.key)?.as_bytes()).map_err(blame(&files.key))?;
-
         let callees = verifier(authority)?;
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
         let callers = callers.allow_unauthenticated().build().map_err(blame(authority))?;
         let name =
             ServerName::try_from(settings.info.name.clone()).map_err(blame(&settings.config.cluster))?;
-        for name in [name, name_of_node(settings.info.id)] {
-            callees.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).map_err(
-                |error| {
-                    let mistake = format!(
-                        "others would not take this for {}'s certificate: {error}",
-                        settings.info.name
-                    );
-                    NodeError::mistake(&files.certificate, mistake)
-                },
-            )?;
-        }
+        let source = Source { files: files.clone(), names: [name, name_of_node(settings.info.id)], verifier: callees.clone() };
+        let own = Arc::new(OwnCertificate { current: RwLock::new(source.read()?), source, last_mistake: Mutex::default() });
 
         let build = || {
             let acceptor = |callers| {
                 let mut config = ServerConfig::builder_with_provider(provider.clone())
                     .with_safe_default_protocol_versions()?
                     .with_client_cert_verifier(callers)
-                    .with_single_cert(chain.clone(), key.clone_key())?;
+                    .with_cert_resolver(own.clone());
                 config.ignore_client_order = true;
                 config.send_tls13_tickets = 0;
                 Ok::<_, rustls::Error>(TlsAcceptor::from(Arc::new(config)))
@@ -71,15 +77,70 @@ impl Tls {
             let mut calling = ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_webpki_verifier(callees)
-                .with_client_auth_cert(chain.clone(), key.clone_key())?;
+                .with_client_cert_resolver(own.clone());
             calling.resumption = Resumption::disabled();
             Ok::<_, rustls::Error>(Self {
                 acceptor: acceptor(callers)?,
                 gateway_acceptor: acceptor(WebPkiClientVerifier::no_client_auth())?,
                 connector: Arc::new(calling).into(),
+                own: own.clone(),
             })
         };
         build().map(Some).map_err(blame(&files.key))
+    }
+
+    /// Takes up a renewed certificate. Open connections go on, and files with a mistake in them change nothing.
+    pub fn reload(&self) {
+        let mut last_mistake = self.own.last_mistake.lock();
+        match self.own.source.read() {
+            Ok(new) => {
+                *last_mistake = Default::default();
+                if new.cert != self.own.current.read().cert {
+                    tracing::info!("the certificate has changed");
+                    *self.own.current.write() = new;
+                }
+            }
+            Err(mistake) => {
+                let mistake = mistake.to_string();
+                let sightings = if last_mistake.0 == mistake { last_mistake.1.saturating_add(1) } else { 1 };
+                // The first may have fallen between the copying of the two files.
+                if sightings == 2 {
+                    tracing::error!(mistake, "keeping the certificate as it was");
+                }
+                *last_mistake = (mistake, sightings);
+            }
+        }
+    }
+}
+
+impl Source {
+    fn read(&self) -> Result<Arc<CertifiedKey>, NodeError> {
+        let TlsConfig { certificate, key: key_file } = &self.files;
+        let chain = read_certificates(certificate)?;
+        let key = PrivateKeyDer::from_pem_slice(read_text(key_file)?.as_bytes()).map_err(blame(key_file))?;
+        for name in &self.names {
+            if let Err(error) = self.verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], UnixTime::now()) {
+                let mistake = format!("others would not take this for {}'s certificate: {error}", self.names[0].to_str());
+                return Err(NodeError::mistake(certificate, mistake));
+            }
+        }
+        CertifiedKey::from_der(chain, key, &provider()).map(Arc::new).map_err(blame(key_file))
+    }
+}
+
+impl ResolvesServerCert for OwnCertificate {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.current.read().clone())
+    }
+}
+
+impl ResolvesClientCert for OwnCertificate {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.current.read().clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
     }
 }
 
@@ -110,6 +171,15 @@ fn provider() -> CryptoProvider {
 pub fn verifier(authority: &Path) -> Result<Arc<WebPkiServerVerifier>, NodeError> {
     let builder = WebPkiServerVerifier::builder_with_provider(read_roots(authority)?, Arc::new(provider()));
     builder.build().map_err(blame(authority))
+}
+
+/// Whether the last authority in the file vouches for this certificate of the node.
+pub fn is_signed_by_last(authority: &Path, certificate: &Path, node: NodeId) -> Result<bool, NodeError> {
+    let (mut roots, chain) = (RootCertStore::empty(), read_certificates(certificate)?);
+    roots.add_parsable_certificates(read_certificates(authority)?.pop());
+    let builder = WebPkiServerVerifier::builder_with_provider(Arc::new(roots), Arc::new(provider()));
+    let verifier = builder.build().map_err(blame(authority))?;
+    Ok(verifier.verify_server_cert(&chain[0], &chain[1..], &name_of_node(node), &[], UnixTime::now()).is_ok())
 }
 
 fn read_roots(authority: &Path) -> Result<Arc<RootCertStore>, NodeError> {

@@ -1,6 +1,6 @@
 //! The tokens file. It holds only hashes, so reading it gains a thief nothing.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -28,9 +28,15 @@ pub struct TokensFile {
 #[serde(deny_unknown_fields)]
 pub struct TokenEntry {
     pub name: String,
-    /// What the token grants, for people. The grants are in the token itself, and cannot be edited.
+    /// What the token grants, for people and for its renewal. The grants in force are in the token itself.
     pub note: String,
     pub sha256: String,
+    /// Once it is renewed: the hash of its first secret, to which its writers and keys belong.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<String>,
+    /// The hashes of its earlier secrets that still work.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub old_sha256: Vec<String>,
 }
 
 impl TokensFile {
@@ -51,13 +57,43 @@ impl TokensFile {
         if file.tokens.iter().any(|entry| entry.name == name) {
             return Err(NodeError::mistake(path, format!("there is already a token named {name:?}")));
         }
-        let token = Token { grants, secret: random::<32>().to_vec().into() };
+        let (token, sha256) = issue(grants);
         if token.to_string().len() > sennit_wire::MAX_HELLO_BYTES / 2 {
             return Err(NodeError::mistake(path, "a token cannot hold that many ranges of shards"));
         }
-        let sha256 = BASE64_STANDARD.encode(fingerprint(&token.to_string()));
-        file.tokens.push(TokenEntry { name: name.into(), note, sha256 });
+        file.tokens.push(TokenEntry { name: name.into(), note, sha256, identity: None, old_sha256: Vec::new() });
         file.write(path).map(|()| token)
+    }
+
+    /// Gives a token a new secret, with the same identity and grants. The old one goes on working.
+    pub fn renew(path: &Path, name: &str) -> Result<Token, NodeError> {
+        Self::edit(path, name, |entry| {
+            let grants = grants_in(&entry.note).ok_or_else(|| {
+                format!("the note of {name:?} should give its grants, as in \"append 0-99; read all\"")
+            })?;
+            let (token, sha256) = issue(grants);
+            let old = std::mem::replace(&mut entry.sha256, sha256);
+            entry.identity.get_or_insert_with(|| old.clone());
+            entry.old_sha256.push(old);
+            Ok(token)
+        })
+    }
+
+    /// Withdraws all of a token's secrets but the newest.
+    pub fn revoke_old(path: &Path, name: &str) -> Result<(), NodeError> {
+        Self::edit(path, name, |entry| {
+            entry.old_sha256.clear();
+            Ok(())
+        })
+    }
+
+    fn edit<T>(path: &Path, name: &str, change: impl FnOnce(&mut TokenEntry) -> Result<T, String>) -> Result<T, NodeError> {
+        let _lock = lock_file(path)?;
+        let mut file = Self::read(path)?;
+        let entry = file.tokens.iter_mut().find(|entry| entry.name == name);
+        let changed = entry.ok_or_else(|| format!("there is no token named {name:?}")).and_then(change);
+        let result = changed.map_err(|mistake| NodeError::mistake(path, mistake))?;
+        file.write(path).map(|()| result)
     }
 
     pub fn revoke(path: &Path, name: &str) -> Result<(), NodeError> {
@@ -74,6 +110,34 @@ impl TokensFile {
     }
 }
 
+/// A new token, and its hash as the file has it.
+fn issue(grants: Grants) -> (Token, String) {
+    let token = Token { grants, secret: random::<32>().to_vec().into() };
+    let sha256 = BASE64_STANDARD.encode(hash(&token.to_string()));
+    (token, sha256)
+}
+
+/// Reads a note such as `append 0-3; read all; admin`.
+fn grants_in(note: &str) -> Option<Grants> {
+    let mut grants = Grants::default();
+    for part in note.split("; ") {
+        match part.split_once(' ') {
+            Some(("append", shards)) => grants.append = shards.parse().ok()?,
+            Some(("read", shards)) => grants.read = shards.parse().ok()?,
+            Some(("trim", shards)) => grants.trim = shards.parse().ok()?,
+            None if part == "admin" => grants.admin = true,
+            _ => return None,
+        }
+    }
+    Some(grants)
+}
+
+/// The SHA-256 of a token.
+type Hash = [u8; 32];
+
+/// The end of a token's hash. Its fingerprint ends so too, and begins with [its principal](Authorization::principal), which a renewal keeps.
+type Key = [u8; 24];
+
 /// Stands for the region's nodes. No token has this hash.
 const NODES: Fingerprint = [1; 32];
 
@@ -87,7 +151,7 @@ pub fn of_nodes() -> Authorization {
 /// The tokens that a running node honours.
 pub struct Tokens {
     path: Option<PathBuf>,
-    in_force: RwLock<BTreeSet<Fingerprint>>,
+    in_force: RwLock<BTreeMap<Key, Fingerprint>>,
     /// What was last logged, so that a mistake is not logged at every look.
     last_logged: Mutex<String>,
 }
@@ -107,17 +171,17 @@ impl Tokens {
             return Some(Authorization { fingerprint: Fingerprint::default(), grants: Grants::everything() });
         }
         // Only a token that was issued is decoded.
-        let fingerprint = Some(fingerprint(token?)).filter(|it| self.is_valid(it))?;
+        let fingerprint = *self.in_force.read().get(&key_of(&hash(token?)))?;
         Some(Authorization { fingerprint, grants: token?.parse::<Token>().ok()?.grants })
     }
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
-        !self.are_required() || *fingerprint == NODES || self.in_force.read().contains(fingerprint)
+        !self.are_required() || *fingerprint == NODES || self.in_force.read().get(&key_of(fingerprint)) == Some(fingerprint)
     }
 
     /// The tokens in force, in a form that nodes can be compared by.
     pub fn file_setting(&self) -> FileSetting {
-        let in_force: Vec<_> = self.in_force.read().iter().copied().collect();
+        let in_force: Vec<_> = self.in_force.read().values().copied().collect();
         let value = match self.are_required() {
             true => format!("{} (checksum {:08x})", in_force.len(), checksum(in_force.as_flattened())),
             false => "not required".into(),
@@ -149,14 +213,27 @@ impl Tokens {
     }
 }
 
-fn fingerprint(token: &str) -> Fingerprint {
+fn key_of(hash: &Hash) -> Key {
+    *hash.last_chunk().expect("a hash is longer")
+}
+
+fn hash(token: &str) -> Hash {
     digest(&SHA256, token.trim().as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
-fn read_fingerprints(path: &Path) -> Result<BTreeSet<Fingerprint>, NodeError> {
-    let decode = |entry: &TokenEntry| {
-        let hash = BASE64_STANDARD.decode(&entry.sha256).ok().and_then(|hash| hash.try_into().ok());
-        hash.ok_or_else(|| NodeError::mistake(path, format!("the hash of {:?} is damaged", entry.name)))
-    };
-    TokensFile::read(path)?.tokens.iter().map(decode).collect()
+fn read_fingerprints(path: &Path) -> Result<BTreeMap<Key, Fingerprint>, NodeError> {
+    let mut in_force = BTreeMap::new();
+    for entry in TokensFile::read(path)?.tokens {
+        let decode = |text: &String| -> Result<Hash, NodeError> {
+            let hash = BASE64_STANDARD.decode(text).ok().and_then(|hash| hash.try_into().ok());
+            hash.ok_or_else(|| NodeError::mistake(path, format!("the hash of {:?} is damaged", entry.name)))
+        };
+        let identity = decode(entry.identity.as_ref().unwrap_or(&entry.sha256))?;
+        for secret in entry.old_sha256.iter().chain([&entry.sha256]) {
+            let (key, mut fingerprint) = (key_of(&decode(secret)?), identity);
+            *fingerprint.last_chunk_mut().expect("a fingerprint is longer") = key;
+            in_force.insert(key, fingerprint);
+        }
+    }
+    Ok(in_force)
 }
