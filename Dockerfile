@@ -6,6 +6,8 @@ COPY . .
 RUN deploy/release
 
 FROM debian:bookworm-slim
+# For health checks.
+RUN apt-get update && apt-get install --yes --no-install-recommends curl && rm -r /var/lib/apt/lists/*
 # A new volume takes the owner of the folder that it is mounted on.
 RUN useradd --system --uid 10001 --user-group sennit \
     && install -d -o sennit -g sennit /var/lib/sennit /var/lib/sennit-cluster

@@ -13,6 +13,12 @@ x-node: &node
   restart: unless-stopped
   # A node hands over its lanes before it exits.
   stop_grace_period: 30s
+  # It is not /readyz, which fails until the founding, so `up --wait` would never return.
+  healthcheck:
+    test: [CMD-SHELL, "curl --fail --silent --cacert /var/lib/sennit-cluster/authority.pem https://$$NODE:8400/healthz"]
+    interval: 5s
+    timeout: 5s
+    start_period: 60s
   depends_on:
     init:
       condition: service_completed_successfully
@@ -48,52 +54,76 @@ services:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/east-1/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "east-1:/var/lib/sennit"]
+    ports: ["127.0.0.1:8401:8400"]
+    environment: { NODE: east-1 }
   east-2:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/east-2/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "east-2:/var/lib/sennit"]
+    ports: ["127.0.0.1:8402:8400"]
+    environment: { NODE: east-2 }
   east-3:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/east-3/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "east-3:/var/lib/sennit"]
+    ports: ["127.0.0.1:8403:8400"]
+    environment: { NODE: east-3 }
   east-4:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/east-4/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "east-4:/var/lib/sennit"]
+    ports: ["127.0.0.1:8404:8400"]
+    environment: { NODE: east-4 }
 
   central-1:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/central-1/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "central-1:/var/lib/sennit"]
+    ports: ["127.0.0.1:8405:8400"]
+    environment: { NODE: central-1 }
   central-2:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/central-2/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "central-2:/var/lib/sennit"]
+    ports: ["127.0.0.1:8406:8400"]
+    environment: { NODE: central-2 }
   central-3:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/central-3/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "central-3:/var/lib/sennit"]
+    ports: ["127.0.0.1:8407:8400"]
+    environment: { NODE: central-3 }
   central-4:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/central-4/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "central-4:/var/lib/sennit"]
+    ports: ["127.0.0.1:8408:8400"]
+    environment: { NODE: central-4 }
 
   far-1:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/far-1/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "far-1:/var/lib/sennit"]
+    ports: ["127.0.0.1:8409:8400"]
+    environment: { NODE: far-1 }
   far-2:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/far-2/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "far-2:/var/lib/sennit"]
+    ports: ["127.0.0.1:8410:8400"]
+    environment: { NODE: far-2 }
   far-3:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/far-3/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "far-3:/var/lib/sennit"]
+    ports: ["127.0.0.1:8411:8400"]
+    environment: { NODE: far-3 }
   far-4:
     <<: *node
     command: [node, --config, /var/lib/sennit-cluster/far-4/node.toml]
     volumes: ["cluster:/var/lib/sennit-cluster:ro", "far-4:/var/lib/sennit"]
+    ports: ["127.0.0.1:8412:8400"]
+    environment: { NODE: far-4 }
 
 volumes:
   cluster:
