@@ -13,10 +13,10 @@ use sennit_wire::{Index, Lane, MIN_PEER_VERSION, Origin, Record, Stream, Wire, s
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::IndexDirectory;
 use crate::format::item::{Item, MetaRecord};
-use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, SegmentId};
+use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, STATES_SUFFIX, SegmentId};
 use crate::format::pack::PackDirectory;
 use crate::format::scan::Scanner;
-use crate::format::{MAX_NUMBER, VERSION, blob};
+use crate::format::{MAX_NUMBER, VERSION, blob, states};
 use crate::packed::{Opened, open_pack};
 use crate::replay::LogReplay;
 use crate::rescan::{proofs_in_opening, rescan};
@@ -54,6 +54,8 @@ pub struct RecoveryState {
     pub trims_files: Vec<u64>,
     /// The size of each attachment's file.
     pub attachment_files: BTreeMap<AttachmentId, u64>,
+    /// The same for each file of states.
+    pub state_files: BTreeMap<SegmentId, u64>,
 }
 
 /// How much of the checkpoint that opens a segment can be read.
@@ -150,12 +152,15 @@ pub fn recover(
     }
     replay.damage += u64::from(version.is_none() && label_bytes.is_some());
     let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;
+    let state_files = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, STATES_SUFFIX)?, *bytes)));
+    let state_files = BTreeMap::from_iter(state_files);
+    state_files.keys().try_for_each(|id| disk.sync(&id.states_name()))?;
     disk.sync_folder()?;
 
     replay.cut_tails();
     reconcile(&mut replay, identity);
     let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
-    Ok(RecoveryState { replay, checkpointed, newest, trims_files, attachment_files })
+    Ok(RecoveryState { replay, checkpointed, newest, trims_files, attachment_files, state_files })
 }
 
 /// Fails if the disk fails any read meanwhile, which `read` would take for a torn write or for damage.
@@ -251,6 +256,9 @@ fn read_opening(
         match scanned.item {
             Item::MetaRecord(meta) => match *meta {
                 MetaRecord::Opening(label) => unbroken &= identity.check(label)?.is_some(),
+                MetaRecord::SnapshotApart { offset, bytes, .. } if unbroken => {
+                    unbroken = states::read(disk, id, offset, bytes)?.is_some()
+                }
                 MetaRecord::Opened if unbroken => return Ok(CheckpointState::Complete),
                 MetaRecord::Opened => return Ok(CheckpointState::Damaged),
                 _ => {}

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Position, Record, RegionSettings, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
-use crate::format::MAX_NUMBER;
+use crate::format::{MAX_NUMBER, states};
 use crate::format::index::{Location, Outline, Row};
 use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
@@ -60,7 +60,14 @@ impl LogReplay {
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
         self.inherited = tails.map(|placed| identify(&placed.record)).collect();
         scanner.salvages = self.keeps_records;
-        while let Some(scanned) = scanner.next()? {
+        while let Some(mut scanned) = scanner.next()? {
+            if self.keeps_records
+                && let Item::MetaRecord(meta) = &mut scanned.item
+                && let MetaRecord::SnapshotApart { lane, ref tip, offset, bytes } = **meta
+                && let Some(state) = states::read(disk, id, offset, bytes)?
+            {
+                **meta = MetaRecord::Snapshot { lane, tip: tip.clone(), state: state.into() };
+            }
             self.salvaged.extend(scanner.has_salvaged.then_some((id.number, scanned.location.offset)));
             self.apply(id, scanned);
         }
@@ -117,6 +124,13 @@ impl LogReplay {
                     }
                     self.restart(lane, tip, state.into_bytes());
                 }
+            }
+            MetaRecord::SnapshotApart { lane, tip, .. } if !self.keeps_records => {
+                self.learn(id, MetaRecord::Snapshot { lane, tip, state: Default::default() })
+            }
+            // Its state is unfinished or damaged, so the lane goes on from an earlier one.
+            MetaRecord::SnapshotApart { lane, tip, .. } if tip.index() < MAX_NUMBER => {
+                self.prove(lane, tip.stream_state.position)
             }
             MetaRecord::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {
                 self.prove(lane, from);

@@ -51,6 +51,9 @@ pub enum MetaRecord {
     /// A lane as of its tip, which leaves its tail alone.
     #[wire(tag = 3)]
     Snapshot { lane: Lane, tip: Tip, state: Rope },
+    /// The same, for a state that is in [the segment's file of states](super::states).
+    #[wire(tag = 15, since = 6)]
+    SnapshotApart { lane: Lane, tip: Tip, offset: u64, bytes: u64 },
     /// A jump of a lane's tip, which drops its tail.
     #[wire(tag = 4)]
     Install {

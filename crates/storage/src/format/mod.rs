@@ -7,6 +7,7 @@ pub mod item;
 pub mod names;
 pub mod pack;
 pub mod scan;
+pub mod states;
 
 use sennit_wire::{Schema, Stream, Wire};
 

@@ -4,6 +4,7 @@
 //! identity            whose folder this is
 //! NUMBER-SALT.log     a segment
 //! NUMBER-SALT.index   where a rolled segment's records and chunks are; it can be rebuilt
+//! NUMBER-SALT.states  the lanes' states as of a segment's checkpoint, if they are large
 //! NUMBER-SALT.pack    compacted records, with their index; packs and segments are numbered together
 //! NUMBER.trims        what retention has dropped
 //! LANE-NAME.part      an attachment: a large part of a lane's state
@@ -22,6 +23,7 @@ pub const TRIMS_BALLAST: &str = "trims.ballast";
 pub const LOG_SUFFIX: &str = ".log";
 pub const INDEX_SUFFIX: &str = ".index";
 pub const PACK_SUFFIX: &str = ".pack";
+pub const STATES_SUFFIX: &str = ".states";
 const ATTACHMENT_SUFFIX: &str = ".part";
 const TRIMS_SUFFIX: &str = ".trims";
 
@@ -40,6 +42,10 @@ impl SegmentId {
 
     pub fn index_name(self) -> String {
         self.name(INDEX_SUFFIX)
+    }
+
+    pub fn states_name(self) -> String {
+        self.name(STATES_SUFFIX)
     }
 
     fn name(self, suffix: &str) -> String {

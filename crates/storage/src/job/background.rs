@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Index, Origin, Record, Stream, Wire};
+use sennit_wire::{Rope, Index, Origin, Record, Stream, Wire};
 
 use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
 use super::shorten::{Shortened, Shortening};
@@ -17,6 +17,7 @@ use crate::format::index::{Extent, IndexDirectory};
 use crate::format::names::{self, AttachmentId, SegmentId};
 use crate::format::{BLOCK_BYTES, blob};
 use crate::packed::{Opened, PackedSpan, open_pack};
+use crate::format::states;
 use crate::rescan::{CommitProof, rescan};
 use crate::span::{ReadFault, Span};
 use crate::store::DropRules;
@@ -53,6 +54,9 @@ pub enum BackgroundJob {
     ReadBack(Vec<Span>),
     WriteAttachment(AttachmentId, Bytes),
     DeleteAttachments(Vec<AttachmentId>),
+    /// Writes at this offset of the segment's file of states.
+    WriteStatePart(SegmentId, u64, Rope),
+    DeleteStates(SegmentId),
 }
 
 pub enum BackgroundOutcome {
@@ -62,6 +66,8 @@ pub enum BackgroundOutcome {
     Ballasted,
     /// With the size of its file.
     AttachmentWritten(AttachmentId, u64),
+    /// With its size, unless the disk had no room.
+    StatePartWritten(SegmentId, Option<usize>),
     Indexed {
         number: u64,
         extents: Vec<Extent>,
@@ -168,6 +174,15 @@ impl BackgroundJob {
                 Ok(false) => BackgroundOutcome::Postponed,
                 Err(error) => return Err(Failure::new("writing an attachment", &error)),
             },
+            Self::WriteStatePart(id, offset, part) => {
+                let part = part.into_bytes();
+                let has_fitted = states::write_part(disk, id, offset, &part).map_err(|error| Failure::new("writing a checkpoint's states", &error))?;
+                BackgroundOutcome::StatePartWritten(id, has_fitted.then_some(part.len()))
+            }
+            Self::DeleteStates(id) => {
+                disk.remove(&id.states_name()).map_err(|error| Failure::new("deleting old states", &error))?;
+                BackgroundOutcome::Nothing
+            }
             Self::DeleteAttachments(ids) => {
                 let removed = ids.into_iter().try_for_each(|id| disk.remove(&id.file_name()));
                 removed.map_err(|error| Failure::new("deleting an attachment", &error))?;

@@ -62,7 +62,7 @@ impl Store {
             return None;
         }
         let background_job =
-            self.plan_deletion().or_else(|| self.plan_index()).or_else(|| self.plan_trim_scan());
+            self.plan_deletion().or_else(|| self.plan_state_files()).or_else(|| self.plan_index()).or_else(|| self.plan_trim_scan());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
         let background_job =
@@ -116,6 +116,7 @@ impl Store {
                 self.attachments.handle_written(id, bytes);
                 self.totals.written_bytes += bytes;
             }
+            BackgroundOutcome::StatePartWritten(id, bytes) => self.handle_state_part(id, bytes),
             BackgroundOutcome::Ballasted => self.space_tracker.has_ballast = true,
             BackgroundOutcome::Indexed { number, extents, index_bytes } => {
                 let segment = self.catalog.segment(number);

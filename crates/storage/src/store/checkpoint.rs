@@ -25,7 +25,9 @@ pub struct Checkpoints {
     newest: u64,
     /// The newest segment whose checkpoint is durable. It and all after it must be kept.
     pub durable: u64,
-    /// The one before that, which a start-up would go back to if it found damage.
+    /// The newest whose checkpoint is synced, whether or not its file of states is.
+    pub synced: u64,
+    /// The durable one before `durable`, which a start-up would go back to if it found damage.
     pub fallback: u64,
     /// The size of the open segment's checkpoint, less the records in it, or of the next if that is known.
     pub bytes: u64,
@@ -50,6 +52,7 @@ impl Checkpoints {
             salts: Rng::with_seed(seed),
             newest,
             durable,
+            synced: durable,
             fallback: 0,
             bytes: 0,
             state_bytes: 0,
@@ -82,7 +85,20 @@ impl Store {
             && (self.checkpoints.follows_bulk || self.is_bulky());
         // The new label is a second record of the version, in case the first is damaged.
         let is_due = is_due || self.checkpoints.version < self.version;
-        open == self.checkpoints.durable && (full || old || is_due)
+        self.state_files.is_refused() || (open == self.checkpoints.durable && (full || old || is_due))
+    }
+
+    /// W4: takes the newest checkpoint that is synced for durable, unless its file of states is unfinished.
+    pub(super) fn settle_checkpoint(&mut self) {
+        let Checkpoints { durable, synced, fallback, .. } = &mut self.checkpoints;
+        if synced > durable && !self.state_files.is_unfinished(*synced) {
+            (*fallback, *durable) = (*durable, *synced);
+        }
+    }
+
+    /// The size of the open segment, with its file of states.
+    fn open_bytes(&self) -> u64 {
+        self.writer.segment_bytes() + self.state_files.bytes_beside(self.writer.open_segment())
     }
 
     /// Whether the open segment has its full size.
@@ -90,7 +106,7 @@ impl Store {
         // However large the lanes' states and tails grow, they take no more than half of what is
         // written. It is the present tails that count: retention cannot touch the open segment, so
         // one that began with long tails must not stay open for their sake.
-        let bytes = self.writer.segment_bytes();
+        let bytes = self.open_bytes();
         bytes >= self.options.full_segment_bytes()
             && bytes >= 2 * (self.checkpoints.bytes + self.tail_bytes())
     }
@@ -100,7 +116,7 @@ impl Store {
         let bare_bytes = 2 * (self.checkpoints.bytes + self.tail_bytes()) + BARE_SEGMENT_BYTES;
         self.space_tracker.rolled_when_full
             || self.writer.open_segment().is_none()
-            || self.writer.segment_bytes() > bare_bytes
+            || self.open_bytes() > bare_bytes
     }
 
     /// Whether the last checkpoint is so large that it keeps its segment open, and space is short. The
@@ -132,6 +148,8 @@ impl Store {
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
         self.space_tracker.rolled_when_full = self.is_long();
+        self.checkpoints.state_bytes = states.iter().map(|(_, state)| state.len() as u64).sum();
+        let is_apart = self.should_write_apart(self.checkpoints.state_bytes);
         self.roll();
         let id = self.checkpoints.next_id(false);
         self.catalog
@@ -147,12 +165,8 @@ impl Store {
         if let Some(note) = &self.hard_state {
             self.writer.put_meta(&MetaRecord::HardState(note.clone()));
         }
-        self.checkpoints.state_bytes = states.iter().map(|(_, state)| state.len() as u64).sum();
         let lanes: BTreeSet<Lane> = states.iter().map(|(lane, _)| *lane).collect();
-        for (lane, state) in states {
-            let tip = self.log(self.local(lane)).tip.clone();
-            self.writer.put_meta(&MetaRecord::Snapshot { lane, tip, state });
-        }
+        self.checkpoint_states(id, states, is_apart);
         self.checkpoint_attachments();
         for (stream, log) in &mut self.catalog.streams {
             if stream.origin != self.identity.origin {
@@ -178,7 +192,7 @@ impl Store {
             }
             log.proven = log.tip.index();
         }
-        let bytes = self.writer.segment_bytes() - self.tail_bytes();
+        let bytes = self.open_bytes() - self.tail_bytes();
         for record in std::mem::take(&mut self.checkpoints.strays) {
             if record.index() > self.log(record.header().stream).trim.index() {
                 self.catalog.index_again(self.writer.put_record(ItemKind::History, record));

@@ -19,6 +19,7 @@ mod retention;
 mod retry;
 mod scrub;
 mod space;
+mod state_files;
 
 use std::ops::RangeInclusive;
 
@@ -42,6 +43,7 @@ use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
 use self::retry::Retries;
 use self::scrub::Scrubber;
+use self::state_files::StateFiles;
 pub use self::space::Space;
 use self::space::SpaceTracker;
 use crate::cache::Cache;
@@ -81,6 +83,7 @@ pub struct Store {
     reads: Reads,
     retention: Retention,
     space_tracker: SpaceTracker,
+    state_files: StateFiles,
     scrubber: Scrubber,
     read_back: ReadBack,
     retries: Retries,
@@ -99,7 +102,7 @@ impl Store {
         seed: u64,
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files } =
+        let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files, state_files } =
             recover(disk, &identity, &options, wall_ms)?;
         replay.settings.iter().for_each(|settings| options.follow(settings));
         let space_tracker = SpaceTracker::new(disk, &options)?;
@@ -119,6 +122,7 @@ impl Store {
             cached_bytes: 0,
             checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
             attachments: Attachments::new(attachment_files),
+            state_files: StateFiles::new(state_files),
             compactor: Compactor::default(),
             reads: Reads::default(),
             retention: Retention::new(trims_files),

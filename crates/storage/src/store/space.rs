@@ -111,7 +111,7 @@ impl Store {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.space_tracker.rolled_bytes + self.writer.segment_bytes() + self.compactor.file_bytes
+        self.space_tracker.rolled_bytes + self.writer.segment_bytes() + self.compactor.file_bytes + self.state_files.file_bytes()
     }
 
     pub(super) fn count_rolled_bytes(&mut self) {
@@ -145,8 +145,8 @@ impl Store {
             return self.writer.handle_refused(batch);
         }
         if batch.offset == 0 {
-            self.checkpoints.fallback =
-                std::mem::replace(&mut self.checkpoints.durable, batch.segment.number);
+            self.checkpoints.synced = batch.segment.number;
+            self.settle_checkpoint();
         }
         let bytes = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES);
         self.space_tracker.capacity.free_bytes = self.space_tracker.capacity.free_bytes.saturating_sub(bytes);

@@ -14,3 +14,4 @@ mod real_faults;
 mod release;
 mod retention;
 mod rig;
+mod state_files;
