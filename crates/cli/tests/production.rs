@@ -335,7 +335,7 @@ fn a_renewed_token_keeps_its_grants_and_its_keys() {
     let first = site.succeed("", "token add clerk --append 0-3,orders --read all");
     let stranger = site.succeed("", "token add other --append 0-3");
     site.start(":");
-    let append = "append --shard 3 --idempotency-key order-7 --json once";
+    let append = &format!("append --shard 3 --idempotency-key {} once", site.succeed(&first, "new-key"));
     let stamp = site.succeed(&first, append);
     let [second, third] = [(); 2].map(|()| site.succeed("", "token renew clerk"));
     eventually(|| site.run(&third, "read --shard 3").status.success().then_some(()));
