@@ -152,6 +152,9 @@ Older entries use earlier words:
 | 172 | [Only an operator marks a bucket that had objects](172-only-an-operator-marks-a-bucket.md) | In use |
 | 221 | [A region that was copied or moved leaves its bucket alone](221-a-copied-region-leaves-its-bucket-alone.md) | In use |
 | 245 | [245. Deadlines and retries for a bucket's requests](245-bucket-deadlines.md) | In use |
+| 330 | [A bucket's requests follow `upload_after`](330-what-a-bucket-costs.md) | In use |
+| 331 | [A restore resumes by making the same objects again](331-resuming-a-restore.md) | In use |
+| 332 | [A checkpoint's large states are written beside the log](332-states-beside-the-log.md) | In use |
 
 ## Topics, groups and snapshots
 
@@ -200,6 +203,7 @@ Older entries use earlier words:
 | 205 | [Seams to rebuild on](205-seams-to-rebuild-on.md) | In use |
 | 210 | [One version on the wire, and every format on disk](210-one-version-on-the-wire.md) | In use |
 | 241 | [Every setting rolls, or is refused](241-every-setting-rolls-or-is-refused.md) | In use |
+| 333 | [Renewals, and a chart whose pods have their nodes' names](333-renewals-and-the-chart.md) | In use |
 
 ## Testing
 
