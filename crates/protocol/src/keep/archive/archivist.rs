@@ -33,6 +33,9 @@ use crate::timeouts::{
 /// A manifest may be written this many times in each `upload_after`.
 const MANIFESTS_PER_INTERVAL: u32 = 4;
 
+/// An upload that is due begins after this fraction of `upload_after`.
+const SETTLING_FRACTION: u32 = 30;
+
 /// All that waits for an upload should take no more than this fraction of a disk.
 const WAITING_FRACTION: u64 = 8;
 
@@ -105,6 +108,7 @@ struct Publisher {
 struct Published {
     manifest: Rope,
     cutoffs: ExplicitCutoffs,
+    settings_revision: u64,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
     /// What its job leaves deleted.
@@ -335,6 +339,10 @@ impl StreamUploads {
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(ctx.now));
         if ctx.is_period_start(ctx.tuning.upload_after) {
             self.due_through = uploadable_epoch(ctx, stream);
+            // A holder that had yet to get the newest records would leave them for a second object.
+            if let ArchiveStage::Idle = self.stage {
+                self.retry_at = self.retry_at.max(ctx.now + ctx.tuning.upload_after / SETTLING_FRACTION);
+            }
         }
         losses::seek(ctx, stream, self.led_since);
         if ctx.now < self.retry_at {
@@ -493,6 +501,16 @@ impl Publisher {
         }
         let lane = log.lane;
         self.checked_at = Some(ctx.now);
+        // Totals and retention change all the time, so they wait for the manifest that names the next objects.
+        let cutoffs = log.state.retention.explicit_cutoffs();
+        let is_urgent = ends_knock
+            || self.waiting_since[0].is_some()
+            || ctx.now >= self.rewrite_at
+            || cutoffs != self.published.cutoffs
+            || log.state.settings.revision != self.published.settings_revision;
+        if !is_urgent && ctx.now - self.published.began < ctx.tuning.upload_after + 2 * usual {
+            return;
+        }
 
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.store.version());
         if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
@@ -508,7 +526,7 @@ impl Publisher {
         let trimmed: BTreeMap<_, _> = ctx.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
         let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
-        let (tip, cutoffs) = (*ctx.tip(lane), log.state.retention.explicit_cutoffs());
+        let (tip, settings_revision) = (*ctx.tip(lane), log.state.settings.revision);
         let publication = Publication {
             expected: expectation(ctx, log),
             as_of: tip.position,
@@ -532,7 +550,7 @@ impl Publisher {
             manifest: tip.position,
             objects: trimmed.iter().map(|(origin, (_, uploaded))| (*origin, *uploaded)).collect(),
         };
-        self.running = Some((ticket, Published { manifest, cutoffs, trimmed, swept, ends_knock, began: ctx.now }));
+        self.running = Some((ticket, Published { manifest, cutoffs, settings_revision, trimmed, swept, ends_knock, began: ctx.now }));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 
