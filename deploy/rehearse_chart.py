@@ -32,8 +32,8 @@ PODS = [pod for region, nodes in REGIONS.items() for pod in [*nodes, f"{region}-
 ADDRESSES = {pod: f"10.0.0.{number}" for number, pod in enumerate(PODS, 2)}
 
 
-def run(*words: str) -> str:
-    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
+def run(*words: str, stdin: str = "") -> str:
+    return subprocess.run(words, input=stdin, check=True, stdout=subprocess.PIPE, text=True, timeout=120).stdout
 
 
 def sennit(words: str) -> str:
@@ -201,7 +201,7 @@ def renew_everything(nodes: list[Pod]) -> None:
     """The rest of the steps in docs/SECURITY.md, after `certificate new-authority`."""
     roll(nodes)
     sennit("certificate renew")
-    os.environ["SENNIT_TOKEN"] = sennit("token renew admin").strip()
+    os.environ["SENNIT_TOKEN"] = run("sennit", "token", "renew", "admin", stdin=os.environ["SENNIT_TOKEN"]).strip()
     for node in nodes:
         node.update_files()
     logs = [node.folder / "log" for node in nodes]

@@ -18,11 +18,12 @@ The savings are by arithmetic, each by itself from the old pace. Only the totals
 | A marker that matches the last one found is read once, not twice | $10 | $30 |
 | A follower that has seen the new object itself (O15) makes no survey for it | | $50 to $100 |
 | A manifest waits for the lane's other streams, so there is one for each period | | up to $95 |
-| `upload_after` is 30 s, not 10 | | two thirds of the uploads' cost |
+| A change of totals or retention alone waits for the next objects' manifest | | $95 |
+| `upload_after` is 35 s, not 10 | | 70% of the uploads' cost |
 
 MEASURED
 
-**10 s cannot be had for $100.** The PUTs alone, of 51 objects and 34 manifests in each period, come to $112. So a restore now loses up to 40 s by default, not 13.
+**10 s cannot be had for $100.** The PUTs alone, of 51 objects and 34 manifests in each period, come to $112. So a restore now loses up to 45 s by default, not 13.
 
 Three things make up for the slower polls:
 

@@ -3,8 +3,9 @@
 2027-01-08. Status: adopted. Code: `crates/node/src/renewal.rs`, `crates/node/src/security/`, `deploy/chart`.
 
 **A token's identity** was the first 8 bytes of its hash, and is in stored states. So `tokens.toml` records the first hash of a renewed token, and a node puts those 8 bytes before the rest of the
-present hash. Connections are still closed by secret, and nothing else had to change. Putting the identity in the token would have needed a new format of token.
-The grants come from the file's note. A new field for them would be missing from existing tokens, and asking for the old token fails when it has been lost.
+present hash. Connections are still closed by secret.
+The first try took the grants from the file's note, so that the old token was not needed. Its test failed: a client also marks each key with a hash of its token, which the file does not have.
+So a renewal reads the old token, and the new secret ends with that mark.
 
 **A certificate** is read again each second, through rustls's resolvers. The authority is not, since running clients would need the same. It changes by two rolling restarts.
 

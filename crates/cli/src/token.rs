@@ -1,5 +1,7 @@
 //! `sennit token`: edits the tokens file beside the cluster file.
 
+use std::io::IsTerminal;
+
 use clap::Subcommand;
 use sennit_node::TokensFile;
 use sennit_node::provision::TOKENS_FILE;
@@ -26,7 +28,7 @@ pub enum Token {
         #[arg(long)]
         admin: bool,
     },
-    /// Print a new secret for a token, with the same grants, named writers and idempotency keys. Its old secrets work until `revoke --old`
+    /// Read a token from stdin, and print a new secret for it, with the same grants, named writers and idempotency keys. Its old secrets work until `revoke --old`
     Renew { name: String },
     /// Withdraw a token, and close its connections
     Revoke {
@@ -80,7 +82,14 @@ impl Token {
                     TokensFile::add_noted(&path, &name, Grants { append, read, trim, admin }, note)?
                 );
             }
-            Self::Renew { name } => println!("{}", TokensFile::renew(&path, &name)?),
+            Self::Renew { name } => {
+                if std::io::stdin().is_terminal() {
+                    eprint!("The present token: ");
+                }
+                let mut present = String::new();
+                std::io::stdin().read_line(&mut present)?;
+                println!("{}", TokensFile::renew(&path, &name, present.trim_start_matches('\u{feff}'))?);
+            }
             Self::Revoke { name, old: true } => TokensFile::revoke_old(&path, &name)?,
             Self::Revoke { name, old: false } => TokensFile::revoke(&path, &name)?,
             Self::List => {

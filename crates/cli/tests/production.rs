@@ -337,7 +337,17 @@ fn a_renewed_token_keeps_its_grants_and_its_keys() {
     site.start(":");
     let append = &format!("append --shard 3 --idempotency-key {} once", site.succeed(&first, "new-key"));
     let stamp = site.succeed(&first, append);
-    let [second, third] = [(); 2].map(|()| site.succeed("", "token renew clerk"));
+    let renew = |name: &str, token: &str| {
+        let path = site.folder.path().join("present.token");
+        fs::write(&path, format!("{token}\r\n")).unwrap();
+        let mut command = Command::new(SENNIT);
+        command.args(["token", "renew", name, "--cluster", "cluster.toml"]).current_dir(&site.folder);
+        let output = command.stdin(File::open(path).unwrap()).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    assert_eq!([renew("clerk", &stranger), renew("nobody", &first)], [None, None]);
+    let second = renew("clerk", &first).unwrap();
+    let third = renew("clerk", &second).unwrap();
     eventually(|| site.run(&third, "read --shard 3").status.success().then_some(()));
     for token in [&first, &second, &third] {
         assert_eq!(site.succeed(token, append), stamp);
@@ -351,7 +361,7 @@ fn a_renewed_token_keeps_its_grants_and_its_keys() {
     assert_eq!(site.succeed(&third, append), stamp);
     site.succeed(&third, "topic create orders --shards 1");
     assert_ne!(site.succeed(&stranger, append), stamp);
-    assert_eq!(site.run("", "token renew nobody").status.code(), Some(1));
+    assert_eq!(renew("clerk", &first), None);
 }
 
 #[tokio::test(flavor = "multi_thread")]

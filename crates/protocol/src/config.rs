@@ -95,7 +95,7 @@ impl Default for Tuning {
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             exclude_after: None,
             repair_after: Duration::from_secs(300),
-            upload_after: Duration::from_secs(30),
+            upload_after: Duration::from_secs(35),
             max_ranges: 48,
             remembered: 1 << 16,
             remembered_tags: 1 << 16,

@@ -19,6 +19,16 @@ pub struct Token {
     pub secret: Bytes,
 }
 
+impl Token {
+    /// How much of a secret is random. A renewed token's goes on with its [inherited tag](Self::inherited_tag).
+    pub const RANDOM_BYTES: usize = 32;
+
+    /// If it was renewed: what marks the idempotency keys that were made with any of its secrets.
+    pub fn inherited_tag(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.secret.get(Self::RANDOM_BYTES..)?.try_into().ok()?))
+    }
+}
+
 /// Any token may ask for status and metrics. All else must be granted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Grants {

@@ -7,6 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::{Mutex, RwLock};
 use ring::digest::{SHA256, digest};
+use sennit::machine::TokenTag;
 use sennit_gateway::{Authorization, Fingerprint, KAFKA_GROUPS_TOPIC};
 use sennit_wire::{FileSetting, Grants, NodeFile, ShardRanges, Token, checksum};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub struct TokensFile {
 #[serde(deny_unknown_fields)]
 pub struct TokenEntry {
     pub name: String,
-    /// What the token grants, for people and for its renewal. The grants in force are in the token itself.
+    /// What the token grants, for people. The grants are in the token itself, and cannot be edited.
     pub note: String,
     pub sha256: String,
     /// Once it is renewed: the hash of its first secret, to which its writers and keys belong.
@@ -57,7 +58,7 @@ impl TokensFile {
         if file.tokens.iter().any(|entry| entry.name == name) {
             return Err(NodeError::mistake(path, format!("there is already a token named {name:?}")));
         }
-        let (token, sha256) = issue(grants);
+        let (token, sha256) = issue(grants, None);
         if token.to_string().len() > sennit_wire::MAX_HELLO_BYTES / 2 {
             return Err(NodeError::mistake(path, "a token cannot hold that many ranges of shards"));
         }
@@ -66,12 +67,15 @@ impl TokensFile {
     }
 
     /// Gives a token a new secret, with the same identity and grants. The old one goes on working.
-    pub fn renew(path: &Path, name: &str) -> Result<Token, NodeError> {
+    /// The file has neither its grants nor the tag of its keys, so this needs the token itself.
+    pub fn renew(path: &Path, name: &str, present: &str) -> Result<Token, NodeError> {
         Self::edit(path, name, |entry| {
-            let grants = grants_in(&entry.note).ok_or_else(|| {
-                format!("the note of {name:?} should give its grants, as in \"append 0-99; read all\"")
-            })?;
-            let (token, sha256) = issue(grants);
+            let given = BASE64_STANDARD.encode(hash(present));
+            if entry.sha256 != given && !entry.old_sha256.contains(&given) {
+                return Err(format!("what was given is not a working secret of the token {name:?}"));
+            }
+            let grants = present.parse::<Token>().map_err(|error| error.to_string())?.grants;
+            let (token, sha256) = issue(grants, Some(TokenTag::of(present)));
             let old = std::mem::replace(&mut entry.sha256, sha256);
             entry.identity.get_or_insert_with(|| old.clone());
             entry.old_sha256.push(old);
@@ -111,25 +115,12 @@ impl TokensFile {
 }
 
 /// A new token, and its hash as the file has it.
-fn issue(grants: Grants) -> (Token, String) {
-    let token = Token { grants, secret: random::<32>().to_vec().into() };
+fn issue(grants: Grants, inherited: Option<TokenTag>) -> (Token, String) {
+    let mut secret = random::<{ Token::RANDOM_BYTES }>().to_vec();
+    secret.extend(inherited.into_iter().flat_map(|tag| tag.0.to_le_bytes()));
+    let token = Token { grants, secret: secret.into() };
     let sha256 = BASE64_STANDARD.encode(hash(&token.to_string()));
     (token, sha256)
-}
-
-/// Reads a note such as `append 0-3; read all; admin`.
-fn grants_in(note: &str) -> Option<Grants> {
-    let mut grants = Grants::default();
-    for part in note.split("; ") {
-        match part.split_once(' ') {
-            Some(("append", shards)) => grants.append = shards.parse().ok()?,
-            Some(("read", shards)) => grants.read = shards.parse().ok()?,
-            Some(("trim", shards)) => grants.trim = shards.parse().ok()?,
-            None if part == "admin" => grants.admin = true,
-            _ => return None,
-        }
-    }
-    Some(grants)
 }
 
 /// The SHA-256 of a token.

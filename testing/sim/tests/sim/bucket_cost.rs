@@ -50,8 +50,9 @@ fn objects(world: &World) -> Vec<String> {
 #[ignore = "long; .ci/run runs it"]
 fn a_regions_requests_cost_100_dollars_a_month_under_a_light_load_and_10_idle() {
     let mut world = world_with(Shape::of(&[4, 4, 4], 16, 16));
-    trickle(&mut world, 3, 16, 30 * SECOND);
-    let busy = dollars_a_month(&mut world, MINUTE, |world, time| trickle(world, 3, 16, time));
+    let two_periods = 2 * sennit_protocol::Tuning::default().upload_after;
+    trickle(&mut world, 3, 16, two_periods);
+    let busy = dollars_a_month(&mut world, two_periods, |world, time| trickle(world, 3, 16, time));
     world.run_for(MINUTE);
     // That is one round of surveys. The polls that come every 40 minutes add up to $1.50, and the scrub $1.
     let idle = 2.5 + dollars_a_month(&mut world, 200 * SECOND, World::run_for);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ring::digest::{SHA256, digest};
-use sennit_wire::{Key, Lane, Layout, Malformed, Origin, Stamp};
+use sennit_wire::{Key, Lane, Layout, Malformed, Origin, Stamp, Token};
 
 use crate::Refused;
 
@@ -35,11 +35,13 @@ struct Made {
 
 /// Tells one token from another, and gives neither away. The default is for a client with no token.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct TokenTag(u64);
+pub struct TokenTag(pub u64);
 
 impl TokenTag {
+    /// A renewed token has the tag of its first secret.
     pub fn of(token: &str) -> Self {
-        Self(hash(format!("idempotency keys of {}", token.trim()).as_bytes()).0)
+        let inherited = token.parse::<Token>().ok().and_then(|it| it.inherited_tag());
+        Self(inherited.unwrap_or_else(|| hash(format!("idempotency keys of {}", token.trim()).as_bytes()).0))
     }
 }
 

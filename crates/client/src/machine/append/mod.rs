@@ -32,7 +32,7 @@ pub(super) use self::cadence::Cadence;
 pub(crate) use self::conditions::Chooser;
 pub use self::conditions::Conditions;
 use self::in_flight::Batch;
-pub use self::key::AppendKey;
+pub use self::key::{AppendKey, TokenTag};
 use self::lane_writer::LaneWriter;
 pub use self::named::{NamedWriter, OpenWriter};
 use self::numberer::Numberer;
