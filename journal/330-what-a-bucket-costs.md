@@ -23,7 +23,7 @@ The savings are by arithmetic, each by itself from the old pace. Only the totals
 
 MEASURED
 
-**10 s cannot be had for $100.** The PUTs alone, of 51 objects and 34 manifests in each period, come to $112. So a restore now loses up to 45 s by default, not 13.
+**10 s cannot be had for $100.** The PUTs alone, of 51 objects and 34 manifests in each period, come to $112. So a restore now loses up to 40 s by default, not 13.
 
 Three things make up for the slower polls:
 

@@ -360,7 +360,7 @@ fn a_renewed_token_keeps_its_grants_and_its_keys() {
     assert_eq!(site.run(&second, "read --shard 3").status.code(), Some(1));
     assert_eq!(site.succeed(&third, append), stamp);
     site.succeed(&third, "topic create orders --shards 1");
-    assert_ne!(site.succeed(&stranger, append), stamp);
+    assert!(String::from_utf8(site.run(&stranger, append).stderr).unwrap().contains("another token"));
     assert_eq!(renew("clerk", &first), None);
 }
 

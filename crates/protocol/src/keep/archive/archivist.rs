@@ -96,6 +96,8 @@ struct Publisher {
     waiting_since: [Option<Time>; 2],
     /// When it last looked for something to write.
     checked_at: Option<Time>,
+    /// When it last made a manifest. New objects wait only for an interval from then.
+    encoded_at: Option<Time>,
     /// The manifest is written again at this time even if it has not changed, in case it was lost.
     rewrite_at: Time,
     /// What the published manifest is as of, and when it was in the bucket.
@@ -493,8 +495,9 @@ impl Publisher {
         // Whoever has knocked waits only for seconds, however long `upload_after` is.
         let usual = ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
         let interval = if ends_knock { usual.min(UPLOAD_RETRY_INTERVAL) } else { usual };
+        let last_at = if self.waiting_since[0].is_some() { self.encoded_at } else { self.checked_at };
         if self.running.is_some()
-            || self.checked_at.is_some_and(|at| ctx.now - at < interval)
+            || last_at.is_some_and(|at| ctx.now - at < interval)
             || (!may_trim && ctx.cluster.origins().any(is_trimmed))
         {
             return;
@@ -512,6 +515,7 @@ impl Publisher {
             return;
         }
 
+        self.encoded_at = Some(ctx.now);
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_rope(ctx.store.version());
         if manifest.has_same_pieces(&self.published.manifest) && ctx.now < self.rewrite_at && !ends_knock {
             return;

@@ -51,8 +51,8 @@ struct LaneSurvey {
     /// When the last one ended. None if another is due at once.
     ended_at: Option<Time>,
     has_failed: bool,
-    /// Each stream's latest object when the last one began.
-    surveyed: BTreeMap<Stream, Object>,
+    /// Each stream's latest object that it has seen, or that a survey has covered.
+    judged: BTreeMap<Stream, Object>,
     /// The last object of each stream that this node has uploaded, or found for a head (O15).
     seen: BTreeMap<Stream, Object>,
     finding: Finding,
@@ -219,9 +219,8 @@ impl LaneSurvey {
         let (lane, archives) = (replica.log().lane, &replica.log().state.archives);
         let latest = archives.iter().filter_map(|(&origin, it)| Some((Stream { lane, origin }, *it.latest()?)));
         // O9: a bucket in which this node has seen the latest objects is no old copy.
-        let has_seen_latest = latest.clone().all(|(stream, object)| {
-            [&self.seen, &self.surveyed].iter().any(|it| it.get(&stream) == Some(&object))
-        });
+        self.judged.extend(latest.clone().filter(|(stream, object)| self.seen.get(stream) == Some(object)));
+        let has_seen_latest = latest.clone().all(|(stream, object)| self.judged.get(&stream) == Some(&object));
         let is_accounted = matches!(self.finding, Finding::Accounted(..));
         let is_calm = is_accounted && ctx.ranges.verdicts.mismatch().is_none();
         let scale = if self.has_failed { 1 } else { poll_scale(ctx) };
@@ -238,7 +237,7 @@ impl LaneSurvey {
                 looks_for_latest: is_head,
                 ..expectation(ctx, replica.log())
             };
-            (self.running, self.surveyed) = (Some((ctx.store.survey(expected), ctx.now)), latest.collect());
+            (self.running, self.judged) = (Some((ctx.store.survey(expected), ctx.now)), latest.collect());
             self.is_wanted = false;
         }
     }
