@@ -21,7 +21,13 @@ The savings are by arithmetic, each by itself from the old pace. Only the totals
 | A change of totals or retention alone waits for the next objects' manifest | | $95 |
 | `upload_after` is 35 s, not 10 | | 70% of the uploads' cost |
 
-MEASURED
+| Measured, a month | Light load | Idle |
+|---|--:|--:|
+| The first try, at 30 s, on real nodes. Totals changed each manifest four times a period, and lanes were moving. | $322 | $6 |
+| At 35 s, while followers still forgot an object on seeing the next | $95 | |
+| Now, on real nodes with a counting mock and a `failure_timeout` of 5 s | $81 | $7 |
+| Now, in the simulator. Idle includes $2.50 by arithmetic for the rarest polls, which those runs were too short to see. | $80.61 | $9.20 |
+| Real nodes with the default `failure_timeout`, on a machine so overloaded that lanes were placed 617 times in three minutes | $401 | |
 
 **10 s cannot be had for $100.** The PUTs alone, of 51 objects and 34 manifests in each period, come to $112. So a restore now loses up to 40 s by default, not 13.
 
