@@ -47,7 +47,7 @@ A listing passes over every deleted name ([BUG-2121](bug-2121-a-versioned-bucket
 |---|---|
 | The last manifest that this head wrote | A new head knows of none. Its first listing would one day time out, and then for ever. |
 | A guess from the log's tip, going back until a name is found | It can pass over the manifest of a twin that raced with ours. |
-| **What the lane had deleted ten minutes ago, committed in its state** | Chosen. It holds only for that location and marker, and a listing that finds no manifest is made again in full. |
+| **What the lane had deleted two minutes ago, committed in its state** | Chosen. It holds only for that location and marker, and a listing that finds no manifest is made again in full. |
 
 The folders of cutoffs, a search for a lost object's stand-in, and a restore still list in full.
 

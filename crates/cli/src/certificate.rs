@@ -28,11 +28,15 @@ impl Certificate {
             }
             Self::NewAuthority => {
                 renewal::add_authority(&file)?;
-                eprintln!("Restart every node and client with the new authority.pem. Then run `sennit certificate renew`.");
+                eprintln!(
+                    "Restart every node and client with the new authority.pem. Then run `sennit certificate renew`."
+                );
             }
             Self::DropOldAuthority => {
                 renewal::drop_old_authorities(&file)?;
-                eprintln!("Once every node has its new certificate, restart the nodes and clients with the new authority.pem.");
+                eprintln!(
+                    "Once every node has its new certificate, restart the nodes and clients with the new authority.pem."
+                );
             }
         }
         Ok(())

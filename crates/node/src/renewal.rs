@@ -53,6 +53,7 @@ pub fn drop_old_authorities(cluster_file: &Path) -> Result<(), NodeError> {
 fn read_secure(cluster_file: &Path) -> Result<(Cluster, &Path, PathBuf), NodeError> {
     let (cluster, folder) = (read_cluster(cluster_file)?, cluster_file.parent().unwrap_or(Path::new("")));
     let authority = cluster.authority.as_ref().map(|name| folder.join(name));
-    let authority = authority.ok_or_else(|| NodeError::mistake(cluster_file, "this cluster does not use TLS"))?;
+    let authority =
+        authority.ok_or_else(|| NodeError::mistake(cluster_file, "this cluster does not use TLS"))?;
     Ok((cluster, folder, authority))
 }

@@ -13,7 +13,9 @@ use sennit_wire::{Index, Lane, MIN_PEER_VERSION, Origin, Record, Stream, Wire, s
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::IndexDirectory;
 use crate::format::item::{Item, MetaRecord};
-use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, STATES_SUFFIX, SegmentId};
+use crate::format::names::{
+    self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, STATES_SUFFIX, SegmentId,
+};
 use crate::format::pack::PackDirectory;
 use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, VERSION, blob, states};
@@ -152,7 +154,8 @@ pub fn recover(
     }
     replay.damage += u64::from(version.is_none() && label_bytes.is_some());
     let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;
-    let state_files = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, STATES_SUFFIX)?, *bytes)));
+    let state_files =
+        files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, STATES_SUFFIX)?, *bytes)));
     let state_files = BTreeMap::from_iter(state_files);
     state_files.keys().try_for_each(|id| disk.sync(&id.states_name()))?;
     disk.sync_folder()?;

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Position, Record, RegionSettings, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
-use crate::format::{MAX_NUMBER, states};
 use crate::format::index::{Location, Outline, Row};
 use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
+use crate::format::{MAX_NUMBER, states};
 use crate::options::max_extent_bytes;
 use crate::tail::{Fit, Placed, Tail};
 use crate::tip::Tip;

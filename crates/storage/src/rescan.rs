@@ -73,7 +73,8 @@ pub fn proofs_in_opening(disk: &dyn Disk, id: SegmentId, log_bytes: u64) -> io::
     let (mut scanner, mut proofs) = (Scanner::new(disk, id, log_bytes), Vec::new());
     while let Some(Scanned { item, in_checkpoint: true, .. }) = scanner.next()? {
         if let Item::MetaRecord(meta) = item
-            && let MetaRecord::Snapshot { lane, tip, .. } | MetaRecord::SnapshotApart { lane, tip, .. } = *meta
+            && let MetaRecord::Snapshot { lane, tip, .. } | MetaRecord::SnapshotApart { lane, tip, .. } =
+                *meta
         {
             proofs.push((lane, tip.stream_state.position));
         }

@@ -183,7 +183,8 @@ async fn a_restore_that_is_run_again_uploads_only_what_is_missing() {
     let within = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
     let objects = || {
         let paths = within(shell.path("new")).flat_map(within).flat_map(within).flat_map(within);
-        let mut found = Vec::from_iter(paths.map(|it| (it.clone(), fs::metadata(it).unwrap().modified().unwrap())));
+        let mut found =
+            Vec::from_iter(paths.map(|it| (it.clone(), fs::metadata(it).unwrap().modified().unwrap())));
         found.sort();
         found
     };

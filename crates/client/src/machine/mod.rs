@@ -42,7 +42,9 @@ use sennit_wire::{
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
 use self::append::Appends;
 pub(crate) use self::append::Chooser;
-pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, TokenTag};
+pub use self::append::{
+    AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, TokenTag,
+};
 pub use self::append::{PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
 use self::calls::Calls;

@@ -28,7 +28,8 @@ pub(super) struct VerifiedObjects {
 
 impl VerifiedObjects {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let (mut file, mut bytes) = (File::options().read(true).append(true).create(true).open(path)?, Vec::new());
+        let (mut file, mut bytes) =
+            (File::options().read(true).append(true).create(true).open(path)?, Vec::new());
         file.read_to_end(&mut bytes)?;
         let (hashes, torn) = bytes.as_chunks();
         file.set_len((bytes.len() - torn.len()) as u64)?;

@@ -10,14 +10,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use rustls::sign::CertifiedKey;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ResolvesServerCert, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use sennit_wire::NodeId;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -61,8 +61,16 @@ impl Tls {
         let callers = callers.allow_unauthenticated().build().map_err(blame(authority))?;
         let name =
             ServerName::try_from(settings.info.name.clone()).map_err(blame(&settings.config.cluster))?;
-        let source = Source { files: files.clone(), names: [name, name_of_node(settings.info.id)], verifier: callees.clone() };
-        let own = Arc::new(OwnCertificate { current: RwLock::new(source.read()?), source, last_mistake: Mutex::default() });
+        let source = Source {
+            files: files.clone(),
+            names: [name, name_of_node(settings.info.id)],
+            verifier: callees.clone(),
+        };
+        let own = Arc::new(OwnCertificate {
+            current: RwLock::new(source.read()?),
+            source,
+            last_mistake: Mutex::default(),
+        });
 
         let build = || {
             let acceptor = |callers| {
@@ -119,8 +127,13 @@ impl Source {
         let chain = read_certificates(certificate)?;
         let key = PrivateKeyDer::from_pem_slice(read_text(key_file)?.as_bytes()).map_err(blame(key_file))?;
         for name in &self.names {
-            if let Err(error) = self.verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], UnixTime::now()) {
-                let mistake = format!("others would not take this for {}'s certificate: {error}", self.names[0].to_str());
+            if let Err(error) =
+                self.verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], UnixTime::now())
+            {
+                let mistake = format!(
+                    "others would not take this for {}'s certificate: {error}",
+                    self.names[0].to_str()
+                );
                 return Err(NodeError::mistake(certificate, mistake));
             }
         }

@@ -62,7 +62,13 @@ impl TokensFile {
         if token.to_string().len() > sennit_wire::MAX_HELLO_BYTES / 2 {
             return Err(NodeError::mistake(path, "a token cannot hold that many ranges of shards"));
         }
-        file.tokens.push(TokenEntry { name: name.into(), note, sha256, identity: None, old_sha256: Vec::new() });
+        file.tokens.push(TokenEntry {
+            name: name.into(),
+            note,
+            sha256,
+            identity: None,
+            old_sha256: Vec::new(),
+        });
         file.write(path).map(|()| token)
     }
 
@@ -91,7 +97,11 @@ impl TokensFile {
         })
     }
 
-    fn edit<T>(path: &Path, name: &str, change: impl FnOnce(&mut TokenEntry) -> Result<T, String>) -> Result<T, NodeError> {
+    fn edit<T>(
+        path: &Path,
+        name: &str,
+        change: impl FnOnce(&mut TokenEntry) -> Result<T, String>,
+    ) -> Result<T, NodeError> {
         let _lock = lock_file(path)?;
         let mut file = Self::read(path)?;
         let entry = file.tokens.iter_mut().find(|entry| entry.name == name);
@@ -167,7 +177,9 @@ impl Tokens {
     }
 
     pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
-        !self.are_required() || *fingerprint == NODES || self.in_force.read().get(&key_of(fingerprint)) == Some(fingerprint)
+        !self.are_required()
+            || *fingerprint == NODES
+            || self.in_force.read().get(&key_of(fingerprint)) == Some(fingerprint)
     }
 
     /// The tokens in force, in a form that nodes can be compared by.

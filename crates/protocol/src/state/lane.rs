@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_storage::{Swept, Archive, RangeSet, Upload};
+use sennit_storage::{Archive, RangeSet, Swept, Upload};
 use sennit_wire::{
     Anchor, Append, Decoder, Index, Lane, Malformed, Numbering, Origin, Position, Principal, Receipt, Record,
     RegionSettings, RegionUuid, Stamp, TopicId, Wire,

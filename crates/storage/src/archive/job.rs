@@ -1,8 +1,8 @@
 //! Jobs for the bucket. They run on threads of their own, so that a bucket that hangs holds up no disk.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::{Mutex, MutexGuard};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 use std::{fmt, io};
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use super::marker::write_marker;
 use super::standing::exists;
 use super::writer::is_full;
 use super::{
-    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication, RegionFolder,
-    Standing, Unlisted, Upload, Verified, upload,
+    ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication,
+    RegionFolder, Standing, Unlisted, Upload, Verified, upload,
 };
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
@@ -82,7 +82,12 @@ impl BucketJob {
 
     /// Does the work, blocking on the bucket.
     pub fn run(self, bucket: &dyn Bucket) -> BucketDone {
-        let metered = Metered { bucket, uploaded_bytes: 0.into(), downloaded_bytes: 0.into(), requests: Mutex::default() };
+        let metered = Metered {
+            bucket,
+            uploaded_bytes: 0.into(),
+            downloaded_bytes: 0.into(),
+            requests: Mutex::default(),
+        };
         let mut marker = Marker::Unknown;
         let result = self.task.run(&metered, self.folder, self.known_marker, &mut marker).map(Box::new);
         let requests = *metered.requests();
@@ -99,7 +104,13 @@ impl BucketJob {
 
 impl Task {
     /// Nothing is written before the marker has been seen. Nothing is called intact or lost unless it is seen afterwards.
-    fn run(self, bucket: &dyn Bucket, folder: RegionFolder, known: Marker, marker: &mut Marker) -> io::Result<Product> {
+    fn run(
+        self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        known: Marker,
+        marker: &mut Marker,
+    ) -> io::Result<Product> {
         let product = match self {
             Self::Read(reader, query) => reader.answer(bucket, query).map(Product::Answer),
             Self::TrimScan(reader, trim, limit) => reader.trim_scan(bucket, trim, limit).map(Product::Trim),

@@ -34,7 +34,12 @@ pub enum Marker {
 
 impl Marker {
     /// Looks in the bucket, and becomes what it finds there. `known` is what the node found last.
-    pub(super) fn find(&mut self, bucket: &dyn Bucket, folder: RegionFolder, known: Self) -> io::Result<Self> {
+    pub(super) fn find(
+        &mut self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        known: Self,
+    ) -> io::Result<Self> {
         let is_not_found = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
         let result;
         (*self, result) = match read_surely(bucket, &folder.of_marker(), known) {
@@ -54,7 +59,12 @@ impl Marker {
     }
 
     /// The same, but fails unless the marker is there.
-    pub(super) fn expect(&mut self, bucket: &dyn Bucket, folder: RegionFolder, known: Self) -> io::Result<()> {
+    pub(super) fn expect(
+        &mut self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        known: Self,
+    ) -> io::Result<()> {
         match self.find(bucket, folder, known)? {
             Self::Present(_) => Ok(()),
             _ => Err(io::Error::other(format!(
@@ -107,7 +117,11 @@ fn read_original(
 /// every node sees the same.
 fn read_surely(bucket: &dyn Bucket, path: &str, known: Marker) -> io::Result<Bytes> {
     let bytes = bucket.get(path, None)?;
-    if known == Marker::Present(checksum(&bytes)) || bucket.get(path, None)? == bytes { Ok(bytes) } else { Err(damaged(path)) }
+    if known == Marker::Present(checksum(&bytes)) || bucket.get(path, None)? == bytes {
+        Ok(bytes)
+    } else {
+        Err(damaged(path))
+    }
 }
 
 /// O10: takes an unused folder for one restore, and marks it. `id` is random, and the same if that restore is run again.

@@ -303,11 +303,7 @@ impl ArchiveReader {
     }
 
     /// The archive's records from `first` on that no object's name accounts for, ascending. It reads no object.
-    pub(super) fn find_unlisted(
-        &self,
-        bucket: &dyn Bucket,
-        first: Index,
-    ) -> io::Result<Unlisted> {
+    pub(super) fn find_unlisted(&self, bucket: &dyn Bucket, first: Index) -> io::Result<Unlisted> {
         let mut listed = RangeSet::default();
         let folder = self.folder.of_stream(self.stream);
         let names = bucket.list_after(&folder, &sortable(first), &sortable(self.archive.index() + 1))?;
@@ -465,7 +461,8 @@ impl ArchiveReader {
         found.requests += 1;
         let before = |index| directory.blocks.partition_point(|(end, _)| end.position.index < index);
         let (first, last) = (before(place.from), before(until.min(place.last()).max(place.from)));
-        for blocks in directory.blocks[first..directory.blocks.len().min(last + 1)].chunks(BLOCKS_PER_REQUEST) {
+        for blocks in directory.blocks[first..directory.blocks.len().min(last + 1)].chunks(BLOCKS_PER_REQUEST)
+        {
             let (start, end) = (blocks[0].1.offset, blocks[blocks.len() - 1].1.range().end);
             let stored = bucket.get(&path, Some(start..end)).map_err(explain)?;
             found.read_bytes += stored.len() as u64;

@@ -93,7 +93,12 @@ impl Expectation {
     }
 
     /// The lane's manifests. It has the newest, and every one of any history that shares the swept one.
-    pub(super) fn list_manifests(&self, bucket: &dyn Bucket, folder: RegionFolder, marker: Marker) -> io::Result<Vec<String>> {
+    pub(super) fn list_manifests(
+        &self,
+        bucket: &dyn Bucket,
+        folder: RegionFolder,
+        marker: Marker,
+    ) -> io::Result<Vec<String>> {
         let manifests = folder.of_manifests(self.lane);
         if let Some(swept) = self.swept_under(marker) {
             let names = bucket.list_after(&manifests, &name_position(swept.manifest), "~")?;

@@ -221,7 +221,7 @@ impl Publication {
         // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
         for &(stream, last) in &self.trimmed {
             let swept = self.expected.swept_objects(marker, stream);
- delete_between(bucket, &folder.of_stream(stream), &swept, &sortable(last + 1))?;
+            delete_between(bucket, &folder.of_stream(stream), &swept, &sortable(last + 1))?;
         }
         Ok(Standing::Accounted { manifest: Some(self.as_of), lacking: None })
     }
@@ -281,5 +281,8 @@ fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::R
 }
 
 fn delete_between(bucket: &dyn Bucket, folder: &str, after: &str, end: &str) -> io::Result<()> {
-    bucket.list_after(folder, after, end)?.iter().try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
+    bucket
+        .list_after(folder, after, end)?
+        .iter()
+        .try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
 }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Rope, Index, Origin, Record, Stream, Wire};
+use sennit_wire::{Index, Origin, Record, Rope, Stream, Wire};
 
 use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
 use super::shorten::{Shortened, Shortening};
@@ -15,9 +15,9 @@ use crate::disk::is_full;
 use crate::extent_map::Piece;
 use crate::format::index::{Extent, IndexDirectory};
 use crate::format::names::{self, AttachmentId, SegmentId};
+use crate::format::states;
 use crate::format::{BLOCK_BYTES, blob};
 use crate::packed::{Opened, PackedSpan, open_pack};
-use crate::format::states;
 use crate::rescan::{CommitProof, rescan};
 use crate::span::{ReadFault, Span};
 use crate::store::DropRules;
@@ -176,11 +176,13 @@ impl BackgroundJob {
             },
             Self::WriteStatePart(id, offset, part) => {
                 let part = part.into_bytes();
-                let has_fitted = states::write_part(disk, id, offset, &part).map_err(|error| Failure::new("writing a checkpoint's states", &error))?;
+                let has_fitted = states::write_part(disk, id, offset, &part)
+                    .map_err(|error| Failure::new("writing a checkpoint's states", &error))?;
                 BackgroundOutcome::StatePartWritten(id, has_fitted.then_some(part.len()))
             }
             Self::DeleteStates(id) => {
-                disk.remove(&id.states_name()).map_err(|error| Failure::new("deleting old states", &error))?;
+                disk.remove(&id.states_name())
+                    .map_err(|error| Failure::new("deleting old states", &error))?;
                 BackgroundOutcome::Nothing
             }
             Self::DeleteAttachments(ids) => {

@@ -61,8 +61,11 @@ impl Store {
         if self.background.in_flight || !std::mem::take(&mut self.background.due) {
             return None;
         }
-        let background_job =
-            self.plan_deletion().or_else(|| self.plan_state_files()).or_else(|| self.plan_index()).or_else(|| self.plan_trim_scan());
+        let background_job = self
+            .plan_deletion()
+            .or_else(|| self.plan_state_files())
+            .or_else(|| self.plan_index())
+            .or_else(|| self.plan_trim_scan());
         let background_job =
             background_job.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
         let background_job =

@@ -111,7 +111,10 @@ impl Store {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.space_tracker.rolled_bytes + self.writer.segment_bytes() + self.compactor.file_bytes + self.state_files.file_bytes()
+        self.space_tracker.rolled_bytes
+            + self.writer.segment_bytes()
+            + self.compactor.file_bytes
+            + self.state_files.file_bytes()
     }
 
     pub(super) fn count_rolled_bytes(&mut self) {

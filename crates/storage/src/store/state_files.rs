@@ -58,7 +58,10 @@ impl StateFiles {
 
     /// The size of the file beside this segment, or zero.
     pub fn bytes_beside(&self, segment: Option<u64>) -> u64 {
-        self.files.last_key_value().filter(|(id, _)| Some(id.number) == segment).map_or(0, |(_, bytes)| *bytes)
+        self.files
+            .last_key_value()
+            .filter(|(id, _)| Some(id.number) == segment)
+            .map_or(0, |(_, bytes)| *bytes)
     }
 
     pub fn is_unfinished(&self, segment: u64) -> bool {
@@ -87,7 +90,8 @@ impl Store {
         for (lane, state) in states {
             let (tip, bytes) = (self.log(self.local(lane)).tip.clone(), state.len() as u64);
             if is_apart && bytes > 0 {
-                self.writer.put_meta_at(self.version, &MetaRecord::SnapshotApart { lane, tip, offset, bytes });
+                self.writer
+                    .put_meta_at(self.version, &MetaRecord::SnapshotApart { lane, tip, offset, bytes });
                 offset += stored_bytes(bytes);
                 apart.push_back(state);
             } else {
@@ -98,14 +102,16 @@ impl Store {
         if is_apart {
             self.state_files.files.insert(id, offset);
             self.state_files.unfinished = Some(id.number);
-            self.state_files.progress = Progress::Writing(Writing { id, states: apart, done_bytes: 0, offset: 0 });
+            self.state_files.progress =
+                Progress::Writing(Writing { id, states: apart, done_bytes: 0, offset: 0 });
             self.background.due = true;
         }
     }
 
     pub(super) fn plan_state_files(&mut self) -> Option<BackgroundJob> {
         let (segments, fallback) = (&self.catalog.segments, self.checkpoints.fallback);
-        let is_unused = |id: &SegmentId, _: &mut u64| id.number < fallback || !segments.contains_key(&id.number);
+        let is_unused =
+            |id: &SegmentId, _: &mut u64| id.number < fallback || !segments.contains_key(&id.number);
         if let Some((id, _)) = self.state_files.files.extract_if(.., is_unused).next() {
             return Some(BackgroundJob::DeleteStates(id));
         }

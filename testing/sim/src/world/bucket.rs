@@ -382,7 +382,8 @@ impl Bucket for Faulty<'_> {
     fn list_after(&self, folder: &str, after: &str, end: &str) -> io::Result<Vec<String>> {
         self.may_fail()?;
         let mut deleted = self.deleted.lock().expect("nothing panicked");
-        let passed = deleted.paths.range(format!("{folder}/{}", after.min(end))..format!("{folder}/{end}")).count();
+        let passed =
+            deleted.paths.range(format!("{folder}/{}", after.min(end))..format!("{folder}/{end}")).count();
         deleted.most_passed = deleted.most_passed.max(passed);
         self.bucket.list_after(folder, after, end)
     }

@@ -191,7 +191,7 @@ impl World {
             without_bucket: Vec::new(),
             bucket_readers: Vec::new(),
             deleted_objects: Default::default(),
-bucket_limit: None,
+            bucket_limit: None,
             unwritable: None,
             other_buckets: BTreeMap::new(),
             now: Time(0),

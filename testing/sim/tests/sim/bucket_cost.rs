@@ -66,9 +66,9 @@ fn listings_do_not_slow_down_as_a_versioned_bucket_ages() {
     let mut shape = Shape::of(&[3], 1, 1);
     shape.storage.retain_age = Some(2 * MINUTE);
     let mut world = world_with(shape);
-    trickle(&mut world, 1, 1, 22 * MINUTE);
+    trickle(&mut world, 1, 1, 6 * MINUTE);
     let young = world.take_slowest_listing();
-    trickle(&mut world, 1, 1, 20 * MINUTE);
+    trickle(&mut world, 1, 1, 10 * MINUTE);
     let disks = world.back_up_region(EAST);
     world.roll_back(&disks);
     trickle(&mut world, 1, 1, 2 * MINUTE);
@@ -113,5 +113,9 @@ fn a_region_that_was_cut_off_from_its_bucket_compares_it_at_once() {
     *live.bucket().objects() = copy.bucket().objects().clone();
     live.set_bucket_fault(EAST, BucketFault::default());
     live.run_for(7 * SECOND);
-    assert!(live.status().problems.iter().any(|it| it.contains("a backup that its log lacks")), "{}", live.status());
+    assert!(
+        live.status().problems.iter().any(|it| it.contains("a backup that its log lacks")),
+        "{}",
+        live.status()
+    );
 }

@@ -10,7 +10,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{
-    Archive, BucketOutcome, MAX_OBJECT_BYTES, Marker, Object, Publication, Standing, Store, Swept, Ticket, Upload,
+    Archive, BucketOutcome, MAX_OBJECT_BYTES, Marker, Object, Publication, Standing, Store, Swept, Ticket,
+    Upload,
 };
 use sennit_wire::{
     Damage, Epoch, Generation, Index, Lane, NodeId, Origin, Position, Rope, Stream, StreamState, Time, Wire,
@@ -27,7 +28,8 @@ use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, Sighting, UploadProgress, UploadRequest};
 use crate::state::{Change, Comparison, ExplicitCutoffs, LaneState};
 use crate::timeouts::{
-    MANIFEST_REWRITE_INTERVAL, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT,
+    MANIFEST_REWRITE_INTERVAL, SWEPT_DELAY, UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL,
+    UPLOAD_SILENCE_TIMEOUT,
 };
 
 /// A manifest may be written this many times in each `upload_after`.
@@ -209,7 +211,9 @@ impl Archivist {
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
         if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
             builder.prove_leadership();
-        } else if revisions(&builder.state) == revisions(&log.state) && (ends_knock || !self.awaits_objects(ctx)) {
+        } else if revisions(&builder.state) == revisions(&log.state)
+            && (ends_knock || !self.awaits_objects(ctx))
+        {
             self.publisher.tick(ctx, log, surveyor.has_heard_all, ends_knock);
         }
     }
@@ -554,7 +558,10 @@ impl Publisher {
             manifest: tip.position,
             objects: trimmed.iter().map(|(origin, (_, uploaded))| (*origin, *uploaded)).collect(),
         };
-        self.running = Some((ticket, Published { manifest, cutoffs, settings_revision, trimmed, swept, ends_knock, began: ctx.now }));
+        self.running = Some((
+            ticket,
+            Published { manifest, cutoffs, settings_revision, trimmed, swept, ends_knock, began: ctx.now },
+        ));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 

@@ -25,8 +25,8 @@ use super::cost::poll_scale;
 use crate::context::{NodeContext, RangeMap};
 use crate::lane::replica::Replica;
 use crate::timeouts::{
-    BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_REQUEST_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL,
-    OLDEST_OBJECT_INTERVAL,
+    BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_REQUEST_TIME, BUCKET_SCRUB_RETRY_INTERVAL,
+    LOST_OBJECT_INTERVAL, OLDEST_OBJECT_INTERVAL,
 };
 
 /// For all of a node's streams together. Its disk is scrubbed as fast.
@@ -220,7 +220,9 @@ impl StreamScrub {
     /// `sharing` is how many streams this node scrubs.
     fn handle_outcome(&mut self, ctx: &NodeContext, check: Check, outcome: &BucketOutcome, sharing: u32) {
         let (now, scale) = (ctx.now, poll_scale(ctx));
-        if let (Check::Listing(marker), BucketOutcome::Unlisted(Unlisted { records, names })) = (check, outcome) {
+        if let (Check::Listing(marker), BucketOutcome::Unlisted(Unlisted { records, names })) =
+            (check, outcome)
+        {
             self.relist_at = now + BUCKET_LISTING_PAGE_TIME * scale * (1 + names / NAMES_PER_PAGE) as u32;
             self.unlisted.extend(records.iter().cloned());
             self.unlisted.sort_by_key(|records| Reverse(*records.start()));

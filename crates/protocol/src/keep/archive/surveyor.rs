@@ -95,7 +95,10 @@ pub(super) fn expectation(ctx: &NodeContext, log: &Log) -> Expectation {
         latest: latest.collect(),
         lists_cutoffs: false,
         looks_for_latest: false,
-        swept: Some(&state.swept).filter(|it| it.location == ctx.store.settings().bucket).cloned().unwrap_or_default(),
+        swept: Some(&state.swept)
+            .filter(|it| it.location == ctx.store.settings().bucket)
+            .cloned()
+            .unwrap_or_default(),
     }
 }
 
@@ -217,10 +220,12 @@ impl LaneSurvey {
             }
         }
         let (lane, archives) = (replica.log().lane, &replica.log().state.archives);
-        let latest = archives.iter().filter_map(|(&origin, it)| Some((Stream { lane, origin }, *it.latest()?)));
+        let latest =
+            archives.iter().filter_map(|(&origin, it)| Some((Stream { lane, origin }, *it.latest()?)));
         // O9: a bucket in which this node has seen the latest objects is no old copy.
         self.judged.extend(latest.clone().filter(|(stream, object)| self.seen.get(stream) == Some(object)));
-        let has_seen_latest = latest.clone().all(|(stream, object)| self.judged.get(&stream) == Some(&object));
+        let has_seen_latest =
+            latest.clone().all(|(stream, object)| self.judged.get(&stream) == Some(&object));
         let is_accounted = matches!(self.finding, Finding::Accounted(..));
         let is_calm = is_accounted && ctx.ranges.verdicts.mismatch().is_none();
         let scale = if self.has_failed { 1 } else { poll_scale(ctx) };

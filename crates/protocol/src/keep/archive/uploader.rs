@@ -120,7 +120,12 @@ impl Uploader {
     }
 
     /// Returns the object that it has uploaded, if any.
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) -> Option<(Stream, Object)> {
+    pub fn handle_outcome(
+        &mut self,
+        ctx: &mut NodeContext,
+        ticket: Ticket,
+        outcome: &BucketOutcome,
+    ) -> Option<(Stream, Object)> {
         self.sending.remove(&ticket);
         let is_awaiting =
             |upload: &&mut PendingUpload| matches!(upload.stage, UploadStage::Sending(it) if it == ticket);

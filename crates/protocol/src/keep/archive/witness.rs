@@ -108,20 +108,26 @@ impl Witness {
     }
 
     /// Returns the object that it has found, if any.
-    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) -> Option<(Stream, Object)> {
-        let (stream, (_, question)) = self.running.extract_if(.., |_, (awaited, _)| *awaited == ticket).next()?;
-            let sighting = match outcome {
-                BucketOutcome::Found(true) => Sighting::Found,
-                BucketOutcome::Found(false) if ctx.store.marker() == question.marker => Sighting::Missing,
-                _ => Sighting::Unknown,
-            };
-            if sighting == Sighting::Missing
-                && question.is_disputed
-                && self.disagreed_at.replace(ctx.now).is_none()
-            {
-                let head = ctx.node_name(question.head);
-                tracing::error!(%head, "this node and a head see different buckets; one of them is a copy");
-            }
+    pub fn handle_outcome(
+        &mut self,
+        ctx: &mut NodeContext,
+        ticket: Ticket,
+        outcome: &BucketOutcome,
+    ) -> Option<(Stream, Object)> {
+        let (stream, (_, question)) =
+            self.running.extract_if(.., |_, (awaited, _)| *awaited == ticket).next()?;
+        let sighting = match outcome {
+            BucketOutcome::Found(true) => Sighting::Found,
+            BucketOutcome::Found(false) if ctx.store.marker() == question.marker => Sighting::Missing,
+            _ => Sighting::Unknown,
+        };
+        if sighting == Sighting::Missing
+            && question.is_disputed
+            && self.disagreed_at.replace(ctx.now).is_none()
+        {
+            let head = ctx.node_name(question.head);
+            tracing::error!(%head, "this node and a head see different buckets; one of them is a copy");
+        }
         let found = (sighting == Sighting::Found).then_some((stream, *question.object));
         question.answer(ctx, stream, sighting);
         found
