@@ -85,7 +85,7 @@ const DATA: usize = 0;
 const ENGINE_CLIENTS: usize = 32;
 
 /// Another thread is put to use for every so many clients, since each costs its own wake-ups.
-const CLIENTS_PER_THREAD: usize = 64;
+const CLIENTS_PER_THREAD: usize = 512;
 
 impl IoThreads {
     /// `count` is the number of threads besides those for bulk and for control. The first is the engine's.
