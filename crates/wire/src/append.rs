@@ -17,6 +17,10 @@ pub const MAX_BATCH_ENTRIES: usize = 1 << 16;
 /// A batch of several entries stays within this size. A larger entry travels alone.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 
+/// An atomic append costs the nodes about as much as this many bytes of batched entries. Flow control adds it to the
+/// append's size, so that under overload both kinds slow alike.
+const ATOMIC_COST_BYTES: usize = 8 << 10;
+
 /// Whose sequence numbers an append uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub struct WriterId {
@@ -35,6 +39,16 @@ pub enum Sequence {
     /// Atomic appends are taken one by one, in any order.
     #[wire(tag = 1)]
     Atomics,
+}
+
+impl Sequence {
+    /// What so many appends, of so many bytes in all, count for in flow control.
+    pub fn cost(self, appends: usize, bytes: usize) -> usize {
+        match self {
+            Self::Batches => bytes,
+            Self::Atomics => bytes + appends * ATOMIC_COST_BYTES,
+        }
+    }
 }
 
 /// Identifies an append to a lane, across all of its retries.

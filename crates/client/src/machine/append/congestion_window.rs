@@ -1,6 +1,8 @@
 //! How much a window may have in flight. As in TCP, it falls by a share when the head says that it is
 //! crowded, and creeps up otherwise.
 //!
+//! It counts [cost](sennit_wire::Sequence::cost), which for batches is their size.
+//!
 //! So a head's queue stays short however many clients press it, and those that send most give way
 //! first. A head must drop what it has no room for, and the repeats would crowd out the work.
 //!
@@ -13,8 +15,8 @@ use std::time::Duration;
 
 use sennit_wire::{RateWindow, Time};
 
-/// Enough for one client to keep a lane busy.
-const MAX_BYTES: usize = 1536 << 10;
+/// Enough for one client to keep a lane busy, even if commits take 50 ms.
+const MAX_BYTES: usize = 12 << 20;
 
 /// The lowest limit, and the least by which it grows in a round trip.
 const STEP_BYTES: usize = 16 << 10;
@@ -38,21 +40,30 @@ impl Default for CongestionWindow {
 
 impl CongestionWindow {
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes.min(MIN_VALIDATED_BYTES + self.acknowledged.bytes() as usize)
+        self.limit_bytes.min(self.validated_bytes())
     }
 
-    pub fn handle_crowded(&mut self, serial: u64, next_serial: u64) {
+    pub fn has_room(&self, cost: usize, bytes: usize) -> bool {
+        cost < self.limit_bytes && bytes < self.validated_bytes()
+    }
+
+    fn validated_bytes(&self) -> usize {
+        MIN_VALIDATED_BYTES + self.acknowledged.bytes() as usize
+    }
+
+    /// `cost` is that of what is in flight. Cutting a limit that is far above it would slow nothing.
+    pub fn handle_crowded(&mut self, serial: u64, next_serial: u64, cost: usize) {
         if serial >= self.heeded_from {
-            self.limit_bytes = (self.limit_bytes() / 3 * 2).max(STEP_BYTES);
+            self.limit_bytes = (self.limit_bytes.min(cost + MIN_VALIDATED_BYTES) / 3 * 2).max(STEP_BYTES);
             self.heeded_from = next_serial;
         }
     }
 
-    pub fn handle_acknowledged(&mut self, now: Time, serial: u64, bytes: usize) {
+    pub fn handle_acknowledged(&mut self, now: Time, serial: u64, cost: usize, bytes: usize) {
         self.acknowledged.record(now, bytes as u64);
         if serial >= self.heeded_from && self.limit_bytes < MAX_BYTES {
             let step_bytes = STEP_BYTES.max(self.limit_bytes / 16);
-            let growth = (step_bytes * bytes.min(self.limit_bytes)).div_ceil(self.limit_bytes);
+            let growth = (step_bytes * cost.min(self.limit_bytes)).div_ceil(self.limit_bytes);
             self.limit_bytes = MAX_BYTES.min(self.limit_bytes + growth);
         }
     }

@@ -127,7 +127,11 @@ impl InFlight {
         !self.is_paused
             && (self.sent.len() as u64) < WRITER_WINDOW
             && self.in_flight < MAX_IN_FLIGHT
-            && self.in_flight_bytes < self.limit_bytes()
+            && self.congestion_window.has_room(self.cost_in_flight(), self.in_flight_bytes)
+    }
+
+    fn cost_in_flight(&self) -> usize {
+        self.sequence.cost(self.in_flight, self.in_flight_bytes)
     }
 
     /// Sends again what is due, and then sends what is waiting.
@@ -214,7 +218,12 @@ impl InFlight {
         let SentBatch { batch, once_at, .. } = self.sent.get_mut(place)?.take()?;
         if let Some(sent_at) = once_at.filter(|_| succeeded) {
             self.latency = (now - sent_at).max(self.latency * 7 / 8);
-            self.congestion_window.handle_acknowledged(now, serial, batch.bytes);
+            self.congestion_window.handle_acknowledged(
+                now,
+                serial,
+                self.sequence.cost(1, batch.bytes),
+                batch.bytes,
+            );
         }
         self.in_flight -= 1;
         self.in_flight_bytes -= batch.bytes;
@@ -283,7 +292,11 @@ impl InFlight {
     }
 
     pub fn handle_crowded(&mut self, serial: u64) {
-        self.congestion_window.handle_crowded(serial, self.first + self.sent.len() as u64);
+        self.congestion_window.handle_crowded(
+            serial,
+            self.first + self.sent.len() as u64,
+            self.cost_in_flight(),
+        );
     }
 
     pub fn wake_at(&self) -> Time {

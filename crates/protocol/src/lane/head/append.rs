@@ -321,7 +321,7 @@ pub(super) struct WaitQueue {
     counts: Shares,
     bytes: Shares,
     bytes_each: Shares<ConnectionId>,
-    /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
+    /// Of those that lately waited for room, how much more the batches cost than the atomic appends.
     batch_lead_bytes: i64,
     /// When an append that had waited long for room was last taken.
     crowded_at: Option<Time>,
@@ -374,7 +374,8 @@ impl WaitQueue {
         if !blocked_on.is_for_space() || now - pending.arrived < CONGESTION_SIGNAL_DELAY {
             return false;
         }
-        let (is_batch, weight) = (pending.append.id.sequence == Sequence::Batches, pending.bytes() as i64);
+        let sequence = pending.append.id.sequence;
+        let (is_batch, weight) = (sequence == Sequence::Batches, sequence.cost(1, pending.bytes()) as i64);
         if blocked_on == BlockedOn::Room {
             self.crowded_at = Some(now);
             let lead = self.batch_lead_bytes + if is_batch { weight } else { -weight };
