@@ -14,6 +14,7 @@ import pytest
 
 import apache
 from clients import CLIENTS, PATIENCE_S, require
+from wire import EARLIEST, LATEST, Connection
 
 # It is empty when the tests run on Apache Kafka.
 BINARY = os.environ["SENNIT_BINARY"]
@@ -62,6 +63,13 @@ class Cluster:
     def read(self, topic, *flags):
         """The entries as a native reader gets them."""
         return [json.loads(line) for line in self.run("read", "--topic", topic, "--json", *flags).splitlines()]
+
+    def groups_offsets(self):
+        """What is left of each shard that holds groups. To read them would fail if a trim overtook the reader."""
+        broker = Connection(self.brokers()["east-1"])
+        firsts, ends = (broker.list_offsets("_kafka.groups", when, range(16)) for when in [EARLIEST, LATEST])
+        assert not any(error for error, _ in firsts + ends)
+        return [range(first, end) for (_, first), (_, end) in zip(firsts, ends, strict=True)]
 
     def pool_use(self, node, pool):
         [address] = [it["http"] for region in self.description["regions"] for it in region["nodes"] if it["name"] == node]

@@ -37,7 +37,7 @@ def test_snapshots_keep_a_busy_groups_oldest_commit_and_an_idle_group_expires(tm
             yield cluster
 
     def stored(cluster):
-        return {entry["stamp"] for entry in cluster.read("_kafka.groups", "--from", "oldest")}
+        return {(shard, offset) for shard, offsets in enumerate(cluster.groups_offsets()) for offset in offsets}
 
     with on_day(0) as cluster:
         cluster.run("topic", "create", "orders", "--shards", 2)

@@ -141,7 +141,7 @@ def test_old_commits_are_trimmed_and_the_last_of_each_partition_is_kept(own_clus
     for offset in range(300):
         consumer.commit(offsets=[TopicPartition(topic, 0, offset, "m" * 4000)], asynchronous=False)
     consumer.close()
-    poll_until(lambda: len(cluster.read("_kafka.groups", "--from", "oldest")) < 100)
+    poll_until(lambda: sum(map(len, cluster.groups_offsets())) < 100)
     cluster.run("fault", "restart", "east-1")
     cluster.wait_until_healthy()
     assert committed(bootstrap, "busy") == {0: 299, 1: 7}
