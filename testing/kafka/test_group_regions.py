@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import Consumer, TopicPartition
 
-from clients import CLIENTS, CONFLUENT
+from clients import CLIENTS, CONFLUENT, java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
 
 TWO_REGIONS = ["--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "20ms"]
@@ -88,6 +88,39 @@ def test_nothing_is_skipped_though_the_regions_offsets_differ(own_cluster):
     second.close()
     assert set(first.numbers + second.numbers) == set(range(91))
     assert second.numbers[0] == 60
+
+
+def test_a_member_whose_client_id_names_its_group_gets_nothing_twice_after_a_move(own_cluster):
+    cluster = own_cluster(*TWO_REGIONS)
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic()
+    named = {"client.id": "_group.billing", "enable.auto.commit": False}
+    first = Member(east, topic, "billing")
+    poll_until(lambda: first.partitions, first)
+    cluster.run("fault", "split", "east", "far")
+    send(east, topic, range(50))
+    send(far, topic, range(50, 80))
+    poll_until(lambda: len(first.numbers) == 50, first)
+    first.close()
+    cluster.run("fault", "heal")
+    assert len(CONFLUENT.consume(far, topic, 80)) == 80
+    send(far, topic, [80])
+
+    second = Member(far, topic, "billing", **named)
+    poll_until(lambda: 80 in second.numbers, second)
+    assert second.numbers == list(range(50, 81))
+    second.consumer.commit(offsets=[TopicPartition(topic, 0, 20)], asynchronous=False)
+    # A consumer that goes back gets everything.
+    second.numbers.clear()
+    second.consumer.seek(TopicPartition(topic, 0, 19))
+    poll_until(lambda: 80 in second.numbers, second)
+    assert second.numbers == [*range(69, 80), *range(50), 80]
+    second.close()
+
+    # That commit still covers what was consumed in east.
+    words = ["--bootstrap-server", far, "--topic", topic, "--group", "billing", "--max-messages", 11]
+    words += ["--command-property", "client.id=_group.billing", "--formatter-property", "print.offset=true"]
+    printed = java_tool("org.apache.kafka.tools.consumer.ConsoleConsumer", *words).splitlines()
+    assert printed == [*(f"Offset:{n - 50}\t{n}" for n in range(70, 80)), "Offset:80\t80"]
 
 
 def test_only_an_operator_moves_a_group_in_a_split_and_the_old_home_stops_when_it_heals(own_cluster):

@@ -123,21 +123,23 @@ pub struct BatchWriter {
     base_timestamp_ms: i64,
     max_timestamp_ms: i64,
     count: i32,
+    /// How many offsets it spans, with those of records that were left out.
+    offsets: i32,
 }
 
 impl BatchWriter {
     pub fn new(base_offset: u64, expected_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + expected_bytes);
         bytes.resize(HEADER_BYTES, 0);
-        Self { bytes, base_offset, base_timestamp_ms: 0, max_timestamp_ms: i64::MIN, count: 0 }
+        Self { bytes, base_offset, base_timestamp_ms: 0, max_timestamp_ms: i64::MIN, count: 0, offsets: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.offsets == 0
     }
 
     pub fn next_offset(&self) -> u64 {
-        self.base_offset + self.count as u64
+        self.base_offset + self.offsets as u64
     }
 
     pub fn size(&self) -> usize {
@@ -146,12 +148,12 @@ impl BatchWriter {
 
     pub fn push(&mut self, record: &Record) {
         let timestamp_ms = record.timestamp_ms.unwrap_or(-1);
-        if self.is_empty() {
+        if self.count == 0 {
             self.base_timestamp_ms = timestamp_ms;
         }
         self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
         let timestamp_delta = timestamp_ms.wrapping_sub(self.base_timestamp_ms);
-        let numbers = [0, timestamp_delta, self.count.into(), record.headers.len() as i64];
+        let numbers = [0, timestamp_delta, self.offsets.into(), record.headers.len() as i64];
         let headers =
             record.headers.iter().map(|(name, value)| bytes_width(Some(name)) + bytes_width(*value));
         let length = numbers.map(zigzag_width).iter().sum::<usize>()
@@ -162,7 +164,7 @@ impl BatchWriter {
         put_zigzag(out, length as i64);
         out.push(0);
         put_zigzag(out, timestamp_delta);
-        put_zigzag(out, self.count.into());
+        put_zigzag(out, self.offsets.into());
         put_bytes(out, record.key);
         put_bytes(out, record.data);
         put_zigzag(out, record.headers.len() as i64);
@@ -171,9 +173,15 @@ impl BatchWriter {
             put_bytes(out, *value);
         }
         self.count += 1;
+        self.offsets += 1;
     }
 
-    /// With no records, there is no batch.
+    /// Passes an offset, as Kafka's compaction does.
+    pub fn leave_out(&mut self) {
+        self.offsets += 1;
+    }
+
+    /// With no offsets, there is no batch.
     pub fn finish(mut self) -> Vec<u8> {
         if self.is_empty() {
             return Vec::new();
@@ -181,7 +189,7 @@ impl BatchWriter {
         let (mut front, summed) = self.bytes.split_at_mut(SUMMED_FROM);
         let mut header = &mut summed[..];
         header.put_i16(0);
-        header.put_i32(self.count - 1);
+        header.put_i32(self.offsets - 1);
         header.put_i64(self.base_timestamp_ms);
         header.put_i64(self.max_timestamp_ms);
         // No producer, epoch or sequence.
@@ -194,6 +202,9 @@ impl BatchWriter {
         front.put_i32(-1);
         front.put_u8(MAGIC);
         seal(&mut self.bytes);
+        if self.count < self.offsets {
+            self.bytes.shrink_to_fit();
+        }
         self.bytes
     }
 }

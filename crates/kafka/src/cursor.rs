@@ -11,6 +11,7 @@ use std::task::Waker;
 use bytes::Bytes;
 use sennit::{Session, Shard};
 use sennit_gateway::{Fingerprint, Permit};
+use sennit_wire::Wire;
 
 use crate::broker::Caller;
 use crate::failure::Failure;
@@ -27,6 +28,7 @@ struct ReadersKey {
     token: Fingerprint,
     shards: Vec<Shard>,
     is_merged: bool,
+    consumed: Option<Bytes>,
 }
 
 /// Readers that give the same records, oldest first.
@@ -54,7 +56,12 @@ impl Cursor {
         _permit: Permit,
     ) -> Result<Self, Failure> {
         let token = caller.credentials.authorization.fingerprint;
-        let key = ReadersKey { token, shards: source.shards.clone(), is_merged: source.is_merged() };
+        let key = ReadersKey {
+            token,
+            shards: source.shards.clone(),
+            is_merged: source.is_merged(),
+            consumed: source.consumed.as_ref().map(Wire::to_bytes),
+        };
         let (memory, principal) = (caller.broker.read_ahead_bytes.clone(), caller.holder.principal);
         let reader = Rc::new(ReadAhead::open(session, source, offset, memory, principal).await?);
         let (id, least_end) =

@@ -26,6 +26,7 @@ use crate::broker::Caller;
 use crate::cursor::{Cursor, Readers};
 use crate::failure::Failure;
 use crate::frame::Request;
+use crate::group::{consumed_by, group_named_by};
 use crate::read_ahead::in_background;
 use crate::source::Source;
 
@@ -80,7 +81,8 @@ impl Fetcher {
             return request.answer(&FetchResponse::default().with_error_code(code));
         }
         let max_bytes = (asked.max_bytes.max(1) as usize).min(MAX_ANSWER_BYTES);
-        let mut feeds = self.take_feeds(caller, &caller.client().await?, &asked);
+        let mut feeds =
+            self.take_feeds(caller, &caller.client().await?, group_named_by(&request.header), &asked);
         feeds.sort_by_key(|(_, feed)| feed.sent_at);
         gather(&mut feeds, &asked, max_bytes).await;
 
@@ -107,9 +109,10 @@ impl Fetcher {
         &mut self,
         caller: &Arc<Caller>,
         client: &Client,
+        group: Option<&str>,
         request: &FetchRequest,
     ) -> Vec<(usize, Feed)> {
-        let (now, mut feeds) = (Instant::now(), Vec::new());
+        let (now, group, mut feeds) = (Instant::now(), group.map(Arc::from), Vec::new());
         for topic in &request.topics {
             let topic_name = Arc::<str>::from(topic.topic.as_str());
             for asked in &topic.partitions {
@@ -118,7 +121,7 @@ impl Fetcher {
                 let feed = match self.feeds.remove(&name).filter(|feed| feed.is_at(asked.fetch_offset)) {
                     Some(kept) => Feed { max_bytes, ..kept },
                     None => {
-                        let state = open(caller, &self.readers, client, &topic_name, asked)
+                        let state = open(caller, &self.readers, client, group.as_ref(), &topic_name, asked)
                             .unwrap_or_else(FeedState::Failed);
                         Feed { name, state, max_bytes, named_at: now, sent_at: None }
                     }
@@ -220,6 +223,7 @@ fn open(
     caller: &Arc<Caller>,
     readers: &Rc<Readers>,
     client: &Client,
+    group: Option<&Arc<str>>,
     topic: &Arc<str>,
     asked: &FetchPartition,
 ) -> Result<FeedState, Failure> {
@@ -230,9 +234,13 @@ fn open(
         return Err(Failure::new(ResponseError::KafkaStorageError, reason));
     };
     let (client, topic, index) = (client.clone(), topic.clone(), asked.partition);
-    let (caller, readers) = (caller.clone(), readers.clone());
+    let (caller, readers, group) = (caller.clone(), readers.clone(), group.cloned());
     let cursor = in_background(async move {
-        let source = Source::find(&client, &topic, index).await?;
+        let mut source = Source::find(&client, &topic, index).await?;
+        if let Some(group) = group {
+            let partition = (topic.to_string(), index as u32);
+            source.consumed = consumed_by(&caller, &client, &group, &partition, offset).await?;
+        }
         Cursor::open(&caller, readers, client.session(), source, offset, permit).await.map(Box::new)
     });
     Ok(FeedState::Opening { offset, cursor })

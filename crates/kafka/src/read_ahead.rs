@@ -169,7 +169,11 @@ impl Filler {
                     record.headers.push((SOURCE_HEADER, Some(label.as_bytes())));
                 }
                 let begin = || BatchWriter::new(window.next_offset(), left_bytes.min(BATCH_BYTES).max(bytes));
-                open.get_or_insert_with(begin).push(&record);
+                let batch = open.get_or_insert_with(begin);
+                match self.source.was_consumed(shard, entry.stamp) {
+                    true => batch.leave_out(),
+                    false => batch.push(&record),
+                }
             }
             left_bytes -= bytes;
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use kafka_protocol::ResponseError;
-use sennit::{Client, Shard, Topic, TopicError};
+use sennit::{Bookmark, Client, Shard, Stamp, Topic, TopicError};
 use sennit_wire::MERGED_PREFIX;
 
 use crate::failure::Failure;
@@ -19,6 +19,8 @@ pub struct Source {
     pub shards: Vec<Shard>,
     /// Empty unless it is a merged topic.
     merged: Vec<Topic>,
+    /// What the consumer's group [has had already](crate::group::consumed_by).
+    pub consumed: Option<Bookmark>,
 }
 
 pub fn is_merged(name: &str) -> bool {
@@ -29,7 +31,7 @@ impl Source {
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
         let Some(names) = name.strip_prefix(MERGED_PREFIX) else {
             let shard = Partition::find(client, name, index).await?.shard;
-            return Ok(Self { shards: vec![shard], merged: Vec::new() });
+            return Ok(Self { shards: vec![shard], merged: Vec::new(), consumed: None });
         };
         if index != 0 {
             return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
@@ -46,7 +48,7 @@ impl Source {
         }
         let mut shards = Vec::from_iter(merged.iter().flat_map(Topic::shards));
         shards.sort();
-        Ok(Self { shards, merged })
+        Ok(Self { shards, merged, consumed: None })
     }
 
     pub fn is_merged(&self) -> bool {
@@ -55,6 +57,10 @@ impl Source {
 
     pub fn has(&self, shard: Shard) -> bool {
         self.shards.binary_search(&shard).is_ok()
+    }
+
+    pub fn was_consumed(&self, shard: Shard, stamp: Stamp) -> bool {
+        self.consumed.as_ref().is_some_and(|bookmark| bookmark.place_on(shard, stamp.origin()) >= Some(stamp))
     }
 
     /// Such as `orders/2`. None unless this is a merged topic.

@@ -31,11 +31,12 @@ pub struct Coordinators {
     /// The node's own, since no caller's token may touch other groups' records.
     client: Mutex<Option<Client>>,
     shards: [Mutex<Option<Arc<Coordinator>>>; SHARDS as usize],
+    visited: [Mutex<Option<Arc<Log>>>; SHARDS as usize],
 }
 
 impl Coordinators {
     pub fn new(host: Arc<dyn Host>) -> Self {
-        Self { host, client: Mutex::default(), shards: Default::default() }
+        Self { host, client: Mutex::default(), shards: Default::default(), visited: Default::default() }
     }
 
     pub async fn locate(&self, shard: Shard) -> Result<MetadataResponseBroker> {
@@ -62,6 +63,23 @@ impl Coordinators {
         let coordinator = Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?));
         spawn_local(serve(self.host.clone(), shard, coordinator.clone()));
         Ok(slot.insert(coordinator).clone())
+    }
+
+    /// A shard's groups as they are now, whichever broker coordinates them. None if there has never been a group.
+    pub(super) async fn visit(&self, shard: Shard) -> Result<Option<Arc<Log>>, ResponseError> {
+        let mut slot = self.visited[shard.number() as usize].lock().await;
+        // This fails if a snapshot has replaced what it had yet to read.
+        if let Some(log) = &*slot
+            && log.catch_up().await.is_ok()
+        {
+            return Ok(slot.clone());
+        }
+        *slot = None;
+        let client = self.client().await.map_err(unavailable)?;
+        if has_topic(&client).await? {
+            *slot = Some(Arc::new(Log::visit(&client, shard).await.map_err(unavailable)?));
+        }
+        Ok(slot.clone())
     }
 
     pub async fn all(&self) -> Result<Vec<Arc<Coordinator>>, ResponseError> {

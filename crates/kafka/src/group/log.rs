@@ -13,7 +13,7 @@ use sennit::{Bookmark, Client, Conditions, Entry, Origin, Reader, Session, Shard
 use sennit_wire::{GUARD_LEASE, Wire};
 use tracing::warn;
 
-use super::stored::{Record, Stored, Version};
+use super::stored::{Commit, PartitionName, Record, Stored, Version};
 
 const TAG: &str = "coordinator";
 const ENTRY_OVERHEAD_BYTES: usize = 32;
@@ -26,7 +26,7 @@ pub const SNAPSHOT_AFTER: Duration = Duration::from_secs(24 * 3600);
 pub struct Log {
     session: Session,
     shard: Shard,
-    /// Of the record by which it became the coordinator. None for an operator's command, which fences nobody.
+    /// Of the record by which it became the coordinator. None for a visitor, which fences nobody.
     began: Option<Stamp>,
     feed: tokio::sync::Mutex<Feed>,
     marked_at: tokio::sync::Mutex<Option<Instant>>,
@@ -148,6 +148,10 @@ impl Log {
 
     pub fn read<T>(&self, name: &str, read: impl FnOnce(&Stored) -> T) -> Option<T> {
         self.state.lock().groups.get(name).filter(|group| !group.has_expired(now_ms())).map(read)
+    }
+
+    pub fn last_commit(&self, group: &str, partition: &PartitionName) -> Option<(Version, Commit)> {
+        self.read(group, |group| group.commits.get(partition).cloned()).flatten()
     }
 
     pub fn names(&self) -> Vec<String> {

@@ -10,9 +10,11 @@
 //! | `takeover` | How does a group come to this region? |
 //! | `coordinator`, `coordinators` | Who holds a shard's groups, and what does it log? |
 //! | `offsets` | What does a commit mean, here and in another region? |
+//! | `filter` | Which records does a group that has moved not need again? |
 
 mod coordinator;
 mod coordinators;
+mod filter;
 mod log;
 mod membership;
 mod offsets;
@@ -40,6 +42,7 @@ use sennit_wire::{GROUP_PREFIX, ShardRanges};
 
 use self::coordinator::Coordinator;
 pub use self::coordinators::Coordinators;
+pub use self::filter::{consumed_by, group_named_by};
 use self::membership::{Identity, refused_join};
 pub use self::takeover::move_group;
 use crate::broker::Caller;
@@ -75,7 +78,9 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
             let refused = |error: ResponseError| LeaveGroupResponse::default().with_error_code(error.code());
             request.answer(&leave(caller, request.decode()?).await.unwrap_or_else(refused))
         }
-        ApiKey::OffsetCommit => request.answer(&offsets::commit(caller, request.decode()?).await),
+        ApiKey::OffsetCommit => {
+            request.answer(&offsets::commit(caller, &request.header, request.decode()?).await)
+        }
         ApiKey::OffsetFetch => request.answer(&offsets::fetch(caller, request.decode()?).await),
         ApiKey::DescribeGroups => request.answer(&describe(caller, request.decode()?).await),
         ApiKey::ListGroups => {

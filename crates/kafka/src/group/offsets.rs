@@ -12,12 +12,14 @@ use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponsePartition, OffsetFetchResponseTopic,
 };
 use kafka_protocol::messages::{
-    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
+    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, RequestHeader,
+    TopicName,
 };
 use sennit::{Bookmark, Client, ReadError, Shard};
 use sennit_wire::Wire;
 
-use super::coordinator::{Coordinator, unavailable};
+use super::coordinator::unavailable;
+use super::filter::group_named_by;
 use super::membership::{Identity, text};
 use super::stored::{Commit, PartitionName, Version};
 use super::{code_of, coordinator_of};
@@ -30,8 +32,12 @@ const MAX_METADATA_BYTES: usize = 4096;
 const CONCURRENT_LOOKUPS: usize = 32;
 const NO_OFFSET: i64 = -1;
 
-pub async fn commit(caller: &Caller, request: OffsetCommitRequest) -> OffsetCommitResponse {
-    let refusals = store(caller, &request).await;
+pub async fn commit(
+    caller: &Caller,
+    header: &RequestHeader,
+    request: OffsetCommitRequest,
+) -> OffsetCommitResponse {
+    let refusals = store(caller, header, &request).await;
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().map(|asked| {
             let refusal = match &refusals {
@@ -50,6 +56,7 @@ pub async fn commit(caller: &Caller, request: OffsetCommitRequest) -> OffsetComm
 /// Returns the partitions that were left out, and why.
 async fn store(
     caller: &Caller,
+    header: &RequestHeader,
     request: &OffsetCommitRequest,
 ) -> Result<BTreeMap<PartitionName, ResponseError>, ResponseError> {
     let (group, generation) = (request.group_id.as_str(), request.generation_id_or_member_epoch);
@@ -63,8 +70,9 @@ async fn store(
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
     let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
         let name = (topic.to_string(), asked.partition_index as u32);
-        let last = last_commit(&coordinator, group, &name);
-        (name, prepare(&client, topic, asked, last).await)
+        let last = coordinator.log.last_commit(group, &name);
+        let commit = prepare(&client, &name, asked, last, group_named_by(header) == Some(group)).await;
+        (name, commit)
     };
     let mut prepared = stream::iter(asked).map(prepare).buffered(CONCURRENT_LOOKUPS);
     let (mut commits, mut refusals) = (BTreeMap::new(), BTreeMap::new());
@@ -82,23 +90,31 @@ async fn store(
 
 async fn prepare(
     client: &Client,
-    topic: &str,
+    partition: &PartitionName,
     asked: &OffsetCommitRequestPartition,
     last: Option<(Version, Commit)>,
+    is_filtered: bool,
 ) -> Result<Commit, ResponseError> {
     let (offset, metadata) =
         (asked.committed_offset as u64, asked.committed_metadata.as_deref().unwrap_or_default());
     if metadata.len() > MAX_METADATA_BYTES {
         return Err(ResponseError::OffsetMetadataTooLarge);
     }
-    if let Some((version, last)) = last
+    if let Some((version, last)) = &last
         && (version.origin, last.offset) == (client.origin(), offset)
         && last.bookmark.is_some()
     {
-        return Ok(Commit { metadata: metadata.into(), ..last });
+        return Ok(Commit { metadata: metadata.into(), ..last.clone() });
     }
-    let shards = Source::find(client, topic, asked.partition_index).await.map_err(for_groups)?.shards;
-    let bookmark = bookmark_at(client, &shards, offset).await.map_err(|error| for_groups(error.into()))?;
+    let shards = Source::find(client, &partition.0, asked.partition_index).await.map_err(for_groups)?.shards;
+    let mut bookmark =
+        bookmark_at(client, &shards, offset).await.map_err(|error| for_groups(error.into()))?;
+    if is_filtered
+        && let Some(bookmark) = &mut bookmark
+        && let Some(earlier) = bookmark_unless_rewound(client, partition, last, offset).await?
+    {
+        bookmark.advance_to(&earlier);
+    }
     Ok(Commit { offset, metadata: metadata.into(), bookmark: bookmark.map(|it| it.to_bytes()) })
 }
 
@@ -153,12 +169,8 @@ async fn load(
     names.dedup();
     let answer = async |name: &PartitionName| {
         let answer = uncommitted(name.1 as i32);
-        let Some((version, commit)) = last_commit(&coordinator, group, name) else { return Ok(answer) };
-        let offset = if version.origin == client.origin() {
-            commit.offset
-        } else {
-            translate(&client, name, &commit).await?
-        };
+        let Some((version, commit)) = coordinator.log.last_commit(group, name) else { return Ok(answer) };
+        let offset = offset_here(&client, name, version, &commit).await?;
         Ok(answer.with_committed_offset(offset as i64).with_metadata(Some(commit.metadata.into())))
     };
     let mut topics = Vec::new();
@@ -174,27 +186,35 @@ async fn load(
     Ok(topics)
 }
 
-/// The first offset here that another region's commit does not cover. If that cannot be told it is zero, which skips
-/// nothing, and is out of range if records have been dropped.
-async fn translate(
+/// The last commit's bookmark, unless that commit is beyond `offset`.
+pub async fn bookmark_unless_rewound(
+    client: &Client,
+    partition: &PartitionName,
+    last: Option<(Version, Commit)>,
+    offset: u64,
+) -> Result<Option<Bookmark>, ResponseError> {
+    let Some((version, commit)) = last else { return Ok(None) };
+    let committed = offset_here(client, partition, version, &commit).await?;
+    Ok(commit.decode_bookmark().filter(|_| committed <= offset))
+}
+
+/// For another region's commit, it is the first offset here that the commit does not cover. If that cannot be told it is
+/// zero, which skips nothing, and is out of range if records have been dropped.
+async fn offset_here(
     client: &Client,
     (topic, index): &PartitionName,
+    version: Version,
     commit: &Commit,
 ) -> Result<u64, ResponseError> {
-    let Some(Ok(bookmark)) = commit.bookmark.clone().map(Bookmark::from_bytes) else { return Ok(0) };
+    if version.origin == client.origin() {
+        return Ok(commit.offset);
+    }
+    let Some(bookmark) = commit.decode_bookmark() else { return Ok(0) };
     let shards = Source::find(client, topic, *index as i32).await.map_err(for_groups)?.shards;
     match client.session().offset_of_bookmark(shards, &bookmark).await {
         Err(ReadError::Trimmed { .. }) => Ok(0),
         outcome => outcome.map_err(|error| for_groups(error.into())),
     }
-}
-
-fn last_commit(
-    coordinator: &Coordinator,
-    group: &str,
-    partition: &PartitionName,
-) -> Option<(Version, Commit)> {
-    coordinator.log.read(group, |group| group.commits.get(partition).cloned()).flatten()
 }
 
 /// A name is copied for each of its partitions, so it must be short.

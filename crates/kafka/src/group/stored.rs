@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit::Origin;
 use sennit::machine::Claim;
+use sennit::{Bookmark, Origin};
 use sennit_wire::Wire;
 
 /// A group is forgotten once it has had no member and no commit for this long.
@@ -121,6 +121,10 @@ impl Stored {
 }
 
 impl Commit {
+    pub fn decode_bookmark(&self) -> Option<Bookmark> {
+        Bookmark::from_bytes(self.bookmark.clone()?).ok()
+    }
+
     pub fn bytes(&self, (topic, _): &PartitionName) -> usize {
         OVERHEAD_BYTES + topic.len() + self.metadata.len() + self.bookmark.as_ref().map_or(0, Bytes::len)
     }

@@ -1,0 +1,35 @@
+//! Spares a group that has moved the records that it consumed in another region.
+//!
+//! Regions order concurrent records differently, so some of those lie beyond the offset at which it resumes. A fetch
+//! names no group. So a consumer asks for this by taking `_group.NAME` as its `client.id`. See journal/313.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::RequestHeader;
+use sennit::{Bookmark, Client};
+use sennit_wire::GROUP_PREFIX;
+
+use super::offsets::bookmark_unless_rewound;
+use super::stored::PartitionName;
+use super::{Access, authorize, shard_of};
+use crate::broker::Caller;
+use crate::failure::Failure;
+
+pub fn group_named_by(header: &RequestHeader) -> Option<&str> {
+    header.client_id.as_deref()?.strip_prefix(GROUP_PREFIX)
+}
+
+/// What a fetch from this offset leaves out. A consumer that has gone back before the group's commit gets everything.
+pub async fn consumed_by(
+    caller: &Caller,
+    client: &Client,
+    group: &str,
+    partition: &PartitionName,
+    offset: u64,
+) -> Result<Option<Bookmark>, Failure> {
+    let forbidden = |error| Failure::new(ResponseError::TopicAuthorizationFailed, error);
+    let unavailable = |error| Failure::new(ResponseError::NotLeaderOrFollower, error);
+    authorize(caller, group, Access::Read).map_err(forbidden)?;
+    let log = caller.broker.groups.visit(shard_of(group)).await.map_err(unavailable)?;
+    let last = log.and_then(|log| log.last_commit(group, partition));
+    bookmark_unless_rewound(client, partition, last, offset).await.map_err(unavailable)
+}
