@@ -83,6 +83,9 @@ pub struct Read {
     pub seen: Position,
     /// Zero asks for an answer at once, and [`Stamp::MAX`] for entries only.
     pub need: Stamp,
+    /// The read is over with the first page whose watermark reaches this, and no page goes far beyond it. In a remote
+    /// stream it must be admitted. [`Stamp::MAX`] is no end.
+    pub until: Stamp,
     /// A page ends with the record that takes it to this size. Zero asks for one record or bundle.
     pub max_bytes: u32,
     /// Pages follow while less than this is unconfirmed. Zero asks for one page.
@@ -109,7 +112,7 @@ pub struct Page {
     pub fragments: Vec<Bytes>,
     /// If the seek fell among trimmed records, the dependencies of the last of them.
     pub trimmed_deps: Option<EpochVector>,
-    /// Whether the replica had nothing further, or nothing that the region has admitted.
+    /// Whether the replica had nothing further that the region has admitted, and that the read wants.
     pub at_end: bool,
     /// The replica has several readers of these shards, and asks them to spread over the lane's replicas.
     pub is_crowded: bool,

@@ -8,10 +8,13 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Lane, Layout, NodeId, Outage, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time,
+    Anchor, Lane, Layout, NodeId, Outage, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp,
+    Time,
 };
 
+pub use super::ids::{CallId, Mailbox};
 use super::read_stream::{AnswerFate, Answered, ReadStream};
+use super::shared_ends::{Flight, SharedEnds};
 use super::view::{Reach, SHORT_WAIT, View};
 
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
@@ -19,22 +22,6 @@ const WAITING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A link may take a while to carry a page of this size.
 const LARGE_PAGE_BYTES: usize = 16 << 10;
-
-/// Names the calls and the alarm of one operation or reader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mailbox(u64);
-
-impl Mailbox {
-    /// Rendezvous hashing: readers spread evenly, and each gathers its lanes on few nodes, which then
-    /// send it the pages of several in one write.
-    fn choose(self, replicas: &[NodeId]) -> usize {
-        let rank = |node: NodeId| fastrand::Rng::with_seed(self.0 ^ u64::from(node.0) << 48).u64(..);
-        (0..replicas.len()).min_by_key(|place| rank(replicas[*place])).unwrap_or(0)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CallId(u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Target {
@@ -85,6 +72,7 @@ pub struct Calls {
     calls: BTreeMap<CallId, Call>,
     alarms: BTreeSet<(Time, Mailbox)>,
     deliveries: BTreeMap<NodeId, Delivery>,
+    ends: SharedEnds,
     /// No call is due before this.
     next_due: Time,
     last_id: u64,
@@ -141,6 +129,7 @@ impl Calls {
             calls: BTreeMap::new(),
             alarms: BTreeSet::new(),
             deliveries: BTreeMap::new(),
+            ends: SharedEnds::default(),
             next_due: Time::NEVER,
             last_id: view.random.u32(..).into(),
         }
@@ -212,6 +201,30 @@ impl Calls {
         self.next_due = self.next_due.min(call.due);
     }
 
+    /// Asks for the end of no shards, which is the lane's clock, in a request that others [may share](SharedEnds).
+    pub fn ask_clock(&mut self, now: Time, mailbox: Mailbox, lane: Lane, view: &mut View) -> CallId {
+        let id = self.add(mailbox, Target::Head(lane));
+        let call = self.calls.get_mut(&id).expect("it was just added");
+        call.request = Some(Request::End { id: id.0, lane, selection: Selection::Only(Vec::new()) });
+        match self.ends.wait(now, lane, id) {
+            Some(until) => (call.due, self.next_due) = (until, self.next_due.min(until)),
+            None => self.send_one_of(now, lane, vec![id], view),
+        }
+        id
+    }
+
+    /// The one must never have been sent, or the answer to that request might be older than the others' questions.
+    fn send_one_of(&mut self, now: Time, lane: Lane, mut waiting: Vec<CallId>, view: &mut View) {
+        waiting.retain(|id| self.calls.get(id).is_some_and(|call| call.sends == 0 && call.request.is_some()));
+        let Some(id) = waiting.pop() else { return };
+        let call = self.calls.get_mut(&id).expect("it was just found");
+        call.send(now, view);
+        self.next_due = self.next_due.min(call.due);
+        if call.sent_to.is_some() {
+            self.ends.begin(lane, id, waiting, call.due);
+        }
+    }
+
     /// The call's answer, if it has come. That ends the call.
     pub fn take(&mut self, id: CallId) -> Option<Response> {
         let call = self.calls.get_mut(&id)?;
@@ -249,6 +262,15 @@ impl Calls {
 
     pub fn was_repeated(&self, id: CallId) -> bool {
         self.calls.get(&id).is_some_and(|call| call.sends > 1)
+    }
+
+    /// Like [`Self::answer`], for a response that several calls may be waiting for.
+    pub fn answer_all(&mut self, now: Time, id: u64, response: Response, view: &mut View) {
+        if let Some((lane, Flight { earlier, later, .. })) = self.ends.finish(CallId(id)) {
+            earlier.into_iter().for_each(|call| self.answer(call.0, response.clone(), view));
+            self.send_one_of(now, lane, later, view);
+        }
+        self.answer(id, response, view);
     }
 
     pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {

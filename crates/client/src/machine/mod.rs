@@ -18,11 +18,13 @@ mod follow;
 mod framed;
 mod group;
 mod history;
+mod ids;
 mod operation;
 mod read;
 mod read_stream;
 mod regions;
 mod session;
+mod shared_ends;
 mod signed_commits;
 mod topic_key;
 mod topics;
@@ -179,7 +181,7 @@ impl ClientCore {
                 }
             }
             Response::Verified { id, .. } | Response::End { id, .. } | Response::Clocks { id, .. } => {
-                self.calls.answer(id, response, view);
+                self.calls.answer_all(now, id, response, view);
                 self.handle_verified(now);
                 self.advance_barriers(now);
             }

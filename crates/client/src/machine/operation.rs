@@ -134,6 +134,9 @@ impl OpContext<'_> {
     }
 
     pub(super) fn ask_end(&mut self, lane: Lane, selection: Selection) -> CallId {
+        if selection == Selection::Only(Vec::new()) {
+            return self.calls.ask_clock(self.now, self.mailbox, lane, self.view);
+        }
         self.ask(Target::Head(lane), |id| Request::End { id, lane, selection })
     }
 

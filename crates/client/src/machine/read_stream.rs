@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, NodeId, Origin, Read, ReadAnswer};
+use sennit_wire::{Index, NodeId, Origin, Read, ReadAnswer, Stamp};
 
 use super::read::DecodedPage;
 
@@ -18,6 +18,8 @@ pub struct ReadStream {
     first_serial: u64,
     /// Where the next page must begin.
     next: Index,
+    /// The watermark at which the replica forgets the read.
+    until: Stamp,
     /// Whether a replica is thought to be sending pages unasked.
     pub is_open: bool,
     /// What has yet to be taken. The read's window bounds it.
@@ -47,6 +49,7 @@ impl ReadStream {
             self.first_serial = self.serial + 1;
         }
         (self.origin, self.next, self.is_open) = (read.stream.origin, read.seek.from, read.window_bytes > 0);
+        self.until = read.until;
         renews
     }
 
@@ -64,7 +67,7 @@ impl ReadStream {
         match &answered.answer {
             ReadAnswer::Page(page) if page.from == self.next => {
                 self.next = page.next_after(self.next);
-                self.is_open &= is_current;
+                self.is_open &= is_current && page.watermark() < self.until;
             }
             ReadAnswer::Page(page) if is_current && page.next_after(page.from) > self.next => {
                 return AnswerFate::Broken;

@@ -213,14 +213,14 @@ impl Region {
                 true => Some(ReadAnswer::Elsewhere),
                 false => self.find(world, node, &held.read, is_over && !held.is_answered),
             };
-            let Read { id, seek, need, window_bytes, .. } = &mut held.read;
+            let Read { id, seek, need, until, window_bytes, .. } = &mut held.read;
             let mut goes_on = answer.is_none();
             if let Some(ReadAnswer::Page(page)) = &answer {
                 self.served_bytes += page.bytes();
                 (seek.from, seek.after) = (page.next_after(seek.from), seek.after.max(page.watermark()));
                 *need = if page.watermark() >= *need { Stamp::MAX } else { *need };
                 held.sent.push((seek.from, page.bytes()));
-                (held.is_answered, goes_on) = (true, *window_bytes > 0);
+                (held.is_answered, goes_on) = (true, *window_bytes > 0 && page.watermark() < *until);
             }
             if let Some(answer) = answer {
                 self.post(world, || {
@@ -273,7 +273,7 @@ impl Region {
                 .collect();
         }
         page.at_end = next == records.len();
-        let is_enough = page.watermark() >= read.need;
+        let is_enough = page.watermark() >= read.need.min(read.until);
         (bytes > 0 || is_enough || must_answer).then(|| ReadAnswer::Page(Box::new(page)))
     }
 }

@@ -25,6 +25,7 @@ fn read_all(cursor: u64) -> Request {
         need: Stamp::ZERO,
         max_bytes: 1 << 20,
         window_bytes: 0,
+        until: Stamp::MAX,
         is_tailing: false,
     }))
 }

@@ -56,6 +56,7 @@ fn read(selection: Selection) -> Request {
         need: Stamp::ZERO,
         max_bytes: 100,
         window_bytes: 0,
+        until: Stamp::MAX,
         is_tailing: false,
     }))
 }

@@ -142,6 +142,7 @@ pub fn read(lane: u16, selection: Selection) -> Request {
         need: Stamp::ZERO,
         max_bytes: 1 << 20,
         window_bytes: 0,
+        until: Stamp::MAX,
         is_tailing: false,
     }))
 }

@@ -56,6 +56,8 @@ pub struct AdmissionCursor {
     undecoded: Option<Page>,
     /// How many of the last page's admissions gave entries. It sizes the next page.
     pub fruitful: u32,
+    /// Where the reader ends, and what was admitted by then.
+    pub end: Option<(Stamp, EpochVector)>,
 }
 
 impl AdmissionCursor {
@@ -72,6 +74,7 @@ impl AdmissionCursor {
             first_read: None,
             undecoded: None,
             fruitful: 0,
+            end: None,
         }
     }
 
@@ -121,6 +124,15 @@ impl AdmissionCursor {
         self.queue.front().copied()
     }
 
+    /// The reader's end, if one page can hold every admission up to there. That is cheaper than several leaps.
+    fn near_end(&self) -> Option<Stamp> {
+        let (clock, deps) = self.end.as_ref()?;
+        let epochs =
+            self.awaited.iter().map(|(origin, awaited)| deps[origin].0.saturating_sub(awaited.0)).max()?;
+        (epochs <= u64::from(MAX_PAGE_BYTES / ADMISSION_BYTES) && clock.epoch() > self.known_through)
+            .then_some(*clock)
+    }
+
     pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
         // The first read is sent before the cursors have said how far their shards are quiet. So it may be for an
         // admission that is of no use, and that only a failing bucket has.
@@ -141,6 +153,8 @@ impl AdmissionCursor {
         let seek = Seek { from: 0, after: Stamp::end_of(self.known_through), depending_on: self.awaited };
         let fruitful = std::mem::take(&mut self.fruitful);
         let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
+        let near_end = self.near_end();
+        let max_bytes = if near_end.is_some() { MAX_PAGE_BYTES } else { max_bytes };
         let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
         ctx.read(self.call, |id| Read {
             id,
@@ -151,6 +165,7 @@ impl AdmissionCursor {
             need,
             max_bytes,
             window_bytes: 0,
+            until: near_end.unwrap_or(Stamp::MAX),
             is_tailing: true,
         });
         self.is_asking = true;

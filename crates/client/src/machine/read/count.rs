@@ -189,6 +189,7 @@ impl CountEntries {
             need,
             max_bytes,
             window_bytes: 0,
+            until: Stamp::MAX,
             is_tailing: true,
         });
         self.scans.push((call, scan));

@@ -40,6 +40,10 @@ const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// A client's cursors share this while they are behind and get little. Hundreds of least windows would be a long queue.
 const CLIENT_WINDOW_BYTES: usize = 16 << 20;
 
+/// The cursors of a reader that has an end share this for their first pages. A short read then takes one round trip.
+const FIRST_PAGES_BYTES: usize = 768 << 10;
+const MAX_FIRST_PAGE_BYTES: usize = 256 << 10;
+
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
 /// How many ordinary pages go into each of a search's.
@@ -77,6 +81,9 @@ pub struct Cursor {
     /// The last entry that the merge took from here.
     pub merged: Stamp,
     start: Stamp,
+    /// It fetches nothing beyond this, unless the merge needs that.
+    goal: Stamp,
+    first_page_bytes: usize,
     /// The shards that have yet to join it, each with their start. The earliest are last.
     joining: Vec<(Stamp, Vec<Shard>)>,
     /// The furthest record that a page has covered. The lane checks that it still has it.
@@ -118,6 +125,8 @@ impl Cursor {
             first_end: None,
             merged: Stamp::ZERO,
             start,
+            goal: Stamp::MAX,
+            first_page_bytes: 0,
             joining: Vec::new(),
             seen: Position::default(),
             index: 0,
@@ -170,6 +179,16 @@ impl Cursor {
     /// Lets it fetch pages of this size, however small the client's are.
     pub fn allow_pages_of(&mut self, bytes: usize) {
         (self.page_bytes, self.limit_bytes) = (self.page_bytes.max(bytes), self.limit_bytes.max(4 * bytes));
+    }
+
+    /// Tells it where its reader ends in this stream, and how many cursors that has.
+    pub fn end_at(&mut self, goal: Stamp, cursors: usize) {
+        (self.goal, self.first_page_bytes) = (goal, MAX_FIRST_PAGE_BYTES.min(FIRST_PAGES_BYTES / cursors));
+    }
+
+    /// The watermark beyond which it wants no page.
+    fn until(&self) -> Stamp {
+        if self.search.is_none() && self.joining.is_empty() { self.goal.max(self.need) } else { Stamp::MAX }
     }
 
     /// No entry that is still to be delivered from here has an earlier epoch.
@@ -274,6 +293,9 @@ impl Cursor {
             }
             self.begin_again();
         }
+        if self.has_answered && self.watermark >= self.until() {
+            return;
+        }
         self.lease.take_if(|lease| lease.wants_renewing(ctx, self.call, self.linger));
         if self.lease.is_none() {
             self.fetch(ctx);
@@ -326,10 +348,12 @@ impl Cursor {
         let share_bytes = CLIENT_WINDOW_BYTES / ctx.calls.count();
         let is_shared = self.first_end.is_none() && carried_bytes == MIN_WINDOW_BYTES;
         let window_bytes = if is_shared { window_bytes.min(share_bytes.max(1)) } else { window_bytes };
+        let first_page_bytes = self.first_page_bytes.min(page_bytes).min(limit_bytes / 4).min(share_bytes);
+        let max_bytes = if self.has_answered { max_bytes } else { max_bytes.max(first_page_bytes) };
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
-        let is_tailing = self.first_end.is_some();
+        let (is_tailing, until) = (self.first_end.is_some(), self.until());
         ctx.read(self.call, |id| Read {
             id,
             stream,
@@ -337,11 +361,12 @@ impl Cursor {
             seek,
             seen,
             need,
+            until,
             max_bytes,
             window_bytes,
             is_tailing,
         });
-        self.lease = Some(ReadLease::new(ctx.now, need, window_bytes));
+        self.lease = Some(ReadLease::new(ctx.now, need, until, window_bytes));
     }
 
     /// A busy stream soon answers by itself, so each step here is taken only after a pause.

@@ -36,6 +36,7 @@ impl FindDeps {
             need,
             max_bytes: 0,
             window_bytes: 0,
+            until: Stamp::MAX,
             is_tailing: true,
         });
     }

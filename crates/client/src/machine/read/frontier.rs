@@ -16,7 +16,7 @@ use crate::machine::calls::CallId;
 pub struct Frontier {
     /// The call to each lane that has been asked, until it answers.
     asked: BTreeMap<Lane, Option<CallId>>,
-    /// When to stop relying on the epoch lane.
+    /// When to stop relying on an epoch lane whose head is connected, but silent. One that is only busy must not cause more requests.
     widen_at: Option<Time>,
 }
 
@@ -27,8 +27,10 @@ impl Frontier {
         if ctx.view.origins == 1 || self.ask(ctx, layout.epoch_lane(), end)? {
             return Ok(true);
         }
-        let widen_at = *self.widen_at.get_or_insert(ctx.now + ctx.view.tuning.resend_after / 4);
-        if !ctx.has_come(widen_at) {
+        let widen_at = *self.widen_at.get_or_insert(ctx.now + ctx.view.tuning.resend_after);
+        let head = ctx.view.replicas(layout.epoch_lane()).first();
+        let is_down = head.is_some_and(|head| ctx.view.reach(*head).is_lost());
+        if !is_down && !ctx.has_come(widen_at) {
             return Ok(false);
         }
         (0..layout.lanes).map(Lane).try_fold(true, |all, lane| Ok(self.ask(ctx, lane, end)? && all))

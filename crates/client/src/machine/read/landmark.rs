@@ -48,6 +48,7 @@ impl FindLandmark {
             need,
             max_bytes: 0,
             window_bytes: 0,
+            until: Stamp::MAX,
             is_tailing: true,
         });
     }

@@ -19,6 +19,7 @@ pub struct ReadLease {
     pub need: Stamp,
     /// When it was sent, or last brought entries.
     pub quiet_since: Time,
+    until: Stamp,
     sent: Time,
     window_bytes: usize,
     pages: usize,
@@ -26,14 +27,22 @@ pub struct ReadLease {
 }
 
 impl ReadLease {
-    pub fn new(now: Time, need: Stamp, window_bytes: u32) -> Self {
-        Self { need, quiet_since: now, sent: now, window_bytes: window_bytes as usize, pages: 0, bytes: 0 }
+    pub fn new(now: Time, need: Stamp, until: Stamp, window_bytes: u32) -> Self {
+        Self {
+            need: need.min(until),
+            until,
+            quiet_since: now,
+            sent: now,
+            window_bytes: window_bytes as usize,
+            pages: 0,
+            bytes: 0,
+        }
     }
 
     pub fn record_page(&mut self, now: Time, page: &Page) {
         (self.pages, self.bytes) = (self.pages + 1, self.bytes + page.bytes());
         if page.watermark() >= self.need {
-            self.need = Stamp::MAX;
+            self.need = self.until;
         }
         if !page.fragments.is_empty() {
             self.quiet_since = now;

@@ -54,6 +54,8 @@ pub struct Merge {
     pub newest: StreamState,
     /// The last local stamp to deliver.
     pub end: Option<Stamp>,
+    /// What the region had admitted by then, if that is known.
+    end_deps: Option<EpochVector>,
 }
 
 impl Merge {
@@ -91,6 +93,24 @@ impl Merge {
             position: start,
             newest: StreamState::default(),
             end: None,
+            end_deps: None,
+        }
+    }
+
+    /// Has it end just after a local record, and fetch no more than that takes.
+    pub fn end_at(&mut self, clock: Stamp, deps: EpochVector) {
+        (self.end, self.end_deps) = (Some(clock), Some(deps));
+        let count = self.local.len() + self.remote.len();
+        self.local.iter_mut().for_each(|cursor| cursor.end_at(clock, count));
+        self.remote.iter_mut().for_each(|cursor| cursor.end_at(admitted(&deps, cursor.stream.origin), count));
+        self.admissions.end = Some((clock, deps));
+    }
+
+    /// Keeps what the merge that it replaces had learned of the region.
+    pub fn succeed(&mut self, old: &Self) {
+        (self.newest, self.end) = (old.newest, old.end);
+        if let Some((clock, deps)) = old.end.zip(old.end_deps) {
+            self.end_at(clock, deps);
         }
     }
 
@@ -237,6 +257,12 @@ impl Merge {
         let first_local = self.local.iter().filter_map(|cursor| cursor.buffer.front()).chain(self.end).min();
         let mut remote_fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
         let (admitting, deps) = match next {
+            Some(SeenAdmission { epoch: Some(epoch), .. })
+                if self.end.is_some_and(|end| end < Stamp::start_of(epoch)) =>
+            {
+                self.admissions.is_needed = false;
+                (None, EpochVector::default())
+            }
             Some(SeenAdmission { epoch, deps, .. }) => {
                 self.admissions.is_needed = false;
                 let has_entry = remote_fronts.any(|front| front <= admitted(&deps, front.origin()));
@@ -246,7 +272,10 @@ impl Merge {
                 let unknown = first_local.is_some_and(|first| first.epoch() > self.admissions.known_through);
                 self.admissions.is_needed =
                     !self.remote.is_empty() && (unknown || remote_fronts.next().is_some());
-                (None, if unknown { self.newest.deps } else { EpochVector::default() })
+                (
+                    None,
+                    if unknown { self.end_deps.unwrap_or(self.newest.deps) } else { EpochVector::default() },
+                )
             }
         };
         let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();

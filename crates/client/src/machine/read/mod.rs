@@ -423,7 +423,8 @@ impl ReaderCore {
             && search.poll(ctx, &self.lanes)?
         {
             keep_newer(&mut self.merge.newest, &search.end);
-            (self.merge.end, self.end_search, self.stalled_since) = (Some(search.end.clock), None, None);
+            self.merge.end_at(search.end.clock, search.end.deps);
+            (self.end_search, self.stalled_since) = (None, None);
             has_news = true;
         }
         // New entries are no progress towards the end. Otherwise a busy shard would be read for ever.
@@ -537,7 +538,7 @@ impl ReaderCore {
         self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
         let groups = self.scope.groups(ctx.view, &self.bookmark, start);
         let old = std::mem::replace(&mut self.merge, Merge::new(ctx, &groups, start));
-        (self.merge.newest, self.merge.end) = (old.newest, old.end);
+        self.merge.succeed(&old);
     }
 
     fn has_end(&self) -> bool {

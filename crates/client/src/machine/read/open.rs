@@ -230,7 +230,10 @@ impl OpenReader {
                 self.place.began = start;
             }
             let mut reader = self.build(ctx)?;
-            (reader.merge.newest, reader.merge.end) = (end, (self.until == Until::End).then_some(end.clock));
+            reader.merge.newest = end;
+            if self.until == Until::End {
+                reader.merge.end_at(end.clock, end.deps);
+            }
             return Ok(Some(reader));
         }
         // Only a head can say where the end is, but any replica can give the history before it.

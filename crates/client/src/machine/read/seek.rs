@@ -105,6 +105,7 @@ impl PageProbe {
             need,
             max_bytes,
             window_bytes: 0,
+            until: Stamp::MAX,
             is_tailing: max_bytes == 0,
         });
     }

@@ -33,6 +33,10 @@ impl Pace {
         self.sent_bytes += page.bytes() as u64;
     }
 
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
     pub fn is_too_slow(&self, store: &Store, stream: Stream) -> bool {
         let new_records = store.tip(stream).position.index.saturating_sub(self.began_at.0);
         let new_bytes = store.grown_bytes(stream).saturating_sub(self.began_at.1);

@@ -32,8 +32,11 @@ const MIN_REPLAY_PAGE_BYTES: u64 = 32 << 10;
 /// A reader is told before it is sent more than this, which a slow link may take longer to carry than the reader waits.
 const MAX_PROMPT_BYTES: usize = 16 << 10;
 
-/// A read with no more of its stream left than this is as good as a tail, and must not queue behind long replays.
+/// A read that needs no more than this is as good as a tail, and must not queue behind long replays.
 const MAX_TAIL_BYTES: u64 = 256 << 10;
+
+/// What a read needs is a guess, since its shards may be the busy ones. One that has been sent this much was misjudged.
+const MAX_GUESSED_BYTES: u64 = 4 * MAX_TAIL_BYTES;
 
 const MAX_FEW_SHARDS: usize = 64;
 
@@ -185,7 +188,7 @@ impl Subscription {
     pub fn renew(&mut self, ctx: &mut NodeContext, renewal: &Read, is_crowded: bool) {
         self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
         (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
-        self.read.is_tailing = renewal.is_tailing;
+        (self.read.is_tailing, self.read.until) = (renewal.is_tailing, renewal.until);
         self.is_replay &= !renewal.is_tailing;
         (self.renewed, self.is_answered, self.is_crowded) = (ctx.now, false, is_crowded);
         self.is_warned = false;
@@ -235,11 +238,22 @@ impl Subscription {
 
     /// Whether it has had all that is admitted, and is owed no word of the watermark.
     fn awaits_admission(&self, ctx: &NodeContext) -> bool {
-        self.read.need == Stamp::MAX && self.last_epoch(ctx).is_some_and(|last| self.closed >= last)
+        self.wants_only_entries() && self.last_epoch(ctx).is_some_and(|last| self.closed >= last)
     }
 
-    /// How far it may read a remote stream. A reader may hear of an admission before this replica does.
+    fn has_end(&self) -> bool {
+        self.read.until != Stamp::MAX
+    }
+
+    fn wants_only_entries(&self) -> bool {
+        self.read.need == Stamp::MAX && !self.has_end()
+    }
+
+    /// How far it may read. A reader may hear of an admission before this replica does.
     fn last_epoch(&self, ctx: &NodeContext) -> Option<Epoch> {
+        if self.has_end() {
+            return Some(self.read.until.epoch());
+        }
         let needed = if self.read.need == Stamp::MAX { Epoch(0) } else { self.read.need.epoch() };
         ctx.committed(self.read.stream).admitted().map(|admitted| admitted.max(needed))
     }
@@ -248,6 +262,9 @@ impl Subscription {
     pub fn await_page(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, turns: &mut Turns) {
         if self.is_replay {
             self.await_slot(ctx, slots);
+        } else if self.has_end() {
+            // Its pages will not grow by waiting.
+            self.enqueue(ctx, slots, ReadClass::Memory);
         } else {
             turns.add(ctx.now, self.from, self.read.stream, self.read.id.cursor);
             self.wait = Wait::Turn;
@@ -352,7 +369,7 @@ impl Subscription {
     /// Looks for a page, with leave to use this round's time. Returns whether the read goes on.
     pub fn attempt_now(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
         slots.charge(self.principal, ATTEMPT_COST * self.weight());
-        let is_tail = self.is_tail(&ctx.store, self.read.seek.from);
+        let is_tail = self.is_tail(ctx, self.read.seek.from);
         let may_use_disk = is_tail && slots.is_free_for(self.principal);
         if !self.needs_bucket(ctx) && (may_use_disk || !ctx.store.needs_disk(&self.query(ctx, 0))) {
             return self.find(ctx, slots);
@@ -362,9 +379,16 @@ impl Subscription {
         true
     }
 
-    fn is_tail(&self, store: &Store, from: Index) -> bool {
+    fn is_tail(&self, ctx: &NodeContext, from: Index) -> bool {
         let Read { stream, seek, is_tailing, .. } = self.read;
-        is_tailing || self.is_hurried || store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
+        let stream_bytes = match &self.read.selection {
+            Selection::Only(shards) if self.pace.sent_bytes() < MAX_GUESSED_BYTES => {
+                let lane_shards = u64::from(ctx.layout.shards / u32::from(ctx.layout.lanes));
+                MAX_TAIL_BYTES * (lane_shards / shards.len().max(1) as u64).max(1)
+            }
+            _ => MAX_TAIL_BYTES,
+        };
+        is_tailing || self.is_hurried || ctx.store.is_near_end(stream, &Seek { from, ..seek }, stream_bytes)
     }
 
     fn query(&self, ctx: &NodeContext, max_bytes: u32) -> Query {
@@ -422,17 +446,18 @@ impl Subscription {
             self.closed = self.closed.max(page.through.closed);
             self.pace.record(page);
             self.is_hurried &= self.pace.is_too_slow(&ctx.store, stream);
-            self.is_replay = !page.at_end && !self.is_tail(&ctx.store, page.next_after(self.read.seek.from));
+            self.is_replay = !page.at_end && !self.is_tail(ctx, page.next_after(self.read.seek.from));
         }
         let last_word = match found {
             Answer::Page(page) if self.is_worth_sending(ctx.now, &page) => {
+                let is_last = self.read.window_bytes == 0 || page.watermark() >= self.read.until;
                 self.send(ctx, slots, page);
-                return self.read.window_bytes > 0;
+                return !is_last;
             }
             Answer::Page(page) if !ctx.committed(stream).lacks_admitted() => {
                 self.read.seek.from = page.next_after(self.read.seek.from);
                 let through = (page.through.position.index, page.through.closed);
-                self.quiet_through = (self.read.need == Stamp::MAX).then_some(through);
+                self.quiet_through = self.wants_only_entries().then_some(through);
                 return true;
             }
             Answer::Trimmed => {
@@ -452,7 +477,7 @@ impl Subscription {
         !page.fragments.is_empty()
             || !page.at_end
             || page.trimmed_deps.is_some()
-            || page.watermark() >= self.read.need
+            || page.watermark() >= self.read.need.min(self.read.until)
             || !self.is_answered && now - self.renewed >= READ_LEASE
     }
 
