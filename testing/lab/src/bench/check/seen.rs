@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Label, Numbers, Place, Role, Source, Tag, Unreadable, Violations, mix};
 
+const MAX_SEARCHED_SHARDS: usize = 32;
+
 /// What one reader was given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
@@ -48,7 +50,8 @@ pub(super) struct Order {
 pub struct Inspector {
     tag: Tag,
     seen: Seen,
-    /// For each shard of the cluster, where it is among the reader's.
+    /// For each shard of the cluster, where it is among the reader's. It is empty for a reader of few shards, as
+    /// there may be thousands of those.
     slots: Vec<Option<u32>>,
     newest: PerOrigin<Stamp>,
     /// The last entries that have yet to come: one to each shard from each part of each origin.
@@ -59,8 +62,9 @@ pub struct Inspector {
 impl Inspector {
     /// `seen` says who is reading. `writers` are the origins and parts that take part in the run.
     pub fn new(tag: Tag, mut seen: Seen, writers: &[(Origin, u8)]) -> Self {
-        let mut slots = vec![None; seen.shards.iter().max().map_or(0, |last| last.0 as usize + 1)];
-        (0..).zip(&seen.shards).for_each(|(slot, shard)| slots[shard.0 as usize] = Some(slot));
+        let indexed = if seen.shards.len() > MAX_SEARCHED_SHARDS { &seen.shards[..] } else { &[] };
+        let mut slots = vec![None; indexed.iter().max().map_or(0, |last| last.0 as usize + 1)];
+        (0..).zip(indexed).for_each(|(slot, shard)| slots[shard.0 as usize] = Some(slot));
         seen.orders = vec![Order::default(); seen.shards.len()];
         let lasts =
             |&(origin, part): &(Origin, u8)| seen.shards.iter().map(move |shard| (origin, part, *shard));
@@ -131,6 +135,9 @@ impl Inspector {
 
     #[inline]
     fn slot(&self, shard: Shard) -> Option<usize> {
+        if self.slots.is_empty() {
+            return self.seen.shards.iter().position(|it| *it == shard);
+        }
         self.slots.get(shard.0 as usize)?.map(|slot| slot as usize)
     }
 

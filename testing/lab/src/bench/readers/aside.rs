@@ -3,24 +3,25 @@
 //! A replay is as fast as its slowest thread, and checking an entry costs about as much as reading
 //! it. So its connections, its reader and its checks each have a thread.
 
+use std::ops::RangeFrom;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sennit::{Entry, Until};
+use sennit::{Client, Entry, Until};
 use sennit_wire::{Origin, Shard};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::poll::poll;
-use super::{excuse, open};
+use super::{excuse, open, sleep_through};
 use crate::bench::actor::ReadStart;
 use crate::bench::check::{Inspector, Label, Role, Seen};
 use crate::bench::results::{Meter, Replay, Wait};
 use crate::bench::run::{Gate, Run, Worker};
-use crate::bench::workload::{ExtraReader, ReaderKind};
+use crate::bench::workload::{ExtraReader, Pause, ReaderKind};
 
 /// How many batches may wait to be checked.
 const UNCHECKED_BATCHES: usize = 4;
@@ -30,39 +31,47 @@ const SHARED_THREADS: usize = 8;
 
 struct Extra {
     seen: Seen,
+    client: Arc<OnceCell<Client>>,
     kind: ReaderKind,
     at: Duration,
     rate: Option<f64>,
+    pause: Option<Pause>,
     has_own_threads: bool,
 }
 
-pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
-    let plan = |(number, reader): (usize, &ExtraReader)| {
-        let ExtraReader { kind, region, shards, at, rate, width, .. } = reader.clone();
-        let origin =
-            Some(run.origin_of(&region)).filter(|origin| run.leads(*origin) && at < run.workload.duration)?;
-        let mut shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard::from).collect());
-        if let Some(width) = width {
-            shards = run.random(("reader", number)).choose_multiple(shards, width);
-            shards.sort_unstable();
-        }
+/// The readers that one table of the workload puts in one region, by client. `numbers` tell them from all others.
+fn plan(run: &Run, reader: &ExtraReader, origin: Origin, numbers: &mut RangeFrom<usize>) -> Vec<Vec<Extra>> {
+    let ExtraReader { kind, at, rate, pause, width, count, .. } = *reader;
+    let all = reader.shards.clone().unwrap_or_else(|| (0..run.cluster.shards).map(Shard::from).collect());
+    let has_own_threads = kind == ReaderKind::Replay && count <= SHARED_THREADS && reader.clients.is_none();
+    let mut clients = Vec::from_iter((0..reader.clients.unwrap_or(count)).map(|_| Vec::<Extra>::new()));
+    for (place, number) in (0..clients.len()).cycle().take(count).zip(numbers) {
+        let mut shards =
+            run.random(("reader", number)).choose_multiple(all.iter().copied(), width.unwrap_or(all.len()));
+        shards.sort_unstable();
         let name = format!("reader {number} ({kind:?}, {} of the shards)", shards.len()).to_lowercase();
         let mut seen = Seen::new(name, origin, shards);
         seen.from_the_start = kind == ReaderKind::Replay && !run.may_trim;
-        Some(Extra {
-            seen,
-            kind,
-            at,
-            rate,
-            has_own_threads: kind == ReaderKind::Replay && reader.count <= SHARED_THREADS,
-        })
-    };
-    let readers = run.workload.reader.iter().flat_map(|reader| std::iter::repeat_n(reader, reader.count));
+        let client = clients[place].first().map_or_else(Arc::default, |first| first.client.clone());
+        clients[place].push(Extra { seen, client, kind, at, rate, pause, has_own_threads });
+    }
+    clients
+}
+
+/// A client's readers share its thread.
+pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
+    let (mut clients, mut numbers) = (Vec::new(), 1..);
+    for reader in run.workload.reader.iter().filter(|reader| reader.at < run.workload.duration) {
+        let is_wanted = |origin| reader.every_region || origin == run.origin_of(&reader.region);
+        for origin in run.origins.iter().filter(|origin| is_wanted(**origin) && run.leads(**origin)) {
+            clients.extend(plan(run, reader, *origin, &mut numbers));
+        }
+    }
     let mut threads = Vec::from_iter(std::iter::repeat_with(Vec::new).take(SHARED_THREADS));
-    for (number, extra) in (1..).zip(readers).filter_map(plan).enumerate() {
-        match extra.has_own_threads {
-            true => threads.push(vec![extra]),
-            false => threads[number % SHARED_THREADS].push(extra),
+    for (number, extras) in clients.into_iter().enumerate() {
+        match extras[0].has_own_threads {
+            true => threads.push(extras),
+            false => threads[number % SHARED_THREADS].extend(extras),
         }
     }
     let start = |extras: Vec<Extra>| {
@@ -79,11 +88,10 @@ pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
 
 impl Extra {
     async fn read(self, run: &Run) {
-        let Self { seen, kind, at, rate, has_own_threads } = self;
-        run.sleep_until(run.workload.time_us(at)).await;
-        if let (ReaderKind::Poll, Some(rate)) = (kind, rate) {
-            poll(run, seen, rate).await;
-        } else if let Some(replay) = read_aside(run, seen, kind, rate, has_own_threads).await {
+        run.sleep_until(run.workload.time_us(self.at)).await;
+        if let (ReaderKind::Poll, Some(rate)) = (self.kind, self.rate) {
+            poll(run, &self.client, self.seen, rate, self.pause).await;
+        } else if let Some(replay) = read_aside(run, self).await {
             run.results().replays.push(replay);
         }
     }
@@ -95,21 +103,16 @@ pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
         let shards = (0..run.cluster.shards).map(Shard::from).collect();
         let mut seen = Seen::new(format!("{}'s final read", run.name_of(*origin)), *origin, shards);
         (seen.from_the_start, seen.to_the_end) = (!run.may_trim, settled && !run.may_trim);
-        run.spawn("reader", async move |run| {
-            drop(read_aside(run, seen, ReaderKind::Replay, None, true).await)
-        })
+        let (client, kind, at) = (Arc::default(), ReaderKind::Replay, Duration::ZERO);
+        let extra = Extra { seen, client, kind, at, rate: None, pause: None, has_own_threads: true };
+        run.spawn("reader", async move |run| drop(read_aside(run, extra).await))
     };
     run.origins.iter().filter(|origin| run.leads(**origin)).map(start).collect()
 }
 
 /// Returns the speed of a replay that reached its end.
-async fn read_aside(
-    run: &Run,
-    seen: Seen,
-    manner: ReaderKind,
-    rate: Option<f64>,
-    has_own_threads: bool,
-) -> Option<Replay> {
+async fn read_aside(run: &Run, extra: Extra) -> Option<Replay> {
+    let Extra { seen, client, kind: manner, rate, pause, has_own_threads, .. } = extra;
     let (reader, shards, began) = (seen.reader.clone(), seen.shards.len(), Instant::now());
     let (began_ms, region) = (run.now_ms(), seen.region);
     let mut meter = (manner == ReaderKind::Slow && rate.is_none()).then(|| run.meter());
@@ -118,12 +121,13 @@ async fn read_aside(
         if replays { (ReadStart::OLDEST, Until::End) } else { (ReadStart::END, Until::Forever) };
     let sockets = has_own_threads.then(Sockets::start);
     let handle = sockets.as_ref().map_or_else(Handle::current, |sockets| sockets.handle().clone());
-    let opened = open(run, &handle, &seen, from, until).await;
+    let opened = open(run, &client, &handle, &seen, from, until).await;
     let (_, mut reading) =
         opened.map_err(|error| run.violation(format!("{reader} could not start: {error}"))).ok()?;
     let (mut checks, mut entries) = (Checks::start(Inspector::new(run.tag, seen, &[]), has_own_threads), 0);
     let read_all = async {
         loop {
+            sleep_through(run, pause).await;
             let was_loading = run.is_loading();
             let batch = match tokio::time::timeout(run.workload.patience, reading.next_batch()).await {
                 Ok(None) => return true,

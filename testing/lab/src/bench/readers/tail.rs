@@ -5,6 +5,7 @@ use std::sync::Arc;
 use sennit::{Entry, ReadError, Until};
 use sennit_wire::{Lane, Shard};
 use tokio::runtime::Handle;
+use tokio::sync::OnceCell;
 
 use super::{excuse, open};
 use crate::bench::actor::{Actor, ReadStart, Reading};
@@ -48,7 +49,15 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
                 let trigger = causes.clone().map(|causes| CausalTrigger::new(run, causes, sharers, random));
                 let gate = gate.clone();
                 workers.push(run.spawn("tail", async move |run| {
-                    let opened = open(run, &Handle::current(), &seen, ReadStart::END, Until::Forever).await;
+                    let opened = open(
+                        run,
+                        &OnceCell::new(),
+                        &Handle::current(),
+                        &seen,
+                        ReadStart::END,
+                        Until::Forever,
+                    )
+                    .await;
                     if let Some((actor, reading)) = gate.pass(opened).await {
                         Tailer::new(run, actor, seen, trigger, copy == 0).follow(reading).await;
                     }

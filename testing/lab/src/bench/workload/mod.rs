@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use faults::{Chaos, FaultKind, FaultSpec, Recipe, Target};
 pub use load::{Burst, Contention, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
-pub use readers::{ExtraReader, ReaderKind, Tail};
+pub use readers::{ExtraReader, Pause, ReaderKind, Tail};
 use sennit_checker::Bounds;
 use sennit_node::RegionConfig;
 use serde::Deserialize;

@@ -22,17 +22,33 @@ pub struct ExtraReader {
     pub kind: ReaderKind,
     /// By default, the first.
     pub region: Option<String>,
+    /// Every region has such readers.
+    #[serde(default)]
+    pub every_region: bool,
     /// By default, all.
     pub shards: Option<Vec<Shard>>,
     #[serde(default, with = "humantime_serde")]
     pub at: Duration,
     /// The most entries that it takes in a second, or for `poll` the reads that it makes.
     pub rate: Option<f64>,
-    /// How many such readers there are, each with a client of its own.
+    /// How many such readers there are.
     #[serde(default = "one")]
     pub count: usize,
+    /// How many clients they share. By default, each has its own.
+    pub clients: Option<usize>,
     /// Each reads only this many of the shards, picked at random.
     pub width: Option<usize>,
+    pub pause: Option<Pause>,
+}
+
+/// A time in which a reader asks for nothing.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pause {
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    #[serde(with = "humantime_serde")]
+    pub until: Duration,
 }
 
 fn one() -> usize {

@@ -34,7 +34,19 @@ impl Workload {
         let reads = self.reader.iter().all(|reader| reader.rate.is_none_or(|rate| rate >= 1.0));
         require(reads, "a reader's rate must be at least 1")?;
         for reader in &self.reader {
-            require((1..=1000).contains(&reader.count), "a reader's count must be from 1 to 1000")?;
+            require((1..=100_000).contains(&reader.count), "a reader's count must be from 1 to 100,000")?;
+            require(
+                (1..=reader.count.min(1000)).contains(&reader.clients.unwrap_or(reader.count)),
+                "a reader's clients must be from 1 to its count, and at most 1000",
+            )?;
+            require(
+                !reader.every_region || reader.region.is_none(),
+                "a reader takes region or every_region, not both",
+            )?;
+            require(
+                reader.pause.is_none_or(|it| it.at < it.until),
+                "a reader's pause must end after it begins",
+            )?;
             require(reader.width != Some(0), "a reader's width must be at least 1")?;
             require(
                 reader.kind != ReaderKind::Poll || reader.rate.is_some(),
