@@ -31,6 +31,7 @@
 //! | `control` | Which processes hold which lane? |
 //! | `ship` | How do committed records reach those who lack them? |
 //! | `serve::reads` | When is a reader answered? |
+//! | `serve::subscriptions` | What is new for each client whose readers have caught up? |
 //! | `serve::totals` | How many entries has a shard had? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 //! | `stored` | Can the fuzzer and the format tests decode what a server stores? |

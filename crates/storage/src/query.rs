@@ -1,16 +1,11 @@
 //! Questions about one stream's committed records, and their answers.
 
-use std::ops::Range;
-
 use sennit_wire::{
-    Damage, Epoch, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState,
+    Damage, Epoch, Fragments, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState,
 };
 
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
-
-/// Smaller chunks are copied into one fragment. Framing would copy them anyway, and each fragment costs both ends.
-const JOIN_BELOW_BYTES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
@@ -76,10 +71,9 @@ impl Query {
 
     /// Answers from consecutive records that begin at the seek. There must be at least one.
     pub(crate) fn answer_from<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Answer {
-        let mut size = 0;
         match &self.want {
             Want::Records { .. } | Want::Bundles => {
-                let mut taken = Vec::new();
+                let (mut taken, mut size) = (Vec::new(), 0);
                 for record in records.take_while(|record| record.first_index() <= self.until()) {
                     taken.push(record.clone());
                     size += record.bytes().len();
@@ -90,35 +84,22 @@ impl Query {
                 Answer::Records(taken)
             }
             Want::Chunks(selection) => {
-                let (mut fragments, mut joined, mut last) = (Vec::new(), Vec::new(), None);
+                let (mut fragments, mut last) = (Fragments::default(), None);
                 for record in records {
                     let rest = (record.first_index() < self.seek.from).then(|| {
                         reached!("a page began inside a bundle");
                         record.entries_from(self.seek.from)
                     });
                     let wanted = rest.as_ref().unwrap_or(record);
-                    select(wanted, selection, |range| {
-                        size += range.len();
-                        match selection {
-                            Selection::Only(_) if range.len() < JOIN_BELOW_BYTES => {
-                                joined.extend_from_slice(&wanted.bytes()[range]);
-                            }
-                            _ => {
-                                fragments
-                                    .extend((!joined.is_empty()).then(|| std::mem::take(&mut joined).into()));
-                                fragments.push(wanted.bytes().slice(range));
-                            }
-                        }
-                    });
+                    select(wanted, selection, &mut fragments);
                     last = Some(record.header());
-                    if size >= self.limit_bytes() || self.ends_at(record.stream_state().closed) {
+                    if fragments.bytes() >= self.limit_bytes() || self.ends_at(record.stream_state().closed) {
                         break;
                     }
                 }
                 let Some(last) = last else { return Answer::Missing };
                 let mut page = page_through(&last.stream_state, &last.open_reservations, selection);
-                fragments.extend((!joined.is_empty()).then(|| joined.into()));
-                page.fragments = fragments;
+                page.fragments = fragments.take();
                 Answer::Page(page)
             }
         }
@@ -138,28 +119,18 @@ pub(crate) fn page_through(
     Box::new(Page { through: *through, open_reservations, ..Page::default() })
 }
 
-/// Finds the selected chunks in a record's bytes, joining neighbours.
-fn select(record: &Record, selection: &Selection, mut each: impl FnMut(Range<usize>)) {
-    let mut stretch = record.chunks_at()..record.chunks_at();
-    match selection {
-        // Numbered shards sort first, so the first chunk tells whether there are any.
-        Selection::All if record.chunks().next().is_some_and(|chunk| chunk.shard.is_numbered()) => {
-            stretch.end = record.topics_at();
-        }
-        Selection::All => {}
-        Selection::Only(shards) => {
-            for chunk in record.find_chunks(shards) {
-                if chunk.start == stretch.end {
-                    stretch.end = chunk.end;
-                } else if !stretch.is_empty() {
-                    each(std::mem::replace(&mut stretch, chunk));
-                } else {
-                    stretch = chunk;
-                }
-            }
+/// Adds a record's selected chunks, joining neighbours.
+fn select(record: &Record, selection: &Selection, fragments: &mut Fragments) {
+    let Selection::Only(shards) = selection else {
+        return fragments.add_whole(record.bytes().slice(record.numbered_chunks()));
+    };
+    let mut stretch = 0..0;
+    for chunk in record.find_chunks(shards) {
+        if chunk.start == stretch.end {
+            stretch.end = chunk.end;
+        } else {
+            fragments.add(record.bytes(), std::mem::replace(&mut stretch, chunk));
         }
     }
-    if !stretch.is_empty() {
-        each(stretch);
-    }
+    fragments.add(record.bytes(), stretch);
 }

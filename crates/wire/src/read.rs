@@ -39,6 +39,8 @@ pub enum Selection {
 }
 
 impl Selection {
+    pub const NONE: Self = Self::Only(Vec::new());
+
     /// The most shards of topics that one selection may name.
     pub const MAX_TOPIC_SHARDS: usize = 1 << 14;
 
@@ -49,6 +51,11 @@ impl Selection {
         narrow <= layout.shards.div_ceil(layout.lanes.into()) as usize + 1
             && shards.len() - narrow <= Self::MAX_TOPIC_SHARDS
             && shards.is_sorted_by(|a, b| a < b)
+    }
+
+    /// The shards that it names one by one.
+    pub fn listed(&self) -> &[Shard] {
+        if let Self::Only(shards) = self { shards } else { &[] }
     }
 
     pub fn contains(&self, shard: Shard) -> bool {

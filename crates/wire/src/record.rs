@@ -372,6 +372,19 @@ impl Record {
         chunks(&self.0.bytes[self.0.chunks_at..]).map_while(Result::ok)
     }
 
+    /// Where the chunks of [`Selection::All`](crate::Selection::All) are, and any admissions beside them.
+    pub fn numbered_chunks(&self) -> Range<usize> {
+        // Numbered shards sort first, so the first chunk tells whether there are any.
+        let has_any = self.chunks().next().is_some_and(|chunk| chunk.shard.is_numbered());
+        self.chunks_at()..if has_any { self.topics_at() } else { self.chunks_at() }
+    }
+
+    /// Each chunk's shard, and where the chunk is in [`Self::bytes`].
+    pub fn chunk_ranges(&self) -> impl Iterator<Item = (Shard, Range<usize>)> {
+        let ends = self.directory().iter().skip(1).map(|(_, at)| *at as usize).chain([self.0.bytes.len()]);
+        self.directory().iter().zip(ends).map(|((shard, at), end)| (*shard, *at as usize..end))
+    }
+
     /// The shards that it has chunks of.
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
         self.directory().iter().map(|(shard, _)| *shard)

@@ -23,6 +23,7 @@ pub enum Request {
         writer: WriterId,
     },
     Read(Box<Read>),
+    Subscribe(Box<crate::Subscribe>),
     /// Forgets a cursor's waiting read.
     Cancel {
         cursor: u64,
@@ -189,6 +190,11 @@ pub enum Response {
         id: ReadId,
         answer: ReadAnswer,
     },
+    Update(Box<crate::Update>),
+    /// The node has missed a request of this subscription, or the token does not grant one.
+    Unsubscribed {
+        id: u64,
+    },
     End {
         id: u64,
         stream_state: Box<StreamState>,
@@ -280,6 +286,8 @@ impl Response {
     pub fn bulk_flow(&self) -> Option<u64> {
         match self {
             Self::Read { id, answer } if !answer.is_warning() => Some(id.cursor),
+            // No cursor of the SDK has this number.
+            Self::Update(_) => Some(0),
             _ => None,
         }
     }

@@ -45,6 +45,7 @@ mod transcript;
 mod burst;
 mod campaign;
 mod check;
+mod crowd;
 mod faults;
 mod heals;
 mod limits;

@@ -6,6 +6,7 @@ use fastrand::Rng;
 use sennit::{Start, Until};
 use sennit_wire::{Origin, Time};
 
+use crate::crowd::Crowd;
 use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
@@ -52,6 +53,7 @@ pub struct Workload {
     keyed: Vec<(Origin, AppendId)>,
     writers: Vec<WriterId>,
     bookmarks: Vec<SavedBookmark>,
+    crowd: Option<Crowd>,
     pub topics: Option<TopicWork>,
     pub trims: Option<TrimWork>,
 }
@@ -88,6 +90,7 @@ impl Workload {
             keyed: Vec::new(),
             writers: Vec::new(),
             bookmarks: Vec::new(),
+            crowd: Crowd::sometimes(Rng::with_seed(!random.get_seed())),
             topics: None,
             trims: None,
             random,
@@ -176,7 +179,11 @@ impl Workload {
         }
         self.topics.iter_mut().for_each(|topics| topics.act(world, session));
         self.trims.iter_mut().for_each(|trims| trims.act(world, session));
-        let readers = world.live_readers();
+        let mut readers = world.live_readers();
+        if let Some(crowd) = &mut self.crowd {
+            readers.retain(|reader| !crowd.has(*reader));
+            crowd.act(world, session);
+        }
         match work {
             Work::Append => drop(world.append(session, &self.shards(world, 1))),
             Work::Pipeline => {

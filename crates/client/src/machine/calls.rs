@@ -15,6 +15,7 @@ use sennit_wire::{
 pub use super::ids::{CallId, Mailbox};
 use super::read_stream::{AnswerFate, Answered, ReadStream};
 use super::shared_ends::{Flight, SharedEnds};
+use super::subscriptions::Subscriptions;
 use super::view::{Reach, SHORT_WAIT, View};
 
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
@@ -73,6 +74,7 @@ pub struct Calls {
     alarms: BTreeSet<(Time, Mailbox)>,
     deliveries: BTreeMap<NodeId, Delivery>,
     ends: SharedEnds,
+    pub subscriptions: Subscriptions,
     /// No call is due before this.
     next_due: Time,
     last_id: u64,
@@ -124,6 +126,7 @@ impl Call {
 
 impl Calls {
     pub fn new(view: &mut View) -> Self {
+        let last_id = view.random.u32(..).into();
         Self {
             owners: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -131,7 +134,8 @@ impl Calls {
             deliveries: BTreeMap::new(),
             ends: SharedEnds::default(),
             next_due: Time::NEVER,
-            last_id: view.random.u32(..).into(),
+            last_id,
+            subscriptions: Subscriptions::new(last_id),
         }
     }
 
@@ -156,12 +160,27 @@ impl Calls {
     pub fn cancel_all(&mut self, mailbox: Mailbox, view: &mut View) {
         let Some(owner) = self.owners.get_mut(&mailbox) else { return };
         for id in std::mem::take(&mut owner.calls) {
-            if let Some(call) = self.calls.remove(&id)
-                && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
-                && (call.request.is_some() || call.read_stream.is_open)
-            {
-                view.outbox.push_back((node, Request::Cancel { cursor: id.0, lane }));
-            }
+            self.subscriptions.leave(id);
+            self.stop_reading(id, view);
+            self.calls.remove(&id);
+        }
+    }
+
+    /// Cancels a cursor's read. It may ask for another.
+    pub fn stop_reading(&mut self, id: CallId, view: &mut View) {
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        if let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
+            && (call.request.is_some() || call.read_stream.is_open)
+        {
+            view.outbox.push_back((node, Request::Cancel { cursor: id.0, lane }));
+        }
+        (call.request, call.read_stream.is_open, call.due) = (None, false, Time::NEVER);
+    }
+
+    /// Wakes the readers for which the subscriptions have news.
+    pub fn wake_members(&mut self, view: &mut View) {
+        for mailbox in std::mem::take(&mut self.subscriptions.woken) {
+            self.wake(mailbox, view);
         }
     }
 
@@ -336,18 +355,7 @@ impl Calls {
             AnswerFate::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
         if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.read_stream.answers.back() {
-            match (call.target, call.read_stream.origin, &page.through) {
-                (Target::Replica(lane), origin, through) if origin == view.origin => {
-                    view.signed_commits.see(Anchor { lane, position: through.position }, page.signature);
-                    view.see_stream_state(lane, through)
-                }
-                (Target::Replica(lane), origin, through) => view.history.see_remote(
-                    origin,
-                    through.closed,
-                    Anchor { lane, position: through.position },
-                ),
-                _ => {}
-            }
+            view.see_read(call.read_stream.stream, &page.through, page.signature);
             // Any replica is good for history, but at the end it goes back to the one that it prefers.
             if page.at_end && (call.turn > 0 || !call.holders.is_empty()) {
                 (call.turn, call.holders, call.read_stream.is_open) = (0, Vec::new(), false);
@@ -441,11 +449,14 @@ impl Calls {
 
     pub fn reroute(&mut self, now: Time, lane: Lane, view: &mut View) {
         self.resend(now, view, |call| [Target::Head(lane), Target::Replica(lane)].contains(&call.target));
+        self.subscriptions.reroute(lane);
+        self.wake_members(view);
     }
 
     /// The connection to `node` has opened or closed.
     pub fn reconsider(&mut self, now: Time, node: NodeId, view: &mut View) {
         self.resend(now, view, |call| call.sent_to.is_none_or(|sent_to| sent_to == node));
+        self.subscriptions.forget(node);
         self.wake_all(view);
     }
 
@@ -458,6 +469,8 @@ impl Calls {
     }
 
     pub fn advance(&mut self, now: Time, view: &mut View) {
+        self.subscriptions.advance(now, view);
+        self.wake_members(view);
         while let Some(&(_, mailbox)) = self.alarms.first().filter(|(alarm, _)| *alarm <= now) {
             self.alarms.pop_first();
             self.owners.entry(mailbox).and_modify(|owner| owner.alarm = None);
@@ -501,8 +514,9 @@ impl Calls {
         self.wake_all(view);
     }
 
-    pub fn wake_at(&self) -> Time {
-        self.alarms.first().map_or(self.next_due, |(alarm, _)| self.next_due.min(*alarm))
+    pub fn wake_at(&self, view: &View) -> Time {
+        let alarm = self.alarms.first().map_or(Time::NEVER, |(alarm, _)| *alarm);
+        alarm.min(self.next_due).min(self.subscriptions.wake_at(view))
     }
 
     /// Wakes the mailbox's owner no later than `time`.

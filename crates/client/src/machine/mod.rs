@@ -26,6 +26,7 @@ mod regions;
 mod session;
 mod shared_ends;
 mod signed_commits;
+mod subscriptions;
 mod topic_key;
 mod topics;
 mod trim;
@@ -204,6 +205,14 @@ impl ClientCore {
             Response::Read { id, answer } => {
                 self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)
             }
+            Response::Update(update) => {
+                self.calls.subscriptions.handle_update(now, from, *update, view);
+                self.calls.wake_members(view);
+            }
+            Response::Unsubscribed { id } => {
+                self.calls.subscriptions.handle_unsubscribed(now, from, id, view);
+                self.calls.wake_members(view);
+            }
             Response::Fenced { id, .. }
             | Response::NameClaimed { id, .. }
             | Response::Report { id, .. }
@@ -290,7 +299,7 @@ impl ClientCore {
 
     /// When [`Self::advance`] next has work. It is in the past if there is some already.
     pub fn wake_at(&self) -> Time {
-        self.view.ping_at.min(self.appends.wake_at()).min(self.calls.wake_at())
+        self.view.ping_at.min(self.appends.wake_at()).min(self.calls.wake_at(&self.view))
     }
 
     pub fn poll_request(&mut self) -> Option<(NodeId, Request)> {

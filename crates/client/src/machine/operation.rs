@@ -7,7 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, StreamState, Time,
+    Anchor, Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, Stream,
+    StreamState, Time,
 };
 
 use super::ClientCore;
@@ -134,7 +135,7 @@ impl OpContext<'_> {
     }
 
     pub(super) fn ask_end(&mut self, lane: Lane, selection: Selection) -> CallId {
-        if selection == Selection::Only(Vec::new()) {
+        if selection == Selection::NONE {
             return self.calls.ask_clock(self.now, self.mailbox, lane, self.view);
         }
         self.ask(Target::Head(lane), |id| Request::End { id, lane, selection })
@@ -168,6 +169,13 @@ impl OpContext<'_> {
 
     pub(super) fn read(&mut self, cursor: CallId, build: impl FnOnce(ReadId) -> Read) {
         self.calls.ask(self.now, cursor, self.view, |id| Request::Read(Box::new(build(id))));
+    }
+
+    /// Waits for the next update of a stream that the client subscribes to, and returns how far apart those are.
+    pub(super) fn watch(&mut self, stream: Stream) -> Option<Duration> {
+        let (ends, spacing) = self.calls.subscriptions.watch(self.now, self.mailbox, stream, self.view)?;
+        self.wake_at(ends);
+        Some(spacing)
     }
 
     /// Never an answer that sends the read elsewhere or has it wait, which the client deals with.

@@ -5,13 +5,13 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, NodeId, Origin, Read, ReadAnswer, Stamp};
+use sennit_wire::{Index, NodeId, Read, ReadAnswer, Stamp, Stream};
 
 use super::read::DecodedPage;
 
 #[derive(Default)]
 pub struct ReadStream {
-    pub origin: Origin,
+    pub stream: Stream,
     /// The serial of the read that was last sent.
     pub serial: u64,
     /// Serials before this one sought something else.
@@ -48,7 +48,7 @@ impl ReadStream {
         if !renews {
             self.first_serial = self.serial + 1;
         }
-        (self.origin, self.next, self.is_open) = (read.stream.origin, read.seek.from, read.window_bytes > 0);
+        (self.stream, self.next, self.is_open) = (read.stream, read.seek.from, read.window_bytes > 0);
         self.until = read.until;
         renews
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Cluster, EpochVector, Lane, Layout, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, RegionUuid,
-    Request, Routes, ShardRanges, Stamp, StreamState, Time, TopicId,
+    Request, Routes, ShardRanges, Stamp, Stream, StreamState, Time, TopicId,
 };
 
 use super::append::Cadence;
@@ -296,7 +296,27 @@ impl View {
         self.see(local.clock);
         self.see_record(local.clock, Anchor { lane, position: local.position });
         self.deps.merge(&local.deps);
-        self.origins = local.deps.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
+        self.see_origins(&local.deps);
+    }
+
+    /// A page or an update has gone through this record.
+    pub fn see_read(
+        &mut self,
+        Stream { lane, origin }: Stream,
+        through: &StreamState,
+        signature: Option<u64>,
+    ) {
+        let record = Anchor { lane, position: through.position };
+        if origin == self.origin {
+            self.signed_commits.see(record, signature);
+            self.see_stream_state(lane, through);
+        } else {
+            self.history.see_remote(origin, through.closed, record);
+        }
+    }
+
+    pub fn see_origins(&mut self, deps: &EpochVector) {
+        self.origins = deps.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
     }
 
     /// Asks the lane to raise its clock to `stamp`, unless a recent floor already meets `need`.

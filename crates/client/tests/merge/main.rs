@@ -3,6 +3,7 @@
 //! `SEEDS=100000 cargo test --release -p sennit --test merge` runs more.
 
 mod region;
+mod subscriber;
 mod world;
 
 use std::collections::BTreeSet;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use sennit::machine::{ClientCore, Tuning};
 use sennit_wire::*;
 
+use crate::subscriber::Subscriber;
 use crate::world::World;
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
@@ -40,6 +41,7 @@ pub struct Region {
     furthest: BTreeMap<u64, Index>,
     in_flight: Vec<Message>,
     reads: BTreeMap<(NodeId, u64), Held>,
+    subscribers: BTreeMap<NodeId, Subscriber>,
     /// Each with the clock that it arrived at.
     ends: Vec<(u64, Stream, Selection, Stamp)>,
 }
@@ -99,6 +101,7 @@ impl Region {
             furthest,
             in_flight: Vec::new(),
             reads,
+            subscribers: BTreeMap::new(),
             ends: Vec::new(),
         }
     }
@@ -155,6 +158,13 @@ impl Region {
                     }
                 }
             }
+            Request::Subscribe(request) => {
+                if let Some(refusal) =
+                    self.subscribers.entry(node).or_default().receive(world, self.origin, self.now, *request)
+                {
+                    self.post(world, || Message::Response(node, refusal.clone()));
+                }
+            }
             Request::Verify { id, .. } => {
                 self.post(world, || Message::Response(node, Response::Verified { id, has_diverged: false }));
             }
@@ -189,6 +199,13 @@ impl Region {
     }
 
     fn serve(&mut self, world: &mut World) {
+        for node in NODES {
+            let subscriber = self.subscribers.get_mut(&node);
+            if let Some(update) = subscriber.and_then(|it| it.serve(world, self.origin, self.now, self.loss))
+            {
+                self.post(world, || Message::Response(node, update.clone()));
+            }
+        }
         for (id, stream, selection, clock) in std::mem::take(&mut self.ends) {
             let log = world.log(stream);
             if log.open_reservations.iter().any(|hold| hold.stamp <= clock && selection.contains(hold.shard))

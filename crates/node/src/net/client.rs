@@ -358,6 +358,7 @@ fn charge(request: &Request, message_bytes: usize) -> usize {
         Request::Report { .. } => return REPORT_BYTES,
         Request::Topics { limit, .. } => limit.min(TOPICS_PER_PAGE) as usize * TOPIC_LISTING_BYTES,
         Request::Read(_) | Request::Cutoffs { .. } | Request::Verify { .. } => READ_BYTES,
+        Request::Subscribe(ref request) => READ_BYTES * request.changes.len(),
         Request::Count { ref shards, .. } => {
             READ_BYTES
                 + shards.len().min(sennit_wire::MAX_COUNTED_SHARDS) * size_of::<sennit_wire::Counting>()

@@ -7,7 +7,7 @@ use sennit::machine::planned_topics;
 use sennit_gateway::Authorization;
 use sennit_wire::{
     Body, GROUP_PREFIX, Grants, Lane, Layout, NewTopic, Principal, ReadAnswer, Receipt, Refusal, Request,
-    Response, Retain, Selection, Shard, TopicId, batch_entries,
+    Response, Retain, Selection, Shard, SubscriptionChange, TopicId, batch_entries,
 };
 
 /// What one token may ask of the server.
@@ -44,6 +44,15 @@ impl Permissions<'_> {
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))
                     .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
+            }
+            Request::Subscribe(request) => {
+                let is_granted = request.changes.iter().all(|(stream, change)| match change {
+                    SubscriptionChange::Add(selection) => {
+                        self.may_read(stream.lane, selection, layout.of(stream.origin))
+                    }
+                    SubscriptionChange::Remove(_) | SubscriptionChange::End => true,
+                });
+                (!is_granted).then_some(Response::Unsubscribed { id: request.id })
             }
             Request::End { id, lane, selection } => {
                 (!self.may_read(*lane, selection, layout)).then(|| refused(id))

@@ -1,4 +1,5 @@
 //! Answering clients from committed records. Nothing here can change a lane.
 
 pub(crate) mod reads;
+pub(crate) mod subscriptions;
 pub(crate) mod totals;

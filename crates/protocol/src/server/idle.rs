@@ -36,7 +36,13 @@ impl Server {
             input,
             Input::Peer { .. }
                 | Input::Disk(_)
-                | Input::Request { request: Request::Ping | Request::Read(_) | Request::Report { .. }, .. }
+                | Input::Request {
+                    request: Request::Ping
+                        | Request::Read(_)
+                        | Request::Subscribe(_)
+                        | Request::Report { .. },
+                    ..
+                }
         ) {
             self.record_work();
         }

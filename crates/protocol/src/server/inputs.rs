@@ -62,6 +62,7 @@ impl Server {
                 self.ctx.links.handle_disconnected(client);
                 self.clients.remove(&client);
                 self.reads.disconnect(client);
+                self.subscriptions.disconnect(client);
             }
             Input::Disk(done) => self.handle_disk(done),
             Input::Bucket(done) => match self.ctx.store.handle_bucket_done(done) {
@@ -312,6 +313,9 @@ impl Server {
             }
             Request::Clocks { id } => {
                 ctx.respond(from, Response::Clocks { id, lanes: lane_clocks(ctx, &self.replicas) })
+            }
+            Request::Subscribe(request) => {
+                self.subscriptions.subscribe(ctx, &self.replicas, from, principal, *request)
             }
             Request::OpenEpoch { after } => {
                 self.region.open_epoch(ctx, epoch_lane_mut(&mut self.replicas), after)

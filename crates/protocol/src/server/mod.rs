@@ -29,6 +29,7 @@ use crate::messages::{ConnectionId, Now};
 use crate::region::head::Region;
 use crate::region::settings::SettingsLearner;
 use crate::serve::reads::ReadService;
+use crate::serve::subscriptions::Subscriptions;
 use crate::serve::totals::Counter;
 use crate::ship::{AcceptedDamage, MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
@@ -54,6 +55,7 @@ pub struct Server {
     settings: SettingsLearner,
     senders: MirrorSenders,
     reads: ReadService,
+    subscriptions: Subscriptions,
     /// The disk reads that are under way for clients' verifications.
     lookups: Shares,
     clients: BTreeSet<ConnectionId>,
@@ -172,6 +174,7 @@ impl Server {
             settings: SettingsLearner::default(),
             senders: MirrorSenders::default(),
             reads: ReadService::default(),
+            subscriptions: Subscriptions::default(),
             clients: BTreeSet::new(),
             began: now,
             tick_at: now.time,

@@ -73,6 +73,7 @@ impl Server {
         ];
         queues.extend(self.mirrors.queues());
         queues.extend(self.reads.queues());
+        queues.extend(self.subscriptions.queues());
         queues.extend(self.history.queues());
         queues.extend(self.replicas.iter().flat_map(Replica::queues));
         queues

@@ -59,6 +59,7 @@ impl Server {
         self.archiver.advance(&mut self.ctx, &self.replicas);
         self.senders.advance(&mut self.ctx);
         self.reads.advance(&mut self.ctx);
+        self.subscriptions.advance(&mut self.ctx, &self.replicas);
         let outage = self.outage();
         if std::mem::replace(&mut self.announced_outage, outage) != outage {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
@@ -174,6 +175,7 @@ impl Server {
         self.history.tick(ctx, &self.replicas);
         self.mirrors.tick(ctx, &self.replicas, self.history.repairs());
         self.reads.tick(ctx, |lane| self.replicas[usize::from(lane.0)].serves_reads());
+        self.subscriptions.tick(ctx);
         // Each record says that those before it are committed. After a power cut nothing would say so
         // of the last, and readers could not have it until every node was back.
         if ctx.is_period_start(COMMIT_MARK_INTERVAL)
@@ -228,7 +230,10 @@ impl Server {
         // A busy node opens epochs at the interval's start, and sends pages in its turn.
         let live = match self.ctx.interval.is_busy() {
             true => self.ctx.interval.wake_at(),
-            false => self.region.wake_at(epoch_lane(&self.replicas)).min(self.reads.wake_at(self.ctx.now)),
+            false => self
+                .region
+                .wake_at(epoch_lane(&self.replicas))
+                .min(self.reads.wake_at(self.ctx.now).min(self.subscriptions.wake_at())),
         };
         self.tick_at.min(live).min(self.controller.heartbeat_at()).min(self.ctx.scheduler.wake_at())
     }

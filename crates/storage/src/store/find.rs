@@ -53,11 +53,16 @@ enum ReadPlan {
 
 impl Store {
     pub fn find(&mut self, query: Query) -> Found {
-        if let Some(log) = self.catalog.streams.get_mut(&query.stream) {
-            log.cache.read_ms = self.wall_ms;
-        }
+        self.keep_cached(query.stream);
         let ticket = self.new_ticket();
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
+    }
+
+    /// Notes that the stream is being read, so that its newest records stay in memory.
+    pub fn keep_cached(&mut self, stream: Stream) {
+        if let Some(log) = self.catalog.streams.get_mut(&stream) {
+            log.cache.read_ms = self.wall_ms;
+        }
     }
 
     pub(super) fn new_ticket(&mut self) -> Ticket {

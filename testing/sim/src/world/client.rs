@@ -212,14 +212,23 @@ impl World {
                 self.transmit(Party::Client(id), Party::Node(node), Message::Request(connection, request));
             }
         }
+        let lags =
+            self.clients[id.0].operations.iter().filter_map(|(_, operation)| self.end_of_lag(operation));
         let soonest = now + Duration::from_micros(1);
-        self.alarms[self.nodes.len() + id.0] = self.clients[id.0].machine.wake_at().max(soonest);
+        self.alarms[self.nodes.len() + id.0] =
+            lags.fold(self.clients[id.0].machine.wake_at(), Time::min).max(soonest);
+    }
+
+    /// When a reader that lags will next be polled.
+    fn end_of_lag(&self, operation: &Operation) -> Option<Time> {
+        let Operation::Read(reader, _) = operation else { return None };
+        Some(self.reading(*reader).lags_until).filter(|until| *until > self.now)
     }
 
     fn poll_operations(&mut self, id: ClientId) {
         self.clients[id.0].machine.take_wakers().into_iter().for_each(Waker::wake);
         for (bell, operation) in std::mem::take(&mut self.clients[id.0].operations) {
-            if !bell.0.swap(false, Ordering::Relaxed) {
+            if self.end_of_lag(&operation).is_some() || !bell.0.swap(false, Ordering::Relaxed) {
                 self.clients[id.0].operations.push((bell, operation));
             } else if let Some(operation) = self.poll_operation(id, operation) {
                 let client = &mut self.clients[id.0];

@@ -45,6 +45,15 @@ impl Envelope {
     }
 
     /// Any message between servers.
+    /// The bytes of the chunks that it brings a client's readers, in a page or an update.
+    pub fn read_bytes(&self) -> usize {
+        match self.response() {
+            Some(Response::Read { answer: sennit_wire::ReadAnswer::Page(page), .. }) => page.bytes(),
+            Some(Response::Update(update)) => update.bytes(),
+            _ => 0,
+        }
+    }
+
     pub fn peer(&self) -> Option<&messages::Message> {
         let Message::Peer(message) = &self.message else { return None };
         Some(message.body())

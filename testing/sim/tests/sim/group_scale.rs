@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit::{Client, GroupError, GroupMove, GroupOptions, GroupOrder, GroupStatus, Start, Until};
 use sennit_sim::{Process, Shape, World};
-use sennit_wire::{Origin, ReadAnswer, Response};
+use sennit_wire::Origin;
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -117,11 +117,7 @@ fn a_large_group_forms_quickly_reads_few_of_its_commits_and_leaves_at_once() {
     factory.trade(1);
     let bytes = Rc::new(Cell::new(0));
     let counted = bytes.clone();
-    factory.world.watch(move |message| {
-        if let Some(Response::Read { answer: ReadAnswer::Page(page), .. }) = message.response() {
-            counted.set(counted.get() + page.fragments.iter().map(|it| it.len()).sum::<usize>());
-        }
-    });
+    factory.world.watch(move |it| counted.set(counted.get() + it.read_bytes()));
     factory.trade(6);
     // A commit takes about 130 bytes, so members that read them all would read over 4,000 for each.
     let for_each_commit = bytes.get() / (12 * SHARDS as usize);

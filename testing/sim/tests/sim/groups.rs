@@ -270,8 +270,9 @@ fn a_replaced_member_commits_nothing_even_before_it_hears_of_that() {
     shop.order(EAST);
     shop.world.run_until("a batch", |_| !stale.state.borrow().batch.is_empty());
     let client = Party::Client(stale.client);
-    shop.world
-        .drop_messages(move |it| it.to == client && matches!(it.response(), Some(Response::Read { .. })));
+    shop.world.drop_messages(move |it| {
+        it.to == client && matches!(it.response(), Some(Response::Read { .. } | Response::Update(_)))
+    });
     let heir = shop.hire(EAST);
     shop.world.run_until("the heir's results", |_| heir.state.borrow().committed == 5);
 
@@ -376,9 +377,7 @@ fn a_newcomer_reads_only_the_end_of_a_long_history() {
     let (client, counter) = (Party::Client(newcomer.client), fetched.clone());
     shop.world.allow_unfired_faults();
     shop.world.filter(move |it| {
-        if let Some(Response::Read { answer: sennit_wire::ReadAnswer::Page(page), .. }) = it.response() {
-            *counter.borrow_mut() += if it.to == client { page.bytes() } else { 0 };
-        }
+        *counter.borrow_mut() += if it.to == client { it.read_bytes() } else { 0 };
         Fate::Deliver
     });
     shop.world.run_until("the takeover", |_| newcomer.shards() == 5);

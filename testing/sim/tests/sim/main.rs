@@ -63,6 +63,7 @@ mod slow_starts;
 mod snapshots;
 mod stale_routes;
 mod status;
+mod subscriptions;
 mod surplus_copies;
 mod timeouts;
 mod timing;

@@ -718,7 +718,9 @@ fn a_trim_behind_a_snapshot_does_not_pass_an_expired_group_whose_last_plan_is_le
     });
     // A record comes between the place that the member has read to and its last plan.
     let client = Party::Client(worker.id);
-    world.drop_messages(move |it| it.to == client && matches!(it.response(), Some(Response::Read { .. })));
+    world.drop_messages(move |it| {
+        it.to == client && matches!(it.response(), Some(Response::Read { .. } | Response::Update(_)))
+    });
     let (log, end) = run(&mut world, &processes[0], async |session| {
         let log = session.client().topic("_group.mailer").await.unwrap();
         session.append(&log, "another member's record").await.unwrap();

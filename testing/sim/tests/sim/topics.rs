@@ -8,7 +8,7 @@ use sennit::{Addressed, AppendError, Conditions, NewEntry, Pending, Refusal, Sta
 use sennit_checker as history;
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Fate, Party, Shape, World};
-use sennit_wire::{Lane, Origin, ReadAnswer, Request, Response, Shard};
+use sennit_wire::{Lane, Origin, Request, Shard};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -53,12 +53,7 @@ fn a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet() {
     let process = world.new_process(EAST);
     let (fetched, client) = (Rc::new(Cell::new(0)), Party::Client(process.id));
     let counted = fetched.clone();
-    world.watch(move |it| match it.response() {
-        Some(Response::Read { answer: ReadAnswer::Page(page), .. }) if it.to == client => {
-            counted.set(counted.get() + page.bytes())
-        }
-        _ => {}
-    });
+    world.watch(move |it| counted.set(counted.get() + if it.to == client { it.read_bytes() } else { 0 }));
     let session = process.client().session();
     let (last, stamps) = world.block_on(&process, async move {
         let topic = session.client().create_topic("busy", 64).await.unwrap();

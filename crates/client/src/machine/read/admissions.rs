@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 
 use sennit_wire::{
-    Damage, Epoch, EpochVector, Lane, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp,
-    Stream, StreamState, Time, Wire, chunks,
+    Admissions, Damage, Epoch, EpochVector, Lane, Malformed, Origin, Page, Position, Read, Seek, Selection,
+    Shard, Stamp, Stream, StreamState, Time, Wire, chunks,
 };
 
 use crate::machine::OpContext;
@@ -17,6 +17,8 @@ use crate::machine::calls::CallId;
 
 /// About the size of one admission in a page.
 const ADMISSION_BYTES: u32 = 32;
+
+const MAX_UNASKED: usize = 8;
 
 const MAX_PAGE_BYTES: u32 = 32 << 10;
 
@@ -56,6 +58,10 @@ pub struct AdmissionCursor {
     undecoded: Option<Page>,
     /// How many of the last page's admissions gave entries. It sizes the next page.
     pub fruitful: u32,
+    /// One of the reader's local streams that comes by subscription. Admissions then come with it.
+    pub subscribed: Option<Stream>,
+    /// Since when it has waited for those.
+    waiting_since: Option<Time>,
     /// Where the reader ends, and what was admitted by then.
     pub end: Option<(Stamp, EpochVector)>,
 }
@@ -74,6 +80,8 @@ impl AdmissionCursor {
             first_read: None,
             undecoded: None,
             fruitful: 0,
+            subscribed: None,
+            waiting_since: None,
             end: None,
         }
     }
@@ -124,6 +132,45 @@ impl AdmissionCursor {
         self.queue.front().copied()
     }
 
+    /// Whether it lacks no admission from before these.
+    fn is_covered_by(&self, shared: &Admissions) -> bool {
+        let (epoch, deps) = &shared.after;
+        // It awaits nothing until the first merge.
+        let awaits_only_later = self.awaited.iter().next().is_some() && !reaches(deps, &self.awaited);
+        self.subscribed.is_some() && (self.known_through >= *epoch || awaits_only_later)
+    }
+
+    /// Takes those that the client has had from its subscriptions. Returns whether the merge was waiting for them.
+    pub fn take_shared(&mut self, shared: &Admissions) -> bool {
+        if shared.through <= self.known_through || self.undecoded.is_some() || !self.is_covered_by(shared) {
+            return false;
+        }
+        let new = shared.later_than(self.known_through);
+        // A reader that has slept needs few of them, and its next merge will tell which.
+        if new.len() > MAX_UNASKED && !self.is_needed {
+            return false;
+        }
+        let useful = &new[new.partition_point(|(_, deps)| !reaches(deps, &self.awaited))..];
+        self.queue.extend(useful.iter().map(|&(epoch, deps)| SeenAdmission {
+            epoch: Some(epoch),
+            deps,
+            loss: None,
+        }));
+        (self.known_through, self.waiting_since) = (shared.through, None);
+        std::mem::take(&mut self.is_needed)
+    }
+
+    /// Returns whether the subscription can be relied on for the next admission.
+    fn await_shared(&mut self, ctx: &mut OpContext) -> bool {
+        let Some(stream) =
+            self.subscribed.filter(|_| self.is_covered_by(&ctx.calls.subscriptions.admissions))
+        else {
+            return false;
+        };
+        let since = *self.waiting_since.get_or_insert(ctx.now);
+        !ctx.has_come(since + ctx.view.tuning.resend_after) && ctx.watch(stream).is_some()
+    }
+
     /// The reader's end, if one page can hold every admission up to there. That is cheaper than several leaps.
     fn near_end(&self) -> Option<Stamp> {
         let (clock, deps) = self.end.as_ref()?;
@@ -143,6 +190,9 @@ impl AdmissionCursor {
             self.is_asking = false;
         }
         if !self.is_needed || self.is_asking {
+            return;
+        }
+        if self.await_shared(ctx) {
             return;
         }
         let need = match self.has_answered {

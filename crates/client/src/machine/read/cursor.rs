@@ -26,10 +26,12 @@ use sennit_wire::{
 
 use super::buffer::{Buffer, Filter, PageOrigin};
 use super::lease::ReadLease;
+use super::membership::{Membership, Phase};
 use super::page::DecodedPage;
 use crate::ReadError;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
+use crate::machine::subscriptions::Standing;
 use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 
 /// A read's window is twice what lately came in this long. With a fixed one, pages could queue on a slow
@@ -100,6 +102,9 @@ pub struct Cursor {
     page_bytes: usize,
     received: RateWindow,
     lease: Option<ReadLease>,
+    membership: Membership,
+    /// Its last page reached the stream's end.
+    is_at_end: bool,
     in_the_way_since: Option<Time>,
     /// When the last page came, and how long the replica had held it back.
     paged_at: Time,
@@ -138,6 +143,8 @@ impl Cursor {
             page_bytes: ctx.view.tuning.page_bytes,
             received: RateWindow::new(WINDOW_PERIOD),
             lease: None,
+            membership: Membership::default(),
+            is_at_end: false,
             in_the_way_since: None,
             paged_at: Time::default(),
             linger: Duration::ZERO,
@@ -225,7 +232,7 @@ impl Cursor {
     }
 
     pub fn accept(&mut self, now: Time, node: NodeId, page: Page, decoded: Option<DecodedPage>) {
-        self.has_answered = true;
+        (self.has_answered, self.is_at_end) = (true, page.at_end);
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.bytes() as u64);
         self.lease.iter_mut().for_each(|lease| lease.record_page(now, &page));
@@ -248,6 +255,8 @@ impl Cursor {
                 None
             }
         };
+        // A feed's first page may repeat entries. The merge drops those that it has yet to pass.
+        let start = if self.is_subscribed() { before } else { start };
         let filter = Filter { start, end, watermark: before, found_through, finding_through };
         self.buffer.add(page.fragments, decoded, filter, provenance);
         self.watermark = before.max(self.clock.min(held_at).min(end));
@@ -280,6 +289,57 @@ impl Cursor {
         self.lease = None;
     }
 
+    pub fn is_subscribed(&self) -> bool {
+        self.membership.phase == Phase::Joined
+    }
+
+    /// Its next page from the client's subscriptions.
+    pub fn take_shared_page(&self, ctx: &mut OpContext) -> Option<(NodeId, Page)> {
+        ctx.calls.subscriptions.take_page(self.call, self.seen)
+    }
+
+    /// For a reader that follows. The cursor is a member for as long as it keeps up, and nothing keeps it waiting.
+    pub fn review_membership(&mut self, ctx: &mut OpContext) {
+        let stalled_at = self.in_the_way_since.map(|since| since + ctx.view.tuning.resend_after);
+        let is_keeping_up = self.buffer.bytes() < self.limit_bytes
+            && stalled_at.is_none_or(|stalled_at| ctx.now < stalled_at)
+            && self.search.is_none()
+            && self.joining.is_empty()
+            && self.buffer.gap.is_none();
+        let subscriptions = &mut ctx.calls.subscriptions;
+        if is_keeping_up
+            && self.is_at_end
+            && self.has_answered
+            && self.index == self.seen.index
+            && self.membership.may_join(ctx.now)
+        {
+            let (ids, selection) = ((ctx.mailbox, self.call), self.selection.clone());
+            subscriptions.join(ctx.now, ids, self.stream, selection, self.limit_bytes / 2, ctx.view);
+            self.membership.phase = Phase::Joining { has_hurried: false };
+        }
+        if self.membership.phase == Phase::Alone {
+            return;
+        }
+        let standing =
+            if is_keeping_up { subscriptions.standing(self.call, self.seen) } else { Standing::Dropped };
+        match (self.membership.phase, standing) {
+            (Phase::Joined, Standing::Covered) => {}
+            (Phase::Joined, _) | (_, Standing::Dropped) => {
+                subscriptions.leave(self.call);
+                self.membership.end(ctx.now);
+            }
+            (_, Standing::Covered) => {
+                ctx.calls.stop_reading(self.call, ctx.view);
+                (self.membership.phase, self.lease) = (Phase::Joined, None);
+            }
+            (Phase::Joining { has_hurried: false }, Standing::Behind(watermark)) => {
+                self.membership.phase = Phase::Joining { has_hurried: true };
+                self.read(ctx, if self.is_in_the_way() { watermark.min(self.need) } else { watermark });
+            }
+            _ => {}
+        }
+    }
+
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
@@ -297,7 +357,7 @@ impl Cursor {
             return;
         }
         self.lease.take_if(|lease| lease.wants_renewing(ctx, self.call, self.linger));
-        if self.lease.is_none() {
+        if self.lease.is_none() && !self.is_subscribed() {
             self.fetch(ctx);
         }
         if self.is_in_the_way() {
@@ -371,13 +431,15 @@ impl Cursor {
 
     /// A busy stream soon answers by itself, so each step here is taken only after a pause.
     fn hurry_source(&mut self, ctx: &mut OpContext, newest: Stamp) {
-        let Some(lease) = &self.lease else { return };
-        if !ctx.has_come(self.paged_at + self.linger * 3 / 2) {
-            return;
-        }
-        let patience = ctx.view.tuning.patience;
-        if lease.need > self.need && ctx.has_come(lease.quiet_since + patience) {
-            self.read(ctx, self.need);
+        let mut patience = ctx.view.tuning.patience;
+        match &self.lease {
+            None if self.is_subscribed() => patience += 2 * ctx.watch(self.stream).unwrap_or_default(),
+            None => return,
+            Some(_) if !ctx.has_come(self.paged_at + self.linger * 3 / 2) => return,
+            Some(lease) if lease.need > self.need && ctx.has_come(lease.quiet_since + patience) => {
+                self.read(ctx, self.need)
+            }
+            Some(_) => {}
         }
         let since = *self.in_the_way_since.get_or_insert(ctx.now);
         if self.stream.origin == ctx.view.origin && self.clock < self.need && ctx.has_come(since + patience) {

@@ -129,6 +129,20 @@ impl Merge {
         self.local.iter_mut().chain(&mut self.remote)
     }
 
+    /// Has it use the client's subscriptions where it can. Returns whether those may have news for it.
+    pub fn share(&mut self, ctx: &mut OpContext) -> bool {
+        let mut has_joined = false;
+        for cursor in self.cursors() {
+            let was_subscribed = cursor.is_subscribed();
+            cursor.review_membership(ctx);
+            has_joined |= cursor.is_subscribed() && !was_subscribed;
+        }
+        let subscribed = self.local.iter().find(|cursor| cursor.is_subscribed());
+        self.admissions.subscribed =
+            subscribed.filter(|_| !self.remote.is_empty()).map(|cursor| cursor.stream);
+        self.admissions.take_shared(&ctx.calls.subscriptions.admissions) || has_joined
+    }
+
     /// Whether every stream has been heard from, and so has had its chance to say "trimmed".
     pub fn has_heard_all(&mut self) -> bool {
         if !self.remote.is_empty() && !self.admissions.has_answered {

@@ -15,6 +15,7 @@ mod frontier;
 mod landmark;
 mod lead;
 mod lease;
+mod membership;
 mod merge;
 mod open;
 mod page;
@@ -25,12 +26,13 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use sennit_wire::{
-    Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, PerOrigin, ReadAnswer, Selection,
+    Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection,
     SharedCutoff, SignedCommit, SignedPositions, Stamp, StreamState, Time,
 };
 
 use self::admissions::admitted;
 pub use self::count::{CountEntries, Counted};
+use self::cursor::Cursor;
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
@@ -436,6 +438,9 @@ impl ReaderCore {
             return Err(ctx.view.bar(lane).map_or(ReadError::EndUnknown(lane), Into::into));
         }
         let newest = self.merge.newest.clock;
+        if !self.has_end() && !self.is_seeking {
+            has_news |= self.merge.share(ctx);
+        }
         self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
         self.merge.admissions.ask(ctx, newest);
         if !has_news {
@@ -449,33 +454,41 @@ impl ReaderCore {
     fn take_answers(&mut self, ctx: &mut OpContext, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
         let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
         let (here, mut has_news) = (ctx.view.origin, false);
+        let mut accept = |ctx: &OpContext, cursor: &mut Cursor, node, page: Page, decoded| {
+            let origin = cursor.stream.origin;
+            if origin == here {
+                keep_newer(newest, &page.through);
+                if let Some(signature) = page.signature {
+                    let record = Anchor { lane: cursor.stream.lane, position: page.through.position };
+                    self.signed.raise(here, SignedCommit { record, signature });
+                }
+            } else if page.through.position.index > 0 {
+                let controller_epoch = page.through.position.generation.controller_epoch();
+                self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
+                let is_short = ctx.view.deps[origin] < self.bookmark.began[origin].epoch();
+                self.awaited[origin] = if is_short { controller_epoch } else { 0 };
+            }
+            let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
+            // The way to the end of a reservation can be long, and is not the lane's silence.
+            let has_more = !page.at_end;
+            cursor.accept(ctx.now, node, page, decoded);
+            if was_in_the_way && (cursor.watermark > before || has_more) {
+                self.stalled_since = None;
+            }
+        };
         for cursor in local.iter_mut().chain(remote) {
+            if cursor.is_subscribed() {
+                if let Some((node, page)) = cursor.take_shared_page(ctx) {
+                    accept(ctx, cursor, node, page, None);
+                    has_news = true;
+                }
+                continue;
+            }
             let origin = cursor.stream.origin;
             while let Some(Answered { node, answer, decoded }) = ctx.calls.take_read(cursor.call) {
                 has_news = true;
                 match answer {
-                    ReadAnswer::Page(page) => {
-                        if origin == here {
-                            keep_newer(newest, &page.through);
-                            if let Some(signature) = page.signature {
-                                let record =
-                                    Anchor { lane: cursor.stream.lane, position: page.through.position };
-                                self.signed.raise(here, SignedCommit { record, signature });
-                            }
-                        } else if page.through.position.index > 0 {
-                            let controller_epoch = page.through.position.generation.controller_epoch();
-                            self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
-                            let is_short = ctx.view.deps[origin] < self.bookmark.began[origin].epoch();
-                            self.awaited[origin] = if is_short { controller_epoch } else { 0 };
-                        }
-                        let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
-                        // The way to the end of a reservation can be long, and is not the lane's silence.
-                        let has_more = !page.at_end;
-                        cursor.accept(ctx.now, node, *page, decoded);
-                        if was_in_the_way && (cursor.watermark > before || has_more) {
-                            self.stalled_since = None;
-                        }
-                    }
+                    ReadAnswer::Page(page) => accept(ctx, cursor, node, *page, decoded),
                     // The read was sent again from an earlier place, and what is gone has been fetched already.
                     ReadAnswer::Trimmed(last) if last.clock <= cursor.watermark => cursor.ask_afresh(),
                     ReadAnswer::Trimmed(last) if self.is_seeking => {

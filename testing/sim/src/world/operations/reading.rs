@@ -1,6 +1,7 @@
 //! Readers, and the bookmarks that they leave for others.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use sennit::machine::{self, OpenReader};
 use sennit::{ContextError, ReadError, Start, Until};
@@ -33,6 +34,8 @@ pub struct Reading {
     pub follows: bool,
     pub from_oldest: bool,
     pub began_at: sennit_wire::Time,
+    /// It is not polled before this.
+    pub lags_until: sennit_wire::Time,
     /// What its region had admitted when it began.
     pub admitted: EpochVector,
     pub delivered: Vec<AppendId>,
@@ -104,6 +107,11 @@ impl World {
             .collect()
     }
 
+    /// The reader's application asks for nothing for a while, though its client goes on.
+    pub fn lag(&mut self, id: ReaderId, duration: Duration) {
+        self.reading_mut(id).lags_until = self.reading(id).lags_until.max(self.now + duration);
+    }
+
     pub fn abandon(&mut self, id: ReaderId) {
         let owner = self.client_of(self.reading(id).session);
         let client = &mut self.clients[owner.0];
@@ -164,6 +172,7 @@ impl World {
             follows,
             from_oldest: told == Some(history::Start::Oldest),
             began_at: self.now,
+            lags_until: self.now,
             admitted: self.checks.admissions.admitted_by(self.home_of(session)),
             delivered: Vec::new(),
             ending: None,

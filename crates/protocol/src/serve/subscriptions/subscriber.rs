@@ -1,0 +1,122 @@
+//! One connection's subscription: what it wants, and what has gathered for its next update.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use sennit_wire::{
+    Admissions, Epoch, Fragments, Index, Principal, Record, Shard, Stream, StreamUpdate, Time, Update,
+};
+
+use super::source::Source;
+use crate::messages::ConnectionId;
+
+/// A subscriber that has had no entries for long needs no admission but those of its next ones, which are recent.
+pub(super) const MAX_ADMISSIONS: usize = 16;
+
+pub(super) struct Subscriber {
+    pub principal: Principal,
+    pub id: u64,
+    pub applied: u64,
+    pub feeds: FxHashMap<Stream, Feed>,
+    pub ended: Vec<Stream>,
+    /// The bytes of fragments that have been sent, and that have gathered since.
+    sent_bytes: u64,
+    pub gathered_bytes: usize,
+    /// Their sum may not pass this.
+    limit_bytes: u64,
+    /// Until then it gets updates that have no entries.
+    pub watches_until: Time,
+    /// Its last request calls for an update.
+    pub is_owed: bool,
+    /// Its place among those that have a reason for an update.
+    pub due: Option<Time>,
+    pub updated: Time,
+    updates: u64,
+    admissions_through: Epoch,
+}
+
+/// One stream of a subscription.
+#[derive(Default)]
+pub(super) struct Feed {
+    pub shards: BTreeSet<Shard>,
+    pub gathered: Fragments,
+    /// The last record that an update has covered, unless shards have been added since.
+    pub reported: Option<Index>,
+}
+
+impl Subscriber {
+    pub fn new(principal: Principal, id: u64) -> Self {
+        Self {
+            principal,
+            id,
+            applied: 0,
+            feeds: FxHashMap::default(),
+            ended: Vec::new(),
+            sent_bytes: 0,
+            gathered_bytes: 0,
+            limit_bytes: 0,
+            watches_until: Time::default(),
+            is_owed: false,
+            due: None,
+            updated: Time::default(),
+            updates: 0,
+            admissions_through: Epoch(0),
+        }
+    }
+
+    pub fn open_window(&mut self, received_bytes: u64, window_bytes: u32) {
+        self.limit_bytes = received_bytes.min(self.sent_bytes) + u64::from(window_bytes);
+    }
+
+    /// Returns whether its window has room for these chunks.
+    pub fn gather(&mut self, stream: Stream, record: &Record, range: Range<usize>) -> bool {
+        if self.sent_bytes + (self.gathered_bytes + range.len()) as u64 > self.limit_bytes {
+            return false;
+        }
+        self.gathered_bytes += range.len();
+        self.feeds.get_mut(&stream).expect("it wants the stream").gathered.add(record.bytes(), range);
+        true
+    }
+
+    /// Its next update, unless there is nothing to say.
+    pub fn take_update(
+        &mut self,
+        connection: ConnectionId,
+        sources: &FxHashMap<Stream, Source>,
+        admissions: &Admissions,
+    ) -> Option<Update> {
+        let mut streams = Vec::with_capacity(self.feeds.len());
+        for (stream, feed) in &mut self.feeds {
+            let Source { through, open_reservations, signature, wanted, .. } = &sources[stream];
+            if feed.reported == Some(through.position.index) {
+                continue;
+            }
+            feed.reported = Some(through.position.index);
+            let open = open_reservations.iter().filter(|it| wanted.wants(connection, it.shard));
+            streams.push(StreamUpdate {
+                stream: *stream,
+                through: *through,
+                open_reservations: open.copied().collect(),
+                signature: *signature,
+                fragments: feed.gathered.take(),
+            });
+        }
+        let has_admissions = admissions.through != self.admissions_through;
+        if streams.is_empty() && self.ended.is_empty() && !has_admissions && !self.is_owed {
+            return None;
+        }
+        let new_admissions = has_admissions.then(|| admissions.tail(self.admissions_through, MAX_ADMISSIONS));
+        self.sent_bytes += std::mem::take(&mut self.gathered_bytes) as u64;
+        (self.updates, self.is_owed, self.admissions_through) = (self.updates + 1, false, admissions.through);
+        Some(Update {
+            id: self.id,
+            number: self.updates,
+            applied: self.applied,
+            ended: std::mem::take(&mut self.ended),
+            streams,
+            admissions: new_admissions,
+            ..Update::default()
+        })
+    }
+}

@@ -1,0 +1,195 @@
+//! Readers that share a client. Each gets what it would get alone, and together they cost what they read.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{Counter, Fate, Party, ReaderId, SessionId, Shape, World};
+use sennit_wire::{Lane, Origin, Request, Response};
+
+const EAST: Origin = Origin(0);
+const FAR: Origin = Origin(1);
+const SHARDS: u32 = 12;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Two regions that both append, and readers in the first, all of one client.
+struct Scene {
+    world: World,
+    writers: [SessionId; 2],
+    session: SessionId,
+    readers: Vec<ReaderId>,
+    steps: u32,
+}
+
+impl Scene {
+    fn new() -> Self {
+        Self::of(Shape::of(&[4, 3], 3, SHARDS))
+    }
+
+    fn of(shape: Shape) -> Self {
+        let mut world = World::healthy(shape);
+        let (writers, session) =
+            ([EAST, FAR].map(|region| world.new_session(region)), world.new_session(EAST));
+        let mut scene = Self { world, writers, session, readers: Vec::new(), steps: 0 };
+        scene.follow(&Vec::from_iter(0..SHARDS));
+        for shard in 0..SHARDS {
+            scene.follow(&[shard]);
+            scene.follow(&[shard, (shard + 5) % SHARDS]);
+        }
+        scene.append_for(SECOND);
+        scene
+    }
+
+    fn follow(&mut self, shards: &[u32]) {
+        self.readers.push(self.world.read(self.session, shards, Start::Beginning, Until::Forever));
+    }
+
+    fn append_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 10 {
+            self.steps += 1;
+            let shards = [self.steps % SHARDS, (self.steps + 7) % SHARDS];
+            let width = if self.steps.is_multiple_of(5) { 2 } else { 1 };
+            for writer in self.writers {
+                self.world.append_sized(writer, &shards[..width], 1000);
+            }
+            self.world.run_for(Duration::from_millis(10));
+        }
+    }
+
+    fn count_reads(&mut self) -> Counter {
+        self.world.count_messages(|it| matches!(it.request(), Some(Request::Read(_))))
+    }
+
+    fn served_bytes(&self) -> u64 {
+        let servers = self.world.nodes_of(EAST).into_iter().filter_map(|node| self.world.server(node));
+        servers.map(|server| server.report().totals.read_bytes).sum()
+    }
+
+    fn delivered(&self, place: usize) -> usize {
+        self.world.reading(self.readers[place]).delivered.len()
+    }
+
+    /// In the end nobody reads for itself, and each has what a replay of its shards gives.
+    fn finish(mut self) {
+        self.append_for(4 * SECOND);
+        let reads = self.count_reads();
+        self.append_for(SECOND);
+        assert_eq!(reads.count(), 0, "a reader has not joined again");
+        self.world.run_for(SECOND);
+        for reader in self.readers {
+            let replayed = self.world.replay(EAST, &self.world.reading(reader).shards.clone());
+            assert_eq!(self.world.reading(reader).delivered, replayed);
+        }
+        self.world.finish();
+    }
+}
+
+#[test]
+fn a_client_is_sent_each_entry_once_however_many_of_its_readers_want_it() {
+    let mut scene = Scene::new();
+    let before = scene.served_bytes();
+    scene.append_for(2 * SECOND);
+    // Each has four readers, and a fifth of them are on two shards.
+    let share = (scene.served_bytes() - before) as f64 / (400.0 * 1.2 * 1000.0);
+    assert!((0.9..1.2).contains(&share), "{share:.2} times the entries' bytes were sent");
+    scene.finish();
+}
+
+#[test]
+fn a_reader_that_stops_holds_up_no_other_and_joins_again() {
+    let mut shape = Shape::of(&[4, 3], 3, SHARDS);
+    shape.client.reader_bytes = 256 << 10;
+    let mut scene = Scene::of(shape);
+    scene.world.lag(scene.readers[0], 3 * SECOND);
+    let (stopped, other, reads) = (scene.delivered(0), scene.delivered(1), scene.count_reads());
+    scene.append_for(Duration::from_millis(2400));
+    assert_eq!((scene.delivered(0), reads.count()), (stopped, 0));
+    assert!(scene.delivered(1) >= other + 45);
+    scene.append_for(SECOND);
+    assert!(reads.count() > 0, "the client kept more for it than a reader may hold");
+    scene.finish();
+}
+
+#[test]
+fn readers_join_lag_and_leave_through_failovers_and_a_split() {
+    let mut scene = Scene::new();
+    for step in 0..12 {
+        let head = scene.world.replicas(EAST, Lane(0))[0];
+        match step {
+            1 => scene.world.pause(head, SECOND),
+            4 => scene.world.isolate(FAR),
+            7 => scene.world.crash(head),
+            9 => scene.world.mend_all(),
+            _ => {}
+        }
+        scene.follow(&[step, (step + 1) % SHARDS]);
+        scene.world.lag(scene.readers[step as usize], Duration::from_millis(700));
+        let leaving = scene.readers.remove(step as usize + 2);
+        scene.world.abandon(leaving);
+        scene.append_for(SECOND / 2);
+    }
+    scene.finish();
+}
+
+#[test]
+fn lost_and_late_messages_of_a_subscription_lose_no_entry() {
+    let (mut scene, mut count) = (Scene::new(), 0);
+    scene.world.filter(move |it| {
+        if !matches!(
+            (it.request(), it.response()),
+            (Some(Request::Subscribe(_)), _) | (_, Some(Response::Update(_)))
+        ) {
+            return Fate::Deliver;
+        }
+        count += 1;
+        match count % 60 {
+            1 => Fate::Lose,
+            30 => Fate::Delay(Duration::from_millis(40)),
+            _ => Fate::Deliver,
+        }
+    });
+    scene.append_for(4 * SECOND);
+    scene.world.clear_filter();
+    scene.finish();
+}
+
+#[test]
+fn a_tail_of_a_quiet_shard_is_sent_only_keep_alives() {
+    let mut scene = Scene::of(Shape::of(&[4, 3], 3, SHARDS + 1));
+    let session = scene.world.new_session(EAST);
+    let (client, reader) =
+        (scene.world.client_of(session), scene.world.read(session, &[SHARDS], Start::End, Until::Forever));
+    scene.append_for(SECOND);
+    let updates = scene.world.count_messages(move |it| {
+        it.to == Party::Client(client)
+            && matches!(it.response(), Some(Response::Update(_) | Response::Read { .. }))
+    });
+    scene.append_for(4 * SECOND);
+    assert!(updates.count() <= 6, "it was sent {} messages", updates.count());
+    let append = scene.world.append(scene.writers[1], &[SHARDS]);
+    scene.append_for(Duration::from_millis(250));
+    assert_eq!(scene.world.reading(reader).delivered, [append]);
+}
+
+#[test]
+fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to_the_epoch_lane() {
+    let mut scene = Scene::new();
+    let bookmarks = Vec::from_iter(
+        scene.readers[1..].iter().step_by(2).map(|it| scene.world.saved_bookmark(*it).unwrap()),
+    );
+    scene.append_for(2 * SECOND);
+    let reads = scene.count_reads();
+    let ends =
+        scene.world.count_messages(|it| matches!(it.request(), Some(Request::End { lane: Lane(3), .. })));
+    let polls =
+        Vec::from_iter(bookmarks.iter().map(|it| scene.world.resume_reading(scene.session, it, Until::End)));
+    scene.append_for(Duration::from_millis(50));
+    assert!(polls.iter().all(|poll| scene.world.reading(*poll).ending == Some(Ok(()))));
+    // One for each origin, and one for the admissions. A lane that lags the end may be asked again for those.
+    assert!(
+        reads.count() <= 4 * polls.len() && ends.count() <= 2,
+        "{} reads, {} ends",
+        reads.count(),
+        ends.count()
+    );
+    scene.finish();
+}
