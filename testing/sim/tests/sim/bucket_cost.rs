@@ -66,13 +66,16 @@ fn listings_do_not_slow_down_as_a_versioned_bucket_ages() {
     let mut shape = Shape::of(&[3], 1, 1);
     shape.storage.retain_age = Some(2 * MINUTE);
     let mut world = world_with(shape);
-    trickle(&mut world, 1, 1, 6 * MINUTE);
-    let young = world.take_slowest_listing();
-    trickle(&mut world, 1, 1, 10 * MINUTE);
-    let disks = world.back_up_region(EAST);
-    world.roll_back(&disks);
-    trickle(&mut world, 1, 1, 2 * MINUTE);
-    let old = world.take_slowest_listing();
+    // A power cut delays the next commit of where listings start, so both ages have the same ones.
+    let [young, old] = [(); 2].map(|()| {
+        for minutes in [6, 4] {
+            trickle(&mut world, 1, 1, minutes * MINUTE);
+            let disks = world.back_up_region(EAST);
+            world.roll_back(&disks);
+        }
+        trickle(&mut world, 1, 1, 3 * MINUTE);
+        world.take_slowest_listing()
+    });
     assert!(young > 0 && old <= young + young / 10, "{young} and then {old}");
     assert!(world.status().healthy && objects(&world).len() < 10, "{:?}", objects(&world));
 }
