@@ -14,6 +14,7 @@ use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackListing};
 use crate::ranges::RangeSet;
 use crate::span::Span;
+use crate::stream_map::StreamMap;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
 use crate::{Lsn, Options, Trim};
@@ -163,7 +164,7 @@ fn scale(bytes: u64, ratio: Option<(u64, u64)>) -> u64 {
 
 #[derive(Debug, Default)]
 pub struct Catalog {
-    pub streams: BTreeMap<Stream, StreamLog>,
+    pub streams: StreamMap<StreamLog>,
     pub segments: BTreeMap<u64, Segment>,
     /// The packs whose directories the disk has failed to read, and their sizes.
     pub unread_packs: Vec<(SegmentId, u64)>,
@@ -171,7 +172,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn stream(&mut self, stream: Stream) -> &mut StreamLog {
-        self.streams.entry(stream).or_default()
+        self.streams.get_or_default(stream)
     }
 
     pub fn segment(&mut self, number: u64) -> &mut Segment {
@@ -185,7 +186,7 @@ impl Catalog {
         let bytes = record.bytes().len() as u64;
         // It may take the place of another copy, such as one that was beyond the tip.
         self.invalidate_live_bytes(stream, record.header().indexes());
-        let StreamLog { extent_map, trim, .. } = self.streams.entry(stream).or_default();
+        let StreamLog { extent_map, trim, .. } = self.streams.get_or_default(stream);
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.record_entries(stream, stream_state);
         segment.live_bytes = None;
@@ -227,7 +228,7 @@ impl Catalog {
     /// Replaces the estimated size of the piece that has this record, if its rows are in memory. A split leaves
     /// its large records in such pieces, between the bundles of its small ones.
     fn measure(&mut self, stream: Stream, index: Index) {
-        let extent_map = &mut self.streams.entry(stream).or_default().extent_map;
+        let extent_map = &mut self.streams.get_or_default(stream).extent_map;
         let Some(piece) = extent_map.piece_at(index).filter(|piece| piece.is_estimate) else { return };
         let extent = &self.segments[&piece.extent.segment].extents[piece.extent.number];
         if let (ExtentTable::Draft(draft), false) = (&extent.table, extent.is_bundle) {
@@ -304,7 +305,7 @@ impl Catalog {
     /// Reads these records from `file`, but for what is trimmed, released, or in a later file. Whenever a file is added,
     /// the copy that wins is then the one that a start-up would choose. Any other may be deleted, or be a hole.
     fn insert_in_turn(&mut self, file: &Segment, stream: Stream, whole: Piece) {
-        let log = self.streams.entry(stream).or_default();
+        let log = self.streams.get_or_default(stream);
         let untrimmed = whole.first.max(log.trim.index() + 1)..=whole.last;
         let mut kept = RangeSet::default();
         log.released.gaps(untrimmed.clone()).for_each(|range| kept.insert(range));
@@ -337,7 +338,7 @@ impl Catalog {
 
     /// To be called before these records are trimmed, replaced or lost.
     pub fn invalidate_live_bytes(&mut self, stream: Stream, range: RangeInclusive<Index>) {
-        for piece in self.streams.entry(stream).or_default().extent_map.overlapping(range) {
+        for piece in self.streams.get_or_default(stream).extent_map.overlapping(range) {
             self.segments.entry(piece.extent.segment).and_modify(|segment| segment.live_bytes = None);
         }
     }

@@ -37,6 +37,7 @@ mod replay;
 mod rescan;
 mod span;
 mod store;
+mod stream_map;
 mod tail;
 mod tip;
 mod trim;

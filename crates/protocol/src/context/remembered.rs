@@ -4,9 +4,7 @@
 use sennit_wire::{Anchor, SignedCommit};
 
 use super::NodeContext;
-use crate::state::{
-    ControllerEpoch, LearnedAddresses, Location, RecentBoots, SeenCommits, SeenSuccessions, raise_commit,
-};
+use crate::state::{ControllerEpoch, LearnedAddresses, Location, RecentBoots, SeenCommits, SeenSuccessions};
 
 #[derive(Default)]
 pub(crate) struct Remembered {
@@ -28,7 +26,7 @@ impl NodeContext {
     /// C10: a head has said that this record is committed. A straggler from another controller may be of a lost history.
     pub fn hear_of_commit(&mut self, record: Anchor) {
         if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch {
-            self.remembered.has_unsaved_commits |= raise_commit(&mut self.remembered.commits, record);
+            self.remembered.has_unsaved_commits |= self.remembered.commits.raise(record);
         }
     }
 

@@ -187,7 +187,7 @@ impl Controller {
         let Some(mut bootstrap) = self.bootstrap.take_if(is_wanted) else { return };
         bootstrap.promised_by.insert(Member { node: from, boot_id });
         bootstrap.timeline.merge(timeline);
-        bootstrap.commits.extend(commits);
+        bootstrap.commits.extend(commits.iter());
         bootstrap.moves.extend(has_moved.map(|it| (from, it)));
         bootstrap.buckets.extend(bucket);
         if map.version > bootstrap.newest.version {

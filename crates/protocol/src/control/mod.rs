@@ -471,7 +471,7 @@ fn note_commits(ctx: &mut NodeContext) {
         if let Some(end) =
             ends.max().filter(|end| end.index > 0 && Some(end) > ctx.remembered.commits.get(&lane))
         {
-            ctx.remembered.commits.insert(lane, end);
+            ctx.remembered.commits.raise(sennit_wire::Anchor { lane, position: end });
             ctx.remembered.is_stale = true;
         }
     }

@@ -26,8 +26,11 @@ use sennit_wire::{BatchTiming, Time};
 
 use crate::messages::{ConnectionId, Now, Urgency};
 
-/// A node stays busy for so many intervals after the last that made it so. Random arrivals leave some intervals empty.
-const LINGER_INTERVALS: u32 = 3;
+/// A node goes on batching for so many intervals after the last that made it. Random arrivals leave some empty.
+const APPENDS_LINGER: u32 = 3;
+
+/// The same for being busy. Each of those intervals takes two wake-ups, and at a trickle copies come in short bursts.
+const BACKGROUND_LINGER: u32 = 1;
 
 pub(crate) struct Interval {
     /// Intervals fall on multiples of their length by the wall clock, as it was at this moment.
@@ -50,20 +53,24 @@ struct Round {
 }
 
 /// Whether one kind of work comes often enough to be worth gathering.
-#[derive(Default)]
 struct Demand {
+    linger: u32,
     in_this_interval: u32,
     intervals_left: u32,
 }
 
 impl Demand {
+    fn new(linger: u32) -> Self {
+        Self { linger, in_this_interval: 0, intervals_left: 0 }
+    }
+
     fn add(&mut self) {
         self.in_this_interval = self.in_this_interval.saturating_add(1);
     }
 
     fn judge(&mut self) {
         if self.in_this_interval >= 2 {
-            self.intervals_left = 1 + LINGER_INTERVALS;
+            self.intervals_left = 1 + self.linger;
         }
     }
 
@@ -83,8 +90,8 @@ impl Interval {
             length,
             ends: now.time,
             has_had_turn: true,
-            appends: Demand::default(),
-            background: Demand::default(),
+            appends: Demand::new(APPENDS_LINGER),
+            background: Demand::new(BACKGROUND_LINGER),
             last_client: None,
             round: Round { is_start: true, is_turn: true, makes_records: true },
         }

@@ -81,6 +81,8 @@ pub(crate) struct LaneProgress {
     pub epoch: Epoch,
     /// The newest epoch with an entry, for every origin, the local one too.
     pub newest_entries: EpochVector,
+    /// How many entries the head's copies of the remote streams have had.
+    pub remote_entries: u64,
     /// The newest epoch of each other origin that all of the lane's replicas have on disk.
     pub copied: EpochVector,
     /// Which controller epoches of each other origin the head's copies have come through.

@@ -102,6 +102,9 @@ impl Server {
     }
 
     pub(super) fn handle_message(&mut self, from: NodeId, message: Message) {
+        if let Message::Replica(lane, _) | Message::Head(lane, _) = message {
+            self.agenda.add(lane);
+        }
         let ctx = &mut self.ctx;
         match message {
             Message::Control(message) => {
@@ -272,6 +275,7 @@ impl Server {
             | Request::Fence { lane, .. }
             | Request::AdvanceClock { lane, .. }
             | Request::End { lane, .. } => {
+                self.agenda.add(lane);
                 match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
                     // A region that has lost entries can promise nothing, but its readers may finish.
                     Some((head, _))
@@ -401,6 +405,9 @@ impl Server {
             None
         });
         let has_synced = ctx.store.durable() > durable;
+        if has_synced {
+            self.agenda.handle_sync();
+        }
         if let Some(took) = ctx.health.handle_disk_job(ctx.now, ctx.me.node, &ctx.store, has_synced) {
             ctx.scheduler.record_sync(took);
         }

@@ -1,5 +1,6 @@
 //! The server: it owns the parts, and gives each its turn.
 
+mod agenda;
 mod idle;
 mod inputs;
 mod report;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{BootId, Lane, Outage, Rope, Shares, Time, Totals, Wire};
 
+use self::agenda::Agenda;
 use self::idle::IdleState;
 use self::stalls::StallLog;
 use crate::config::Config;
@@ -45,6 +47,7 @@ pub struct Server {
     controller: Controller,
     /// One for every lane, whether or not this node is a member.
     replicas: Vec<Replica>,
+    agenda: Agenda,
     region: Region,
     retention: Retention,
     counter: Counter,
@@ -162,6 +165,7 @@ impl Server {
             controller: Controller::new(&ctx, info, folder, promised),
             history: HistoryKeeper::new(&mut ctx),
             replicas,
+            agenda: Agenda::default(),
             region: Region::default(),
             counter: Counter::default(),
             retention: Retention::new(&ctx),
@@ -258,6 +262,8 @@ impl Server {
                 head.follow_map(ctx);
             }
         }
+        let roles = self.replicas.iter().filter(|replica| !replica.is_idle());
+        self.agenda.set_roles(roles.map(|replica| replica.log().lane).collect());
         self.mirrors.follow_map(ctx);
         ctx.ranges.is_stale = true;
         let (old, new) = (before.routes(&ctx.cluster), ctx.map.routes(&ctx.cluster));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_wire::{EpochVector, Lane, Response, Time};
+use sennit_wire::{EpochVector, Response, Time};
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
 use crate::context::RemoteRegions;
@@ -29,6 +29,8 @@ impl Server {
     /// **No role wakes another.** None is told of an fsync or a commit, and each looks when its turn comes. Work for a later
     /// step is done in this round. A role that needs another round gives a deadline, which [`Self::wake_at`] includes.
     ///
+    /// Lanes are the exception, since there are many: a round visits those on its [agenda](super::agenda).
+    ///
     /// **A round runs on one thread, and never blocks.** The driver's other threads only move bytes, and run the jobs
     /// for the disk and the bucket. They reach the server as inputs, and share no state with it.
     pub fn advance(&mut self, now: Now) {
@@ -42,6 +44,9 @@ impl Server {
         if now.time >= self.tick_at {
             self.tick();
             self.skip_ticks_if_idle();
+            self.agenda.add_all();
+        } else if self.ctx.interval.is_start() || self.ctx.interval.is_turn() {
+            self.agenda.add_all();
         }
         loop {
             self.advance_parts();
@@ -53,8 +58,9 @@ impl Server {
             }
         }
         self.make_records();
+        let replicas = self.agenda.roles().iter().map(|lane| &self.replicas[usize::from(lane.0)]);
         self.ctx.scheduler.uncommitted_bytes =
-            self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
+            replicas.filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.history.advance(&mut self.ctx, &self.replicas);
         self.archiver.advance(&mut self.ctx, &self.replicas);
         self.senders.advance(&mut self.ctx);
@@ -72,7 +78,15 @@ impl Server {
     /// write to the disk and one to each peer carry all the records.
     fn make_records(&mut self) {
         let (is_due, ctx) = (self.ctx.interval.makes_records(), &mut self.ctx);
-        self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(ctx, is_due));
+        for lane in self.agenda.take_visited() {
+            let replica = &mut self.replicas[usize::from(lane.0)];
+            if let Some((head, _)) = replica.head() {
+                head.end_round(ctx, is_due);
+            }
+            if replica.awaits_sync() {
+                self.agenda.add_after_sync(lane);
+            }
+        }
     }
 
     fn advance_parts(&mut self) {
@@ -92,7 +106,8 @@ impl Server {
         self.follow_map();
         self.mirrors.advance(&mut self.ctx, &self.replicas);
         let mut has_opened = false;
-        for (lane, replica) in (0..).map(Lane).zip(&mut self.replicas) {
+        for &lane in self.agenda.take_due(self.ctx.layout.epoch_lane()) {
+            let replica = &mut self.replicas[usize::from(lane.0)];
             // A client that heard of the new generation elsewhere has already sent again, to no avail.
             if replica.take_deposed() {
                 self.clients.iter().for_each(|client| self.ctx.respond(*client, Response::Retry { lane }));

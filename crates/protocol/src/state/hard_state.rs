@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use sennit_storage::OpenError;
-use sennit_wire::{Anchor, BootId, Cluster, Lane, NodeId, NodeInfo, Origin, Position, STORE_FORMAT, Wire};
+use sennit_wire::{BootId, Cluster, NodeId, NodeInfo, Origin, STORE_FORMAT, Wire};
 
 use super::ancestry::Ancestry;
 use super::cluster_map::{ClusterMap, ControllerEpoch, MapVersion, RegionUuids};
+use super::seen_commits::SeenCommits;
 use super::successions::SeenSuccessions;
 use crate::config::FolderId;
 
@@ -38,19 +39,6 @@ pub(crate) struct HardState {
 pub(crate) struct Location {
     pub address: String,
     pub folder: FolderId,
-}
-
-/// For each lane, the furthest record that a node has heard to be committed. It need not be a member of that lane.
-///
-/// Disks that are restored from snapshots of different moments each look whole. But the later ones remember commits
-/// that the earlier ones lack (C10).
-pub(crate) type SeenCommits = BTreeMap<Lane, Position>;
-
-/// Returns whether the record is further than any that was known.
-pub(crate) fn raise_commit(commits: &mut SeenCommits, Anchor { lane, position }: Anchor) -> bool {
-    let is_further = position.index > 0 && Some(&position) > commits.get(&lane);
-    commits.extend(is_further.then_some((lane, position)));
-    is_further
 }
 
 /// The last few processes of a node that have used one disk, oldest first. An empty disk begins afresh.

@@ -15,13 +15,13 @@ use super::catalogue::{Catalogue, CatalogueChange, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
-use super::hard_state::{SeenCommits, raise_commit};
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 use super::name_owners::{NameClaim, NameOwners};
 use super::numberings::Numberings;
 use super::producers::{ProducedRun, Producers};
 use super::restore_point::{RestorePoint, RestorePoints};
 use super::retention::{Horizon, RetentionChange, RetentionState};
+use super::seen_commits::SeenCommits;
 use super::successions::{Succession, Successions};
 use super::tags::{TagChange, TagLog};
 use super::totals::{Tally, Totals};
@@ -169,8 +169,8 @@ pub(crate) enum Change {
 impl Change {
     pub fn apply_to_commits(&self, commits: &mut SeenCommits) {
         match *self {
-            Self::Follows(record) => drop(raise_commit(commits, record)),
-            Self::FollowsFurther(lane, count) => drop(commits.entry(lane).and_modify(|it| it.index += count)),
+            Self::Follows(record) => drop(commits.raise(record)),
+            Self::FollowsFurther(lane, count) => commits.raise_by(lane, count),
             _ => {}
         }
     }
@@ -187,6 +187,7 @@ impl LaneState {
         self.entry_times.record(record.stream_state());
         for change in Change::all_in(record) {
             match change? {
+                Change::FollowsFurther(lane, count) => self.commits.raise_by(lane, count),
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
                 Change::Retention(change) if change.is_explicit_trim() => {
                     self.retention.explicit_epoch = record.stream_state().newest_entry;

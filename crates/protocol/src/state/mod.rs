@@ -29,6 +29,7 @@ mod producers;
 mod restore_point;
 mod retention;
 mod seeded_map;
+mod seen_commits;
 mod successions;
 mod tags;
 mod totals;
@@ -45,7 +46,7 @@ pub(crate) use self::cluster_map::{
 pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
 pub(crate) use self::generation_history::{Comparison, GenerationHistory};
 pub(crate) use self::hard_state::{
-    Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots, SeenCommits, raise_commit,
+    Baseline, HardState, LearnedAddress, LearnedAddresses, Location, RecentBoots,
 };
 pub(crate) use self::inventory::{Holding, Inventory, RangeState, Verdicts};
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
@@ -56,6 +57,7 @@ pub(crate) use self::restore_point::{RestorePoint, RestorePoints};
 pub(crate) use self::retention::{
     AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint, age_ms,
 };
+pub(crate) use self::seen_commits::SeenCommits;
 pub(crate) use self::successions::{AdmittedHistories, SeenSuccessions, Succession, Successions};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::totals::{ShardTotal, Tallied, Tally, Totals};

@@ -60,7 +60,7 @@ impl Store {
                 }
                 after = Bound::Excluded(*stream);
             }
-            let next = self.catalog.streams.range((after, Bound::Unbounded)).next();
+            let next = self.catalog.streams.first_from(after);
             let Scrubber { place, start, has_wrapped, .. } = &mut self.scrubber;
             *place = next.and_then(|(stream, log)| match start.filter(|_| *has_wrapped) {
                 Some((first, _)) if first < *stream => None,

@@ -3,6 +3,7 @@
 //! Each limit is about a tenth above today's count. Lower it when a change saves something. Run these with
 //! `--nocapture` to see the counts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit::{Start, Until};
@@ -26,33 +27,49 @@ fn records(world: &World) -> u64 {
 fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
     let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(region_sizes, LANES, SHARDS) };
     let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(1));
-    let mut sessions = Vec::new();
+    let (mut sessions, mut readers) = (Vec::new(), Vec::new());
     for region in world.regions() {
         let reader = world.new_session(region);
-        world.read(reader, &Vec::from_iter(0..SHARDS), Start::Oldest, Until::Forever);
+        readers.push((world.read(reader, &Vec::from_iter(0..SHARDS), Start::Oldest, Until::Forever), 0));
         sessions.extend([(); 8].map(|()| world.new_session(region)));
     }
     world.run_for(Duration::from_millis(500));
 
     let before = (world.costs(), records(&world));
+    let (mut sent_at, mut delays) = (BTreeMap::new(), Vec::new());
     for _ in 0..appends {
         let (session, shard) = (sessions[random.usize(..sessions.len())], random.u32(..SHARDS));
         let shards = [shard, (shard + 1) % SHARDS];
-        world.append(session, if random.u32(..50) == 0 { &shards } else { &shards[..1] });
-        world.run_for(Duration::from_secs_f64(-(1.0 - random.f64()).ln() / f64::from(per_s)));
+        let append = world.append(session, if random.u32(..50) == 0 { &shards } else { &shards[..1] });
+        sent_at.insert(append, world.now());
+        world.run_at_most(Duration::from_secs_f64(-(1.0 - random.f64()).ln() / f64::from(per_s)), |world| {
+            for (reader, timed) in &mut readers {
+                let delivered = &world.reading(*reader).delivered;
+                delays.extend(delivered[*timed..].iter().map(|append| world.now() - sent_at[append]));
+                *timed = delivered.len();
+            }
+            false
+        });
     }
+    // Waiting longer is the easy way to cost less.
+    delays.sort_unstable();
+    let delivery_p99 = delays[delays.len() * 99 / 100];
     let Costs { rounds, messages, sends, disk_jobs } = world.costs() - before.0;
     let counts = [rounds, messages, sends, disk_jobs, records(&world) - before.1];
     let counts = counts.map(|count| count * 100 / u64::from(appends));
     let report = format!("rounds, messages, sends, disk jobs and records: {counts:?}, of {limits:?}");
-    println!("{region_sizes:?} at {per_s} a second: {report}");
+    println!(
+        "{region_sizes:?} at {per_s} a second: {report}; delivery in {:?} to {delivery_p99:?}",
+        delays[delays.len() / 6]
+    );
+    assert!(delivery_p99 <= Duration::from_millis(150), "deliveries took {delivery_p99:?}");
     assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{report}");
     world.finish();
 }
 
 #[test]
 fn a_trickle_costs_no_more_than_it_did() {
-    judge(&[3, 3, 3], 60, 200, [34_000, 125_000, 25_000, 8800, 7500]);
+    judge(&[3, 3, 3], 60, 200, [25_000, 80_000, 17_500, 6200, 3900]);
 }
 
 #[test]

@@ -169,12 +169,18 @@ impl Trimmer {
     }
 
     /// How far a stream may be trimmed now: to a stamp, and in the local stream only to admissions within a vector.
-    fn trim_limit(&self, ctx: &NodeContext, origin: Origin) -> (Stamp, Option<EpochVector>) {
+    fn trim_limit(
+        &self,
+        ctx: &NodeContext,
+        origin: Origin,
+        shipped: Epoch,
+        expired: Option<&policy::Expired>,
+    ) -> (Stamp, Option<EpochVector>) {
         // A trim that took admissions took the entries that they placed, since no reader can order those without them.
         let trimmed_deps = ctx.store.trim(ctx.local(self.lane)).through.deps;
         let mut horizon = place_at(ctx.origin, Stamp::ZERO, &trimmed_deps);
-        let mut stamp = horizon[origin].min(Stamp::end_of(RemoteRegions::shipped(ctx)[origin]));
-        if let Some(expired) = self.policy.in_force(ctx) {
+        let mut stamp = horizon[origin].min(Stamp::end_of(shipped));
+        if let Some(expired) = expired {
             horizon.merge(&expired.lowest());
             stamp = stamp.max(expired.lowest()[origin].min(Stamp::end_of(expired.shipped[origin])));
         }
@@ -183,8 +189,9 @@ impl Trimmer {
 
     fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
         let (shipped, generation) = (RemoteRegions::shipped(ctx), self.generation);
+        let expired = self.policy.in_force(ctx);
         for origin in ctx.cluster.origins() {
-            let (stamp, deps) = self.trim_limit(ctx, origin);
+            let (stamp, deps) = self.trim_limit(ctx, origin, shipped[origin], expired.as_ref());
             if stamp.epoch() == Epoch(0) {
                 continue;
             }
@@ -236,8 +243,15 @@ impl Trimmer {
         trim: Trim,
     ) {
         // T9: the scan was asked for earlier, perhaps by another head or under another policy.
-        let (StreamState { clock, newest_entry, deps, .. }, limit) =
-            (trim.through, self.trim_limit(ctx, origin));
+        let (StreamState { clock, newest_entry, deps, .. }, limit) = (
+            trim.through,
+            self.trim_limit(
+                ctx,
+                origin,
+                RemoteRegions::shipped(ctx)[origin],
+                self.policy.in_force(ctx).as_ref(),
+            ),
+        );
         let stream = Stream { lane: self.lane, origin };
         let before = ctx.store.trim(stream).through;
         // Another region's lost records hold nothing to keep if they have no entries.

@@ -20,6 +20,7 @@ mod pipeline;
 mod progress;
 mod read_index;
 mod topics;
+mod wanted_clock;
 
 use std::collections::VecDeque;
 
@@ -35,6 +36,7 @@ use self::pipeline::Pipeline;
 use self::read_index::ReadIndex;
 use self::topics::ShardQuery;
 pub(crate) use self::topics::send_to_region;
+use self::wanted_clock::WantedClock;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::lane::atomic::{Coordinator, Outbox, Participant, TagQueue};
@@ -44,7 +46,7 @@ use crate::messages::{
     Proposal, ToCoordinator, ToParticipant,
 };
 use crate::state::{Change, KeyClaim, Placement, WriterName};
-use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
+use crate::timeouts::{CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
 /// A head takes no appends while its disk is this far behind, so that overload queues at the clients
 /// and not in front of the records that other heads are waiting for.
@@ -76,8 +78,7 @@ pub(crate) struct Head {
     /// Those whose records are committed.
     region_actions: Vec<RegionAction>,
     committed_runs: Vec<CommittedRun>,
-    /// A stamp that a reader needs the clock to pass, but that the head cannot yet place.
-    wanted_clock: Option<(Stamp, Time)>,
+    wanted_clock: WantedClock,
     clock_query_at: Time,
     /// What the epoch lane was last told. It is forgotten now and then, in case that was lost.
     reported: Option<LaneProgress>,
@@ -142,7 +143,7 @@ impl Head {
             opening: Opening { is_fork, is_overruled: placement.overruled },
             region_actions: Vec::new(),
             committed_runs: Vec::new(),
-            wanted_clock: None,
+            wanted_clock: WantedClock::default(),
             clock_query_at: ctx.now,
             reported: None,
             generations: ctx.map.lanes.iter().map(Placement::generation).collect(),
@@ -163,7 +164,7 @@ impl Head {
                 self.submit(ctx, PendingAppend { from, principal, append, claim, arrived: ctx.now })
             }
             Request::Fence { id, writer, .. } => self.fence(ctx, from, principal, id, writer),
-            Request::AdvanceClock { stamp, .. } => self.advance_clock(ctx, stamp),
+            Request::AdvanceClock { stamp, .. } => self.handle_advance_clock(ctx, stamp),
             Request::End { id, selection, .. } if !selection.fits(ctx.layout) => {
                 ctx.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
             }
@@ -205,18 +206,6 @@ impl Head {
         let writer_state = Box::new(state.numberings.complete(name, state.dedup.writer_state(name, fence)));
         assert_eq!(writer_state.incarnation, newest.max(incarnation), "D4: a fence only rises");
         self.builder.on_commit(OnCommit::Respond(to, Response::Fenced { id, writer_state }));
-    }
-
-    fn advance_clock(&mut self, ctx: &mut NodeContext, stamp: Stamp) {
-        if stamp <= self.builder.clock.newest() {
-            return;
-        }
-        if self.builder.clock.can_follow(ctx.now, stamp) {
-            self.builder.stamp(ctx.now, stamp, 1);
-        } else {
-            self.wanted_clock = Some((stamp, ctx.now));
-            self.query_clock(ctx, stamp);
-        }
     }
 
     /// Asks for the clock of the lane that a stamp names, and for the epoch lane's in case that one is down.
@@ -418,11 +407,7 @@ impl Head {
             self.retry_tag_waiters(ctx);
         }
         self.retry_waiting(ctx);
-        if let Some((stamp, _)) =
-            self.wanted_clock.take_if(|(stamp, _)| self.builder.clock.can_follow(ctx.now, *stamp))
-        {
-            self.advance_clock(ctx, stamp);
-        }
+        self.advance_wanted_clock(ctx);
         if self.pipeline.is_active(ctx) {
             self.read_index.advance(ctx, log, self.pipeline.passed_barrier());
             if ctx.interval.is_turn() {
@@ -505,7 +490,6 @@ impl Head {
         self.read_index.tick(ctx);
         self.reported.take_if(|_| ctx.is_period_start(PROGRESS_REPORT_INTERVAL));
         self.wait_queue.wake(BlockedOn::Clock);
-        self.wanted_clock.take_if(|(_, asked)| ctx.now - *asked >= APPEND_QUEUE_TIMEOUT);
         self.tag_queue.wake();
         self.tick_keys(ctx, log);
         self.builder.tick_producer_clock(ctx.now);

@@ -205,6 +205,10 @@ impl Pipeline {
 
     /// Gives each finished record to the store, and sends it to the followers.
     pub fn send(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
+        // An admission ends a record early, and that one would take its own fsyncs and acks.
+        if !ctx.interval.makes_records() && !builder.is_full() && self.is_active(ctx) {
+            return;
+        }
         while let Some((record, actions)) = builder.take_finished() {
             let index = record.index();
             let lane = self.lane;
@@ -261,10 +265,7 @@ impl Pipeline {
     pub fn send_commit(&mut self, ctx: &mut NodeContext) {
         let tip = *ctx.tip(self.lane);
         if tip.closed > self.announced.closed && ctx.remote_origins().next().is_some() {
-            self.announced = tip;
-            self.followers.iter().for_each(|peer| {
-                self.send_to(ctx, peer.node, ReplicationMessage::Commit(tip.position.index))
-            });
+            self.announce_commit(ctx);
         }
         for place in 0..self.followers.len() {
             let peer = &mut self.followers[place];
@@ -273,6 +274,13 @@ impl Pipeline {
                 peer.announced = tip.position.index;
                 self.send_to(ctx, self.followers[place].node, ReplicationMessage::Commit(tip.position.index));
             }
+        }
+    }
+
+    fn announce_commit(&mut self, ctx: &mut NodeContext) {
+        self.announced = *ctx.tip(self.lane);
+        for peer in &self.followers {
+            self.send_to(ctx, peer.node, ReplicationMessage::Commit(self.announced.position.index));
         }
     }
 
@@ -433,12 +441,10 @@ impl Pipeline {
             self.passed_barrier() < self.barrier && ctx.now - self.barrier_sent >= ACK_PROBE_DELAY;
         let uncopied =
             self.followers.iter().any(|peer| ctx.now - peer.copied_at >= FOLLOWER_KEEP_ALIVE_INTERVAL);
-        if (untold && !quiet.is_zero())
-            || unanswered
-            || uncopied
-            || ctx.is_period_start(FOLLOWER_KEEP_ALIVE_INTERVAL)
-        {
+        if unanswered || uncopied || ctx.is_period_start(FOLLOWER_KEEP_ALIVE_INTERVAL) {
             self.replicate(ctx, None);
+        } else if untold && !quiet.is_zero() {
+            self.announce_commit(ctx);
         }
     }
 

@@ -25,14 +25,19 @@ impl Head {
 
 impl LaneProgress {
     fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {
-        let mut newest_entries = EpochVector::default();
+        let (mut newest_entries, mut remote_entries) = (EpochVector::default(), 0_u64);
         for origin in ctx.cluster.origins() {
-            newest_entries[origin] = ctx.store.tip(Stream { lane: log.lane, origin }).newest_entry;
+            let tip = ctx.store.tip(Stream { lane: log.lane, origin });
+            newest_entries[origin] = tip.newest_entry;
+            if origin != ctx.origin {
+                remote_entries = remote_entries.saturating_add(tip.entries);
+            }
         }
         Self {
             admissions: log.state.admissions.count,
             epoch: ctx.tip(log.lane).clock.epoch(),
             newest_entries,
+            remote_entries,
             copied,
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,

@@ -3,6 +3,8 @@
 //! Ticks follow the time since the head learned of the epoch. No promise rests on that. It only
 //! keeps a quiet lane level with a busy one, so that a reader of both seldom has to ask a head to advance its clock.
 
+use std::time::Duration;
+
 use sennit_wire::{Epoch, Stamp, Stream, Time};
 
 const TICK_NANOSECONDS: u64 = 64;
@@ -47,6 +49,12 @@ impl Clock {
     pub fn can_follow(&self, now: Time, stamp: Stamp) -> bool {
         stamp <= self.newest.max(self.heard)
             || (stamp.epoch() == self.epoch() && stamp.tick() <= self.timed_tick(now) + TRUSTED_LEAD_TICKS)
+    }
+
+    /// Whether the stamp is of the present epoch, and about so recent.
+    pub fn is_within(&self, now: Time, stamp: Stamp, age: Duration) -> bool {
+        let age_ticks = age.as_nanos() as u64 / TICK_NANOSECONDS;
+        stamp.epoch() == self.epoch() && stamp.tick() + age_ticks >= self.timed_tick(now)
     }
 
     /// Notes another lane's committed clock, so that stamps up to it can be followed.

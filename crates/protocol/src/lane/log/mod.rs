@@ -32,7 +32,7 @@ use crate::messages::{
 };
 use crate::state::{
     Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState,
-    Placement, RunName, raise_commit,
+    Placement, RunName,
 };
 
 #[derive(Debug)]
@@ -100,8 +100,8 @@ impl Log {
         let mut commits = self.state.commits.clone();
         let changes = ctx.store.tail(self.lane).flat_map(Change::all_in).flatten();
         changes.for_each(|change| change.apply_to_commits(&mut commits));
-        for (lane, position) in commits {
-            raise_commit(&mut ctx.remembered.commits, Anchor { lane, position });
+        for (lane, position) in commits.iter() {
+            ctx.remembered.commits.raise(Anchor { lane, position });
         }
     }
 

@@ -381,14 +381,15 @@ impl RecordBuilder {
 
     /// C10: a disk that has the draft then knows what the other lanes must have.
     fn log_commits(&mut self, ctx: &NodeContext) {
-        for (&lane, &position) in &ctx.remembered.commits {
+        for (lane, position) in ctx.remembered.commits.iter() {
             let logged = self.state.commits.get(&lane).copied();
             if lane != self.stream.lane && Some(position) > logged {
                 let change = match logged.filter(|logged| logged.generation == position.generation) {
                     Some(logged) => Change::FollowsFurther(lane, position.index - logged.index),
                     None => Change::Follows(Anchor { lane, position }),
                 };
-                self.change(ctx, change);
+                self.changes.at_version(ctx.store.version(), |out| change.encode(out));
+                change.apply_to_commits(&mut self.state.commits);
             }
         }
     }
@@ -446,6 +447,11 @@ impl RecordBuilder {
         };
         self.finished.push_back((record, std::mem::take(&mut self.actions)));
         (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
+    }
+
+    /// Whether what it has is too much to keep until the interval's start.
+    pub fn is_full(&self) -> bool {
+        !self.finished.is_empty() && self.unsent_bytes() >= FULL_DRAFT_BYTES / 4
     }
 
     pub fn take_finished(&mut self) -> Option<(Record, Vec<OnCommit>)> {

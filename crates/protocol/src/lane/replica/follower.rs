@@ -149,6 +149,10 @@ impl Follower {
         joined
     }
 
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
     /// Tells the head what has been fsynced since it was last told: of its log (R4), and of remote streams (M4).
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &Log, copied: &EpochVector) {
         while let Some(&(lsn, index)) = self.unsynced.front()

@@ -142,6 +142,16 @@ impl Replica {
         matches!(self.role, Role::Follower(_))
     }
 
+    /// Whether an fsync may let it ack or commit.
+    pub fn awaits_sync(&self) -> bool {
+        match &self.role {
+            Role::Idle => false,
+            Role::Follower(follower) => follower.has_unsynced(),
+            Role::Recovering(_) => true,
+            Role::Head(head) => head.has_records_in_flight(),
+        }
+    }
+
     pub fn take_deposed(&mut self) -> bool {
         std::mem::take(&mut self.deposed)
     }

@@ -11,6 +11,7 @@ use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::provenance::{Provenance, sources};
 use super::remote_topics::RemoteTopics;
+use super::timing::EpochTiming;
 use crate::context::NodeContext;
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{HeadTime, LaneProgress};
@@ -23,8 +24,7 @@ pub(crate) struct EpochAdvancer {
     remotes: Vec<RemoteAdmissions>,
     remote_topics: RemoteTopics,
     provenance: Provenance,
-    /// No epoch is opened before this.
-    earliest: Time,
+    timing: EpochTiming,
     admitted_at: Time,
     /// Something has been heard since it last looked.
     is_dirty: bool,
@@ -41,7 +41,7 @@ impl EpochAdvancer {
             remotes: ctx.remote_origins().map(RemoteAdmissions::new).collect(),
             remote_topics: RemoteTopics::default(),
             provenance: Provenance::default(),
-            earliest: ctx.now,
+            timing: EpochTiming::default(),
             admitted_at: ctx.now,
             is_dirty: false,
             is_epoch_wanted: false,
@@ -95,15 +95,16 @@ impl EpochAdvancer {
     }
 
     pub fn wake_at(&self) -> Time {
-        if self.is_dirty { self.earliest } else { Time::NEVER }
+        self.timing.due_at(self.is_dirty)
     }
 
     /// Returns whether it opened an epoch.
     pub fn advance(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) -> bool {
-        if !self.is_dirty || ctx.now < self.earliest {
+        if ctx.now < self.wake_at() {
             return false;
         }
         self.is_dirty = false;
+        self.timing.begin_look();
         let (present, admitted) = (builder.clock.epoch(), *builder.deps());
         assert_eq!(builder.stream.lane, ctx.layout.epoch_lane(), "E1: the lane that opens epochs");
         for remote in &mut self.remotes {
@@ -148,6 +149,18 @@ impl EpochAdvancer {
         let admits = (brings_entries || is_due)
             && !ctx.is_rolled_back()
             && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
+        let copied_entries = self.lanes.iter().map(|lane| lane.remote_entries).fold(0, u64::saturating_add);
+        if admits
+            && !has_entries
+            && !self.is_epoch_wanted
+            && self.timing.is_too_small(ctx.now, copied_entries)
+        {
+            self.timing.wait();
+            return false;
+        }
+        if admits && ctx.remote_origins().all(|origin| deps[origin] >= newest_entries[origin]) {
+            self.timing.record_all_admitted(copied_entries);
+        }
         if admits {
             self.admitted_at = ctx.now;
             let epoch = Epoch(deps.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
@@ -171,7 +184,7 @@ impl EpochAdvancer {
             return false;
         }
         self.is_epoch_wanted = false;
-        self.earliest = ctx.now + ctx.tuning.epoch;
+        self.timing.record_opened(ctx.now, ctx.tuning.epoch);
         true
     }
 

@@ -18,6 +18,7 @@ mod names;
 mod old_leases;
 mod provenance;
 mod remote_topics;
+mod timing;
 
 use std::cmp::Ordering;
 
@@ -36,6 +37,7 @@ impl LaneProgress {
     fn merge(&mut self, other: &Self) {
         self.admissions = self.admissions.max(other.admissions);
         self.epoch = self.epoch.max(other.epoch);
+        self.remote_entries = self.remote_entries.max(other.remote_entries);
         self.newest_entries.merge(&other.newest_entries);
         match other.generation.cmp(&self.generation) {
             Ordering::Greater => (self.copied, self.generation) = (other.copied, other.generation),
