@@ -17,12 +17,13 @@ use rustc_hash::FxHashMap;
 use sennit_wire::{Generation, Lane, NodeId, Origin, Response, Time};
 
 use super::NodeContext;
+use super::outbox::Outbox;
 use super::transfers::{Sender, Transfers};
 #[cfg(doc)]
 use crate::messages::LinkEvent;
 use crate::messages::{
-    Channel, ConnectionId, HeadMessage, HeadTime, Message, Output, PeerMessage, ReplicaMessage, Replicate,
-    ReplicationMessage, Timing,
+    Channel, ConnectionId, HeadMessage, HeadTime, LaneMessage, Message, Output, PeerMessage, ReplicaMessage,
+    Replicate, ReplicationMessage, Timing,
 };
 
 /// This node's end of its links to other nodes and to clients.
@@ -33,6 +34,7 @@ pub(crate) struct Links {
     clients: FxHashMap<ConnectionId, Time>,
     /// Messages from this node to itself.
     loopback: VecDeque<Message>,
+    pub(super) outbox: Outbox,
 }
 
 impl Links {
@@ -105,7 +107,7 @@ impl NodeContext {
         if let ReplicationMessage::Replicate(Replicate { record: Some(record), .. }) = &message.body {
             self.health.record_sent(lane, record.bytes().len() as u64);
         }
-        self.send(to, Message::Replica(lane, message));
+        self.gather(to, LaneMessage::Replica(lane, message));
     }
 
     /// The time, for the head of this generation to know again in an answer.
@@ -115,7 +117,7 @@ impl NodeContext {
 
     pub fn send_to_head(&mut self, lane: Lane, message: HeadMessage) {
         if let Some(placement) = self.map.placement(lane) {
-            self.send(placement.head().node, Message::Head(lane, message));
+            self.gather(placement.head().node, LaneMessage::Head(lane, message));
         }
     }
 

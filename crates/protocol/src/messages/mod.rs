@@ -8,6 +8,7 @@ mod controller;
 mod head;
 mod history;
 mod io;
+mod lanes;
 mod replication;
 mod retention;
 mod settings;
@@ -29,6 +30,7 @@ pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
 pub use self::history::HistoryMessage;
 pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
 pub use self::io::{ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES};
+pub use self::lanes::LaneMessage;
 pub(crate) use self::replication::{
     Ack, AckProbe, CatchUp, CatchUpPart, CommitInfo, LogStatus, Replicate, Subject,
 };
@@ -64,6 +66,8 @@ pub enum Message {
     History(HistoryMessage),
     Archive(ArchiveMessage),
     Settings(SettingsMessage),
+    /// Several messages between replicas or heads, in order.
+    Lanes(Vec<LaneMessage>),
 }
 
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
@@ -116,6 +120,7 @@ impl PeerMessage {
             ) => Some(self.message),
             Message::Replica(..)
             | Message::Head(..)
+            | Message::Lanes(_)
             | Message::History(_)
             | Message::Archive(_)
             | Message::Settings(_)
@@ -125,6 +130,7 @@ impl PeerMessage {
             }
             Message::Replica(..)
             | Message::Head(..)
+            | Message::Lanes(_)
             | Message::History(_)
             | Message::Archive(_)
             | Message::Settings(_) => {
@@ -172,7 +178,7 @@ impl Message {
             Message::Replica(_, ReplicaMessage { body: ReplicationMessage::KeyRun { .. }, .. }) => {
                 Channel::Bulk
             }
-            Message::Replica(..) | Message::Head(..) => Channel::Data,
+            Message::Replica(..) | Message::Head(..) | Message::Lanes(_) => Channel::Data,
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
                 Channel::Bulk

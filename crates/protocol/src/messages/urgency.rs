@@ -2,7 +2,7 @@
 
 use sennit_wire::Request;
 
-use super::{HeadMessage, Input, Message, ReplicationMessage, ShippingMessage};
+use super::{HeadMessage, Input, LaneMessage, Message, ReplicationMessage, ShippingMessage};
 
 /// How soon an input needs a round. One that is below [`Server::wakes_for`](crate::Server::wakes_for) may wait in the
 /// driver's queue until the next round, since the server would only hold it until then.
@@ -20,7 +20,9 @@ impl Input {
     pub fn urgency(&self) -> Urgency {
         match self {
             Input::Peer { message, .. } => message.message.urgency(),
-            Input::Request { request: Request::Append(_), .. } => Urgency::Append,
+            Input::Request { request: Request::Append(_) | Request::AdvanceClock { .. }, .. } => {
+                Urgency::Append
+            }
             _ => Urgency::Urgent,
         }
     }
@@ -29,15 +31,42 @@ impl Input {
 impl Message {
     fn urgency(&self) -> Urgency {
         match self {
-            Message::Replica(_, message) => match message.body {
-                ReplicationMessage::Commit(_) | ReplicationMessage::Copied(_) => Urgency::Background,
-                _ => Urgency::Urgent,
-            },
-            Message::Head(_, HeadMessage::Progress(..)) => Urgency::Background,
-            Message::Head(_, HeadMessage::ClockUpdate { .. }) => Urgency::Append,
+            Message::Replica(_, message) => message.body.urgency(),
+            Message::Head(_, message) => message.urgency(),
+            Message::Lanes(parts) => {
+                parts.iter().map(LaneMessage::urgency).max().unwrap_or(Urgency::Background)
+            }
             // These measure the round trip.
             Message::Shipping(ShippingMessage::Ping(_) | ShippingMessage::Pong(_)) => Urgency::Urgent,
             Message::Shipping(_) => Urgency::Background,
+            _ => Urgency::Urgent,
+        }
+    }
+}
+
+impl LaneMessage {
+    fn urgency(&self) -> Urgency {
+        match self {
+            Self::Replica(_, message) => message.body.urgency(),
+            Self::Head(_, message) => message.urgency(),
+        }
+    }
+}
+
+impl ReplicationMessage {
+    fn urgency(&self) -> Urgency {
+        match self {
+            Self::Commit(_) | Self::Copied(_) => Urgency::Background,
+            _ => Urgency::Urgent,
+        }
+    }
+}
+
+impl HeadMessage {
+    fn urgency(&self) -> Urgency {
+        match self {
+            Self::Progress(..) | Self::Usage(..) => Urgency::Background,
+            Self::ClockUpdate { .. } => Urgency::Append,
             _ => Urgency::Urgent,
         }
     }

@@ -126,6 +126,9 @@ impl Server {
                 }
             }
             Message::Head(lane, message) => self.handle_head_message(lane, message),
+            Message::Lanes(parts) => {
+                parts.into_iter().for_each(|part| self.handle_message(from, part.into()))
+            }
             Message::History(message) => self.history.handle(ctx, from, message),
             Message::Archive(message) => self.archiver.handle(ctx, &self.replicas, from, message),
             Message::Settings(message) => {

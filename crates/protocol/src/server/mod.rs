@@ -227,6 +227,8 @@ impl Server {
     /// region's history, so the checkpoint must be on disk before any map of that.
     fn forget_founding(&mut self) {
         tracing::warn!("the data folder is from a founding that stored nothing, so it counts as empty");
+        // What its lanes have said must not go out under another UUID.
+        self.ctx.flush_outbox();
         for (lane, replica) in self.ctx.layout.all_lanes().zip(&mut self.replicas) {
             self.ctx.store.drop_tail(lane);
             *replica = Replica::new(lane, None, &mut self.ctx).expect("an empty log has no state to decode");

@@ -70,6 +70,7 @@ impl Server {
         if std::mem::replace(&mut self.announced_outage, outage) != outage {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
+        self.ctx.flush_outbox();
         self.write();
         self.detect_work();
     }

@@ -149,6 +149,11 @@ pub(super) struct Script {
 }
 
 impl Script {
+    /// If it does, each lane's messages travel by themselves, so that it can tell them apart.
+    pub fn selects_messages(&self) -> bool {
+        self.filter.is_some() || !self.watchers.is_empty()
+    }
+
     pub fn judge(&mut self, envelope: &Envelope) -> Fate {
         self.watchers.iter_mut().for_each(|watcher| watcher(envelope));
         let fate = self.filter.as_mut().map_or(Fate::Deliver, |filter| filter(envelope));

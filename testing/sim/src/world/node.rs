@@ -319,7 +319,15 @@ impl World {
         match output {
             Output::Peer { to, .. } if !process.met.contains(&to) => trace!("n{id} has no address for n{to}"),
             Output::Peer { to, message } => {
-                self.checks.fencing.judge(id, &process.server, &message);
+                let parts = Vec::from_iter(message.split().into_iter().flatten());
+                if !parts.is_empty() && self.script.selects_messages() {
+                    return parts
+                        .into_iter()
+                        .for_each(|message| self.carry_out(id, Output::Peer { to, message }));
+                }
+                for part in parts.iter().chain([&message]) {
+                    self.checks.fencing.judge(id, &process.server, part);
+                }
                 self.transmit(Party::Node(id), Party::Node(to), Message::Peer(message))
             }
             Output::Response { to: OPERATOR, response: response @ Response::Settings { .. } } => {
