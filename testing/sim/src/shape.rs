@@ -36,6 +36,8 @@ pub struct Shape {
     pub entry_bytes: usize,
     /// Whether clients trim shards, or give topics a retention of their own.
     pub trims_shards: bool,
+    /// Whether the machines' wall clocks begin alike, so that their intervals are in phase.
+    pub clocks_agree: bool,
 }
 
 impl Shape {
@@ -89,6 +91,7 @@ impl Shape {
             limits: Limits::default(),
             entry_bytes: 64,
             trims_shards: false,
+            clocks_agree: false,
         }
     }
 
@@ -182,6 +185,7 @@ impl fmt::Display for Shape {
             limits,
             entry_bytes,
             trims_shards,
+            clocks_agree: _,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;

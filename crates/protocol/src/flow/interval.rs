@@ -22,8 +22,9 @@
 
 use std::time::Duration;
 
-use sennit_wire::{BatchTiming, Time};
+use sennit_wire::{BatchTiming, NodeId, Time};
 
+use super::shared_sync::SharedSync;
 use crate::messages::{ConnectionId, Now, Urgency};
 
 /// A node goes on batching for so many intervals after the last that made it. Random arrivals leave some empty.
@@ -42,6 +43,7 @@ pub(crate) struct Interval {
     background: Demand,
     last_client: Option<ConnectionId>,
     round: Round,
+    shared_sync: SharedSync,
 }
 
 /// What the present round is.
@@ -93,6 +95,7 @@ impl Interval {
             appends: Demand::new(APPENDS_LINGER),
             background: Demand::new(BACKGROUND_LINGER),
             last_client: None,
+            shared_sync: SharedSync::default(),
             round: Round { is_start: true, is_turn: true, makes_records: true },
         }
     }
@@ -157,6 +160,26 @@ impl Interval {
 
     fn turn_at(&self) -> Time {
         Time(self.ends.0.saturating_sub(self.length.as_nanos() as u64 / 2))
+    }
+
+    fn nearest_start(&self, now: Time) -> Time {
+        let began = Time(self.ends.0.saturating_sub(self.length.as_nanos() as u64));
+        if now < self.turn_at() { began } else { self.ends }
+    }
+
+    /// Notes that a record has come from another node's head.
+    pub fn record_replicated(&mut self, now: Time, from: NodeId) {
+        if self.is_batching() {
+            self.shared_sync.record_arrival(now, self.nearest_start(now), self.length, from);
+        }
+    }
+
+    /// Until when the log's next write should wait for the rest of the interval's records, if at all.
+    pub fn hold_write(&mut self, now: Time) -> Option<Time> {
+        if !self.is_batching() {
+            return None;
+        }
+        self.shared_sync.hold(now, self.nearest_start(now), self.length)
     }
 
     pub fn is_batching(&self) -> bool {

@@ -12,6 +12,7 @@
 
 mod interval;
 mod pacer;
+mod shared_sync;
 
 use std::time::Duration;
 

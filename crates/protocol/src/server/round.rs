@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sennit_storage::Store;
 use sennit_wire::{EpochVector, Response, Time};
 
 use super::{Lifecycle, Server, epoch_lane, epoch_lane_mut, led_epoch_lane};
@@ -156,7 +157,12 @@ impl Server {
         }
         let may_compact = self.ctx.scheduler.may_compact(self.ctx.now, self.ctx.store.compaction_bytes());
         self.ctx.store.pause_compaction(!may_compact);
-        while let Some(job) = self.ctx.store.poll_job() {
+        let held_until = self.ctx.interval.hold_write(self.ctx.now);
+        if let Some(until) = held_until {
+            self.ctx.scheduler.wake_by(until);
+        }
+        let poll = if held_until.is_some() { Store::poll_read_job } else { Store::poll_job };
+        while let Some(job) = poll(&mut self.ctx.store) {
             self.ctx.outputs.push_back(Output::Disk(job));
         }
         while let Some(job) = self.ctx.store.poll_bucket_job() {

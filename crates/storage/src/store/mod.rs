@@ -397,6 +397,11 @@ impl Store {
         work.map(|work| Job(Box::new(work)))
     }
 
+    /// The same for reads alone, while the caller gathers more for the next write.
+    pub fn poll_read_job(&mut self) -> Option<Job> {
+        self.poll_read().map(|read| Job(Box::new(JobKind::Read(read))))
+    }
+
     /// Takes back a finished job. After a failure the store must not be used again.
     pub fn handle_done(&mut self, done: Done) -> Result<Option<(Ticket, Answer)>, Failure> {
         if done.read_errors > self.totals.read_errors {

@@ -161,8 +161,11 @@ impl World {
         let role = |origin| if is_listed(origin) { NodeRole::Member } else { NodeRole::Spare };
         let members = cluster.nodes().map(|(origin, _)| (origin, role(origin)));
         let machines = members.chain(cluster.origins().map(|origin| (origin, NodeRole::Spare)));
-        let nodes: Vec<_> =
+        let mut nodes: Vec<_> =
             machines.map(|(origin, standing)| SimNode::new(origin, standing, &mut random)).collect();
+        if shape.clocks_agree {
+            nodes.iter_mut().for_each(|node| node.wall_lead_ms = DAWN_MS);
+        }
         let regions = cluster.regions.iter().map(|region| &region.name);
         // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
         // and holds every shape to the same bounds.

@@ -25,7 +25,11 @@ fn records(world: &World) -> u64 {
 
 /// Offers appends at random times, of which 2% are atomic, while one reader in each region tails every shard.
 fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
-    let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(region_sizes, LANES, SHARDS) };
+    let shape = Shape {
+        disk_job: Duration::from_micros(300),
+        clocks_agree: true,
+        ..Shape::of(region_sizes, LANES, SHARDS)
+    };
     let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(1));
     let (mut sessions, mut readers) = (Vec::new(), Vec::new());
     for region in world.regions() {

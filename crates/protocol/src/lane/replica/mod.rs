@@ -250,6 +250,7 @@ impl Replica {
                 follower.accept(ctx, log, *catch_up)
             }
             (ReplicationMessage::Replicate(replicate), Role::Follower(follower)) => {
+                ctx.interval.record_replicated(ctx.now, from);
                 follower.replicate(ctx, log, replicate)
             }
             (ReplicationMessage::Commit(index), Role::Follower(follower)) => follower.commit(ctx, log, index),
