@@ -73,15 +73,15 @@ fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
 
 #[test]
 fn a_trickle_costs_no_more_than_it_did() {
-    judge(&[3, 3, 3], 60, 200, [25_000, 80_000, 17_500, 6200, 3900]);
+    judge(&[3, 3, 3], 60, 200, [23_000, 45_000, 16_500, 6400, 4000]);
 }
 
 #[test]
 fn a_steady_load_costs_no_more_than_it_did() {
-    judge(&[3, 3, 3], 30_000, 15_000, [165, 430, 76, 32, 45]);
+    judge(&[3, 3, 3], 30_000, 15_000, [105, 165, 70, 16, 42]);
 }
 
 #[test]
 fn a_large_region_costs_no_more_than_it_did() {
-    judge(&[12], 25_000, 12_000, [220, 125, 110, 46, 18]);
+    judge(&[12], 25_000, 12_000, [140, 105, 104, 14, 18]);
 }

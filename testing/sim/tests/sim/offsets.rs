@@ -221,7 +221,8 @@ fn a_region_that_joins_late_counts_the_entries_that_it_never_got() {
 #[test]
 fn a_restore_keeps_the_offsets_inside_its_cut_and_goes_on_from_there() {
     let mut rig = Rig::new(with_bucket(Shape::plain(2)), 2);
-    rig.write();
+    // Retention leaves an idle stream's last bundle in the bucket, so there must be more than one.
+    (0..2).for_each(|_| rig.write());
     rig.check();
     rig.expire();
     rig.write();

@@ -136,7 +136,13 @@ fn a_full_table_forgets_a_producer_after_a_quarter_of_an_hour_and_not_when_a_clo
 
 #[test]
 fn a_run_with_an_atomic_entry_inside_it_has_no_offset() {
-    let mut world = World::healthy(Shape::of(&[3], 2, 2));
+    // Whether the two meet depends on the phases of the nodes' intervals.
+    assert!((1..=8).any(breaks_a_run), "no run was broken");
+}
+
+fn breaks_a_run(seed: u64) -> bool {
+    let mut world = World::new(Shape::of(&[3], 2, 2), seed);
+    world.await_health();
     let process = world.new_process(EAST);
     for _ in 0..4 {
         let rival = world.new_process(EAST);
@@ -163,7 +169,7 @@ fn a_run_with_an_atomic_entry_inside_it_has_no_offset() {
         let truth = order.partition_point(|entry| entry.stamp < *first);
         assert_eq!(*offset, (order[truth + 7999].stamp == first.plus(7999)).then_some(truth as u64));
     }
-    assert!(answers.iter().any(|(_, offset)| offset.is_none()), "no run was broken");
+    answers.iter().any(|(_, offset)| offset.is_none())
 }
 
 /// Returns whether an effect on lane 1 came after its cause on lane 0, whose clock is ahead. They share no context.
