@@ -159,6 +159,9 @@ impl Process {
             (0..self.tips.len() as u16).filter_map(|lane| self.new_commit(Lane(lane))).collect();
         while let Some(output) = self.server.poll_output() {
             match output {
+                Output::Peer { to, message: PeerMessage { message: Message::Lanes(parts), .. } } => {
+                    effects.extend(parts.into_iter().map(|part| Effect::Send(to, part.into())))
+                }
                 Output::Peer { to, message } => effects.push(Effect::Send(to, message.message)),
                 Output::Response { response, .. } => effects.push(Effect::Respond(response)),
                 Output::Disk(job) => self.jobs.push(job),
