@@ -172,7 +172,7 @@ impl Replica {
         let Some(placement) = ctx.map.placement(self.log.lane).cloned() else { return };
         let (generation, head) = (placement.generation(), placement.head().node);
         let before = (self.role.name(), self.role.generation());
-        self.seal(generation);
+        self.seal(ctx, generation);
         if !placement.includes(ctx.me) {
             self.caught_up = false;
         } else if generation == self.generation && matches!(self.role, Role::Idle) {
@@ -197,8 +197,10 @@ impl Replica {
         }
     }
 
-    fn seal(&mut self, generation: Generation) {
+    fn seal(&mut self, ctx: &mut NodeContext, generation: Generation) {
         if generation > self.generation {
+            // R3: what it said in the old generation leaves before anything of the new.
+            ctx.flush_outbox();
             if matches!(self.role, Role::Head(_)) {
                 reached!("a head was deposed");
                 self.deposed = true;
@@ -217,7 +219,7 @@ impl Replica {
     ) -> Option<RetentionMessage> {
         let ReplicaMessage { generation, body } = message;
         let before = (self.role.name(), self.role.generation());
-        self.seal(generation);
+        self.seal(ctx, generation);
         self.log_role_change(before, || format!("{} is in a newer generation", ctx.map.name_of(from)));
         if generation < self.generation {
             reached!("a message from an old generation was refused");
