@@ -79,6 +79,8 @@ Older entries use earlier words:
 | 51 | [One follower receives each remote region's records for its lane](51-gateways.md) | In use |
 | 61 | [A backlog of small records is shipped in bundles](61-catching-up.md) | In part: see [88](88-one-scheduler.md) |
 | 66 | [Retransmissions filled a slow link during a catch-up](66-full-links.md) | In part: see [88](88-one-scheduler.md) |
+| 291 | [One shipping window for each pair of nodes](291-one-window-for-each-pair.md) | |
+| 292 | [One table of paths](292-one-table-of-paths.md) | |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
@@ -92,6 +94,7 @@ Older entries use earlier words:
 | 52 | [Six feedback loops turned overload into an outage](52-overload-must-not-feed-itself.md) | In part: see [88](88-one-scheduler.md), [98](98-the-range-map-is-what-disks-report.md) |
 | 62 | [A client keeps a congestion window for each lane](62-the-front-door.md) | In use |
 | 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) | Corrected by [131](131-shipping-on-noisy-machines.md) |
+| 290 | [A backlog starts at full speed](290-a-backlog-starts-at-full-speed.md) | |
 | 74 | [Tokens get max-min fair shares of a node, not quotas](74-fair-shares-not-quotas.md) | In use |
 | 11 | [Thread wake-ups cost more than the appends did](11-rounds.md) | Succeeded by [91](91-batch-once-at-the-head.md), [92](92-the-engine-sends-until-it-is-busy.md) |
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) | In use |

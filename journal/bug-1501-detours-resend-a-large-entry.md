@@ -1,12 +1,6 @@
 # BUG-1501: on a thin link, detours send one large entry again and again
 
-2027-01-03. Severity: medium (outage). Status: partly fixed. It was in no release.
-
-**Kind.** Outages and stalls.
-
-**What happens.** If one entry takes seconds to cross the link between two regions, and that link serves all connections from one queue, the entry can be sent several times. That holds up all that follows it: for 20 s in a simulated run, with 1 MB at 2 Mbit/s. On real links of that speed, 1 MB on three shards took 76 s, and left the other regions minutes behind.
-
-**How to avoid it.** Keep entries to what the slowest link carries in well under a second, as by lowering `max_entry_bytes`.
+2027-01-03. Severity: medium (outage). Status: fixed. It was in no release.
 
 **How it showed.** An audit gave three regions links of 2 Mbit/s and about 30 small appends a second. Nothing failed. One region then appended an entry of 1 MB, which needs 4 s.
 It reached another region after 40 to 50 s in three runs. In a fourth it had not after six minutes, and nor had any later entry of its region. That run added another such entry after 150 s.
@@ -25,8 +19,8 @@ The audit's case then took 8.2, 9.2 and 9.3 s on real nodes, as it did in 0.3.0.
 
 **The cost.** One more input to the server for each read of a socket that ends inside a large record. A source that no longer hears a gateway's pulls is left only once its large messages have stopped arriving. No format changed.
 
-**What is left.** A gateway sees only what arrives at its own node. If a link serves all of two regions' connections from one queue, in order, the other lanes' gateways hear nothing behind the entry, and still try detours.
-`open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again` has such a link. It also shows no part of a message, so the fix does not help there.
+**What was left.** A gateway sees only what arrives at its own node. If a link serves all of two regions' connections from one queue, in order, the other lanes' gateways hear nothing behind the entry, and still try detours.
+`one_large_entry_crosses_thin_links_without_being_sent_again_and_again` has such a link. It also shows no part of a message, so the fix does not help there.
 
 **Review.** An independent review, in the simulator, failed a source in the middle of a large record. After a loss of power, a freeze or a cut from the source, the lag was at most 1.2 s, about as without the fix.
 With a third region, a link of 20 to 70 KB/s or a cut towards the source cost at most 1.6 s. `a_source_that_fails_inside_a_large_record_is_left_at_once` and `large_entries_go_through_a_third_region_though_their_parts_still_arrive` keep those cases.
@@ -34,3 +28,5 @@ With two regions, the fix keeps a gateway on one node's slow or one-way link, wh
 
 On the final code the audit appended 1 MB to three shards at once, which needs 12 s. It took 76 s, and under the same light load the other regions were then three minutes behind when the run ended. Version 0.3.0 took 84 s, and fell two minutes behind.
 In a run that had no earlier large entry, and whose load then stopped, it took 23 s and everything arrived. We did not confirm that detours are the cause of this.
+
+**The rest, 2027-01-08.** A path is left only for one that a probe has shown to be faster, so a large entry crosses a thin link once. That was not run again on real links ([292](292-one-table-of-paths.md)).

@@ -1,12 +1,6 @@
 # BUG-1590: with two regions, parts of a large record keep a gateway on a bad link
 
-2027-01-03. Severity: low (late). Status: open.
-
-**Kind.** Outages and stalls.
-
-**What happens.** With two regions, an entry of 1 MB that has begun to cross one node's slow link stays on it, though other nodes' links are fast. All later entries of its region wait: 30 s at 33 KB/s, in a simulated run.
-
-**How to avoid it.** Mend that link, or stop that node.
+2027-01-03. Severity: low (late). Status: fixed.
 
 **How it showed.** A review of [BUG-1501](bug-1501-detours-resend-a-large-entry.md)'s fix slowed the link from one source to its gateway in the simulator, and left all others fast. The source's region appended four entries of 1 MB.
 This is how far the other region fell behind, with one lane. Nothing was lost.
@@ -24,4 +18,6 @@ A link that slows gradually also lengthens the gateway's patience, to as much as
 
 **Why the fix stays.** The gateway does not know whether one node's link is slow or the whole region's. In the second case, leaving the source caused BUG-1501, an outage of minutes with nothing broken. No fix was tried.
 
-**The test.** `open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions` in `testing/sim/tests/sim/slow_heals.rs`.
+**The test.** `large_entries_go_round_one_nodes_bad_link_with_two_regions` in `testing/sim/tests/sim/slow_heals.rs`.
+
+**The rest, 2027-01-08.** A probe through neighbours now tells one node's slow link from a region's ([292](292-one-table-of-paths.md)).

@@ -1,12 +1,6 @@
 # BUG-363: one node that could not reach the other regions stopped every remote entry into its own
 
-2027-01-02. Severity: high (outage). Status: fixed, but for what is left, below.
-
-**Kind.** Outages and stalls.
-
-**What happens.** If every link between one lane's replicas in two regions is cut, remote entries wait, though those nodes reach others there. With `replicas = 1` that takes one link.
-
-**How to avoid it.** Keep `replicas` above 1.
+2027-01-02. Severity: high (outage). Status: fixed.
 
 **How it showed.** With one node's links to the other regions cut, as by a wrong firewall rule, its region got no remote entry for as long as the cut lasted. `status` did not name the node.
 Seeds had such cuts, but the simulator excused a pair of regions if any link between them was cut.
@@ -31,10 +25,12 @@ The new member copies the backlog that only they hold, and ships it. That was ad
 **Cost.** In a split, each gateway also probes its peers, and they each other, about seven times a second, and there are up to four times as many pings. While a member stands in, entries pause briefly every 10 s, when the gateway tries the origin again.
 Version 5 adds the regions that a node reaches to its heartbeat, and the nodes that are cut off to the map.
 
-**What is left.** Lanes move only once an upgrade is finalized. Entries still wait if a lane's members reach some of the other region's nodes, but none of that lane's replicas there
-(`open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`).
+**What was left.** Lanes move only once an upgrade is finalized. Entries still wait if a lane's members reach some of the other region's nodes, but none of that lane's replicas there
+(`entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut`).
 
 **Review.** An independent review reran the case on real processes, where it no longer shows, and compared the simulator's new excuse with the old: it excuses a subset of the same cuts.
 
 **A second review.** An independent review split and healed regions one node at a time (`an_ordinary_split_and_heal_moves_no_lane`). No lane moved with three nodes, or with six that were 0.2 s apart.
 With six that were 1.5 s apart, lanes changed members 28 times. None was ever short of one, and appends were no slower.
+
+**The rest, 2027-01-08.** A node that cannot reach its source now pulls through a neighbour, so stand-ins and moving lanes are gone ([292](292-one-table-of-paths.md)).

@@ -1,18 +1,6 @@
 # BUG-391: a slow link held up two regions whose own link was fast
 
-2027-01-02. Severity: medium (late). Status: fixed, but for what is left, below.
-
-**Kind.** Outages and stalls.
-
-**What happens.** If one node's link passes small messages and loses large ones, as with a wrong MTU, remote entries are up to about 4 s late, or 12 s if there is a backlog, as after a split. With two regions, they do not go round a link that is merely slow.
-
-**How to avoid it.** Mend that link.
-
-**Kind.** Slow heals.
-
-**What happens.** If a region's own link is the limit, trying other paths makes a catch-up a third longer.
-
-**How to avoid it.** No way is known.
+2027-01-02. Severity: medium (late). Status: fixed.
 
 **How it showed.** In the simulator, east wrote four times what its link to far could carry, and central fell 2.1 s behind east on a link with no limit. With a link that carried small
 messages and no records, far got nothing for 30 s, though central had it all. A dead link did neither.
@@ -32,11 +20,13 @@ While it seeks a way, a source is logged only once it delivers, and only the gat
 `a_region_on_a_thin_link_does_not_hold_up_the_other_two` and `entries_go_round_a_link_that_carries_no_bulk` in `testing/sim/tests/sim/slow_heals.rs`, and mutants 591.
 
 **Cost.** A region's entries depend on all that it has admitted, so a region that is slow by every path now gets its neighbours' entries no sooner than the backlog that they depend on.
-If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. In `open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link` it takes about 40 s, not 32. `Copied` between epoch lanes is no longer sent, and is ignored.
+If a region's own link is the limit, each gateway tries detours, and what was on its way then crosses twice, which made one catch-up a third longer. In `trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link` it takes about 40 s, not 32. `Copied` between epoch lanes is no longer sent, and is ignored.
 
-**What is left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
+**What was left.** While a link stays slow, a gateway tries it again every 10 s, which delays entries by a second or two. A feed that gets over 4 MiB a second is never moved, though another path may be faster.
 A link that carries no bulk delays entries by up to 4.2 s in the test, and a dead one by under 2. With two regions there is no way round a link that is slow and still carries over 32 KiB a second
-(`open_bug_entries_go_round_one_nodes_slow_link_with_two_regions`).
+(`entries_go_round_one_nodes_slow_link_with_two_regions`).
 
 **Review.** An independent review drained backlogs over six kinds of link. Where a region's own link was the limit, detours made a catch-up up to three times as long ([BUG-510](bug-510-detours-filled-a-thin-link-with-repeats.md)).
 One node's link that loses its records, with two regions, stopped all entries, and that has since been mended.
+
+**The rest, 2027-01-08.** A slow path is left only for one that a probe has shown to be faster, with two regions as with three ([292](292-one-table-of-paths.md)).

@@ -1,12 +1,6 @@
 # BUG-685: remote entries waited in a partial split
 
-2027-01-03. Severity: medium (late). Status: partly fixed.
-
-**Kind.** Slow heals.
-
-**What happens.** If most of the links between two regions' nodes are cut while lanes move, and no third region can relay, remote entries can be over 2 s late.
-
-**How to avoid it.** Mend the links.
+2027-01-03. Severity: medium (late). Status: fixed.
 
 **How it showed.** In seed 73000648 of `42e112ec`, east and far were both cut off from central, and only two links between their own nodes were whole both ways.
 Far's lanes had just moved. East admitted nothing of far's for over the 2 s that the simulator allows.
@@ -22,7 +16,9 @@ Far's lanes had just moved. East admitted nothing of far's for over the 2 s that
 
 **The cost.** None is known. Tracing it also found [BUG-1440](bug-1440-a-backlog-waited-on-holders-out-of-reach.md).
 
-**What is left.** The pings (`open_bug_a_node_goes_on_pinging_the_one_node_of_a_region_that_answers`). So waits can still add up to a little over 2 s.
+**What was left.** The pings (`a_node_goes_on_pinging_the_one_node_of_a_region_that_answers`). So waits can still add up to a little over 2 s.
 We made a node keep to the one that ended a silence, which mended that. But it changed the timing of every heal, and the test of [BUG-395](bug-395-a-thin-link-filled-with-queued-credit.md) then failed, so we undid it.
 
 **Review.** An independent review read the fix. A member reads again at most once for each request, so it cannot spin. It ran only the fix's own test and the seeds of BUG-1440's review against it.
+
+**The rest, 2027-01-08.** A node pings up to eight nodes of each region all the time, and goes on pinging any that answers ([292](292-one-table-of-paths.md)).

@@ -61,7 +61,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [351](bug-351-a-dead-clients-append-was-made-late.md) | high | fixed | A dead client's append was made 10 s after its death |
 | [361](bug-361-a-full-lane-state-stalls-the-region.md) | high | **open** | A region that had seen many writers failed over again and again |
 | [362](bug-362-slow-lookups-held-up-every-dial.md) | high | fixed | With host names in the cluster file, a split could take a region down, or never heal |
-| [363](bug-363-one-cut-node-stopped-all-remote-entries.md) | high | **open** | One node that could not reach the other regions stopped every remote entry into its own |
+| [363](bug-363-one-cut-node-stopped-all-remote-entries.md) | high | fixed | One node that could not reach the other regions stopped every remote entry into its own |
 | [364](bug-364-a-living-controller-was-discarded.md) | high | fixed | One small fault could leave a region without a controller |
 | [365](bug-365-timeouts-ignored-failure-timeout.md) | high | fixed | With a `failure_timeout` of 2 s or more, a member that could not join was never dropped |
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | **open** | A small disk that had filled never resumed after a trim |
@@ -78,7 +78,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [386](bug-386-each-trim-logged-every-shard.md) | medium | **open** | One token's million shards halved everybody's retention |
 | [387](bug-387-ten-tokens-fill-the-catalogue.md) | high | fixed | Ten tokens filled the catalogue |
 | [388](bug-388-a-groups-log-could-be-given-an-age.md) | medium | fixed | A token without `--trim` could give a group's log an age |
-| [391](bug-391-a-slow-link-was-worse-than-a-dead-one.md) | medium | **open** | A slow link held up two regions whose own link was fast |
+| [391](bug-391-a-slow-link-was-worse-than-a-dead-one.md) | medium | fixed | A slow link held up two regions whose own link was fast |
 | [392](bug-392-one-lane-catches-up-at-a-fixed-speed.md) | medium | fixed | One lane caught up at 215 MB/s, whatever the hardware |
 | [393](bug-393-the-pacer-takes-jitter-for-congestion.md) | medium | fixed | The pacer took jitter for congestion |
 | [394](bug-394-a-heal-is-late-if-a-node-goes-silent.md) | medium | fixed | A heal missed its second if a node went silent as the link returned |
@@ -145,7 +145,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [682](bug-682-a-bundle-that-ended-too-late-was-never-copied.md) | medium | fixed | A range stayed short of a copy, since its bundle ended too late |
 | [683](bug-683-status-is-healthy-just-after-a-rollback.md) | low | fixed | `status` was healthy for a moment after the bucket was rolled back |
 | [684](bug-684-eviction-stopped-after-losses.md) | high | fixed | Eviction stopped after losses in the bucket |
-| [685](bug-685-entries-waited-in-a-partial-split.md) | medium | **open** | Remote entries waited in a partial split |
+| [685](bug-685-entries-waited-in-a-partial-split.md) | medium | fixed | Remote entries waited in a partial split |
 | [686](bug-686-a-heal-was-late-as-a-disk-filled.md) | low | fixed | A region with no spare node gets no remote entries while one disk is full |
 | [1001](bug-1001-a-transfer-used-another-regions-shard.md) | high | fixed | A transfer used another region's shard for its second account |
 | [1002](bug-1002-a-guard-was-met-only-on-another-topic.md) | high | fixed | A transfer read another region's shard, and its guard was met only on another topic |
@@ -183,15 +183,15 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1460](bug-1460-a-new-member-skipped-the-end-of-its-load.md) | high | fixed | A new member sometimes skipped the end of loading its group |
 | [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | **open** | A repair waits for an operator if the other regions have trimmed a shard |
 | [1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md) | low | fixed | Recent damage on every replica stops a lane, though intact copies exist |
-| [1501](bug-1501-detours-resend-a-large-entry.md) | medium | **open** | On a thin link, detours send one large entry again and again |
-| [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | **open** | Two heals took just over a second |
+| [1501](bug-1501-detours-resend-a-large-entry.md) | medium | fixed | On a thin link, detours send one large entry again and again |
+| [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | fixed | Two heals took just over a second |
 | [1540](bug-1540-topics-ages-went-on-after-an-overrule.md) | medium | fixed | Before an upgrade was finalized, retention went on after an overrule |
 | [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md) | medium | fixed | Before an upgrade was finalized, late horizons took entries that were to be kept |
 | [1550](bug-1550-a-refused-trim-had-trimmed-other-lanes.md) | high | fixed | A refused trim had trimmed its other lanes |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | **open** | A stream of large entries hides a failed follower for over a second |
 | [1552](bug-1552-a-backlog-waited-on-a-frozen-holder.md) | low | fixed | A backlog waited for a member that was fetching it from a frozen node |
 | [1570](bug-1570-a-slow-bucket-was-never-verified.md) | low | fixed | `status` never said that a slow bucket had everything |
-| [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | **open** | With two regions, parts of a large record keep a gateway on a bad link |
+| [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | fixed | With two regions, parts of a large record keep a gateway on a bad link |
 | [1595](bug-1595-an-accepted-loss-stopped-admission.md) | medium | fixed | A region admitted nothing more after losses were accepted |
 | [1601](bug-1601-a-named-writer-appended-everything-again.md) | critical | fixed | A named writer appended everything again |
 | [1602](bug-1602-a-lost-append-was-called-committed.md) | critical | fixed | A lost append was called committed |

@@ -37,19 +37,16 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [307](bug-307-checks-were-loosened-after-failures.md) | test | Checks were loosened after they failed |
 | [340](bug-340-uploads-stalled-for-good.md) | medium | Uploads stalled for good after a late new bucket, or a full one |
 | [361](bug-361-a-full-lane-state-stalls-the-region.md) | high | A region that had seen many writers failed over again and again |
-| [363](bug-363-one-cut-node-stopped-all-remote-entries.md) | high | One node that could not reach the other regions stopped every remote entry into its own |
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | A small disk that had filled never resumed after a trim |
 | [369](bug-369-queued-readers-starve.md) | high | Many readers from bookmarks starved |
 | [370](bug-370-large-entries-and-full-disks-move-lanes.md) | high | Large entries and nearly full disks moved lanes needlessly |
 | [384](bug-384-small-requests-take-unbounded-time.md) | high | Small requests took unbounded time |
 | [386](bug-386-each-trim-logged-every-shard.md) | medium | One token's million shards halved everybody's retention |
-| [391](bug-391-a-slow-link-was-worse-than-a-dead-one.md) | medium | A slow link held up two regions whose own link was fast |
 | [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | A catch-up queued seconds of records on a thin link, and restarts wasted them |
 | [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | Appends can stop in a long split, or when two of four nodes crash |
 | [397](bug-397-a-catch-up-paused-once.md) | medium | A catch-up paused for 12 s, once |
 | [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | A trim behind a snapshot waited for a remote link |
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
-| [685](bug-685-entries-waited-in-a-partial-split.md) | medium | Remote entries waited in a partial split |
 | [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | A wait for a full member could hold an atomic append for half a second |
 | [1047](bug-1047-a-damaged-group-could-not-be-deleted.md) | medium | A group whose last records were lost could not be deleted |
 | [1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) | low | An append or a trim for a topic that does not exist was told to retry for ever |
@@ -59,10 +56,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | A repair waits for an operator if the other regions have trimmed a shard |
-| [1501](bug-1501-detours-resend-a-large-entry.md) | medium | On a thin link, detours send one large entry again and again |
-| [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | Two heals took just over a second |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
-| [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | With two regions, parts of a large record keep a gateway on a bad link |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 
 <!-- end -->

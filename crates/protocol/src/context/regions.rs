@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Stream, Time};
 
-use super::NodeContext;
-use crate::messages::{Message, Referral, RegionPing, RegionPong, ShippingMessage};
-use crate::state::RegionUuids;
+use super::{NodeContext, Paths};
+use crate::messages::{Advert, Message, Referral, RegionPing, RegionPong, ShippingMessage};
+use crate::state::{Placement, RegionUuids};
 use crate::timeouts::{
     REGION_PING_INTERVAL, REGION_PING_TIMEOUT, REGION_STABLE_DELAY, REGION_UNREACHABLE_TIMEOUT,
     REGION_WRITE_OFF_DELAY,
@@ -15,8 +15,8 @@ use crate::timeouts::{
 /// How many pings in a row a region must miss before another is believed that it is retired.
 const MISSED_IF_RETIRED: u32 = 25;
 
-/// How many of a silent region's nodes are pinged at once. If few links are whole, one at a time takes too long to find them.
-const PINGED_IF_SILENT: usize = 4;
+/// A node pings so many nodes of each region, besides those that have its lanes.
+const PINGED: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct RemoteRegions {
@@ -25,8 +25,7 @@ pub(crate) struct RemoteRegions {
     pub region_uuids: RegionUuids,
     /// What this region has admitted, as a node with no lanes hears it from one that has.
     home_deps: EpochVector,
-    /// Chooses which of this region's nodes to ask for referrals.
-    home_turn: usize,
+    pub paths: Paths,
 }
 
 #[derive(Default)]
@@ -111,6 +110,7 @@ impl RemoteRegions {
         if !ctx.is_period_start(REGION_PING_INTERVAL) {
             return;
         }
+        ctx.regions.paths.expire(ctx.now);
         Self::ping_home(ctx);
         for origin in ctx.remote_origins() {
             let (turn, agreed) = (usize::from(ctx.me.node.0), Self::agreed_on(ctx, origin));
@@ -127,7 +127,7 @@ impl RemoteRegions {
         }
     }
 
-    /// Pings the nodes that the region last said it had, in turn. While it is out of reach, this also pings
+    /// Pings the nodes that the region last said it had. While it is out of reach, this also pings
     /// the others that it is known to have had or gained, since it may have been replaced meanwhile.
     fn ping_region(ctx: &mut NodeContext, origin: Origin) {
         let region = &ctx.regions.regions[&origin];
@@ -136,41 +136,41 @@ impl RemoteRegions {
             |node: &NodeId| routed.is_empty() || (!region.is_reachable(ctx.now) && !routed.contains(node));
         let others: Vec<_> = ctx.known_nodes(origin).map(|node| node.id).filter(is_sought).collect();
         let (turn, known_routes) = (region.turn, region.routes.version);
-        let is_silent = region.heard.is_none_or(|heard| ctx.now - heard >= REGION_PING_TIMEOUT);
-        let count = if is_silent { PINGED_IF_SILENT } else { 1 };
-        for nodes in [routed, others] {
-            for place in turn..turn + count.min(nodes.len()) {
-                Self::send_ping(ctx, nodes[place % nodes.len()], known_routes);
-            }
+        let mut nodes = BTreeSet::from_iter(some_of(&routed, turn).chain(some_of(&others, turn)));
+        nodes.extend(routed.iter().filter(|node| ctx.regions.paths.answers(ctx.now, **node)));
+        nodes.extend(own_lanes(ctx).flat_map(|(lane, _)| ctx.regions.replicas(origin, lane)));
+        for node in nodes {
+            Self::send_ping(ctx, origin, node, known_routes);
         }
     }
 
-    fn send_ping(ctx: &mut NodeContext, to: NodeId, known_routes: (u64, u64)) {
+    fn send_ping(ctx: &mut NodeContext, region: Origin, to: NodeId, known_routes: (u64, u64)) {
         let caller = ctx.address_of(ctx.me.node).expect("a node is in its own cluster file").clone();
         let unreachable = Self::unreachable(ctx).collect();
-        let ping = RegionPing { origin: ctx.origin, caller, known_routes, unreachable };
+        let ping = RegionPing { origin: ctx.origin, caller, known_routes, unreachable, nanos: ctx.now.0 };
+        ctx.regions.paths.record_ping(ctx.now, to, region, region == ctx.origin);
         ctx.send(to, Message::Shipping(ShippingMessage::Ping(Box::new(ping))));
     }
 
-    /// A node with no lanes sees no admissions, and its retention would wait for them for ever. And one
-    /// that cannot reach a region asks its own region's nodes, in turn, where that is.
+    /// Neighbours say what they have copied, whom they reach, and where a region is that this node cannot reach. A node
+    /// with no lanes also sees no admissions, and its retention would wait for them for ever.
     fn ping_home(ctx: &mut NodeContext) {
-        if ctx.remote_origins().next().is_some()
-            && !ctx.map.lanes.iter().any(|placement| placement.includes(ctx.me))
-            && let Some(placement) = ctx.map.placement(ctx.layout.epoch_lane())
-        {
-            Self::send_ping(ctx, placement.head().node, ctx.map.routes_version());
+        if ctx.remote_origins().next().is_none() {
+            return;
         }
-        let peers: Vec<_> = ctx.map.present_nodes().filter(|node| *node != ctx.me.node).collect();
-        if Self::is_split(ctx) && !peers.is_empty() {
-            ctx.regions.home_turn += 1;
-            let peer = peers[(ctx.regions.home_turn + usize::from(ctx.me.node.0)) % peers.len()];
-            Self::send_ping(ctx, peer, ctx.map.routes_version());
+        let present = Vec::from_iter(ctx.map.present_nodes());
+        let mut nodes = BTreeSet::from_iter(some_of(&present, ctx.me.node.0.into()));
+        nodes.extend(own_lanes(ctx).flat_map(|(_, placement)| placement.nodes()));
+        nodes.extend(ctx.map.placement(ctx.layout.epoch_lane()).map(|placement| placement.head().node));
+        nodes.remove(&ctx.me.node);
+        for node in nodes {
+            Self::send_ping(ctx, ctx.origin, node, ctx.map.routes_version());
         }
     }
 
     /// A new connection shows a known region to be back, a round trip before it can answer a ping.
     pub fn handle_up(&mut self, now: Time, node: NodeId) {
+        self.paths.handle_up(now, node);
         for region in self.regions.values_mut().filter(|region| !region.is_recreated) {
             if region.routes.nodes.iter().any(|listed| listed.id == node) {
                 region.record_answer(now);
@@ -179,14 +179,18 @@ impl RemoteRegions {
     }
 
     pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, ping: RegionPing) {
-        let RegionPing { origin, caller, known_routes, unreachable } = ping;
+        let RegionPing { origin, caller, known_routes, unreachable, nanos } = ping;
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
         for (_, region) in ctx.regions.regions.iter_mut().filter(|(it, _)| !unreachable.contains(it)) {
             region.relayed = Some(ctx.now);
         }
-        Self::send_pong(ctx, from, known_routes, &unreachable);
+        let paths = &ctx.regions.paths;
+        let offers = if ctx.may_exchange_with(origin) { paths.offers.clone() } else { Vec::new() };
+        let advert =
+            Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.origin), offers };
+        Self::send_pong(ctx, from, known_routes, &unreachable, Some(advert));
     }
 
     /// Tells the other regions that lanes have moved. They may be pinging and pulling from a node that has been cut
@@ -194,11 +198,17 @@ impl RemoteRegions {
     pub fn announce_routes(ctx: &mut NodeContext) {
         let reachable = ctx.remote_origins().filter(|origin| ctx.regions.is_reachable(ctx.now, *origin));
         for node in reachable.flat_map(|origin| ctx.regions.nodes(origin)).collect::<Vec<_>>() {
-            Self::send_pong(ctx, node, (0, 0), &[]);
+            Self::send_pong(ctx, node, (0, 0), &[], None);
         }
     }
 
-    fn send_pong(ctx: &mut NodeContext, to: NodeId, known_routes: (u64, u64), unreachable: &[Origin]) {
+    fn send_pong(
+        ctx: &mut NodeContext,
+        to: NodeId,
+        known_routes: (u64, u64),
+        unreachable: &[Origin],
+        advert: Option<Advert>,
+    ) {
         // Until a lane has committed something, a power cut could make the region forget its region UUID.
         if ctx.map.has_history() {
             let routes =
@@ -209,22 +219,24 @@ impl RemoteRegions {
                 deps: admitted_by(ctx, ctx.origin),
                 routes,
                 retired: ctx.map.retired.clone(),
-                referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it)).collect(),
+                referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it, to)).collect(),
+                advert,
             };
             ctx.send(to, Message::Shipping(ShippingMessage::Pong(Box::new(answer))));
         }
     }
 
-    fn referral(ctx: &NodeContext, origin: Origin) -> Option<Referral> {
+    fn referral(ctx: &NodeContext, origin: Origin, to: NodeId) -> Option<Referral> {
         let region = ctx.regions.regions.get(&origin)?;
         let is_current = region.is_reachable(ctx.now) && !region.routes.nodes.is_empty();
         let nodes =
             if is_current { region.routes.nodes.clone() } else { ctx.known_nodes(origin).cloned().collect() };
-        Some(Referral { origin, nodes, is_current, deps: Self::known_admitted(ctx, origin) })
+        let routes = (is_current && ctx.map.nodes.contains_key(&to)).then(|| region.routes.clone());
+        Some(Referral { origin, nodes, is_current, deps: Self::known_admitted(ctx, origin), routes })
     }
 
     fn handle_referral(ctx: &mut NodeContext, referral: &Referral, region_uuids: &RegionUuids) {
-        let Referral { origin, nodes, is_current, deps } = referral;
+        let Referral { origin, nodes, is_current, deps, routes } = referral;
         let Some(region) = ctx.regions.regions.get_mut(origin) else { return };
         if region.is_reachable(ctx.now) {
             return;
@@ -233,14 +245,20 @@ impl RemoteRegions {
             && ctx.map.region_uuids.is_same(region_uuids, ctx.origin)
         {
             region.deps.merge(deps);
+            if let Some(routes) = routes.as_ref().filter(|it| supersedes(it.version, region.routes.version)) {
+                region.routes = routes.clone();
+            }
         }
         let learn =
             if *is_current { NodeContext::learn_address } else { NodeContext::learn_address_if_unknown };
         nodes.iter().for_each(|info| learn(ctx, *origin, info));
     }
 
-    pub fn handle_pong(ctx: &mut NodeContext, answer: RegionPong) {
+    pub fn handle_pong(ctx: &mut NodeContext, from: NodeId, answer: RegionPong) {
         if !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
+            if let Some(advert) = answer.advert {
+                ctx.regions.paths.handle_advert(ctx.now, from, advert);
+            }
             answer.referrals.iter().for_each(|it| Self::handle_referral(ctx, it, &answer.region_uuids));
         }
         if answer.origin == ctx.origin && !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
@@ -380,6 +398,15 @@ impl RemoteRegions {
         };
         ctx.remote_origins().map(report).collect()
     }
+}
+
+/// [`PINGED`] of the nodes. `turn` chooses which.
+fn some_of(nodes: &[NodeId], turn: usize) -> impl Iterator<Item = NodeId> {
+    (turn..turn + PINGED.min(nodes.len())).map(|place| nodes[place % nodes.len()])
+}
+
+fn own_lanes(ctx: &NodeContext) -> impl Iterator<Item = (Lane, &Placement)> {
+    (0..).map(Lane).zip(&ctx.map.lanes).filter(|(_, placement)| placement.has_node(ctx.me.node))
 }
 
 /// Another incarnation is taken even if it is lower, as it can be once every disk that knew of the

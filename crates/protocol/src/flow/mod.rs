@@ -10,6 +10,7 @@
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
 
+mod copy_window;
 mod interval;
 mod pacer;
 mod shared_sync;
@@ -19,11 +20,15 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use sennit_wire::{NodeId, Time};
 
+use self::copy_window::CopyWindow;
 pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
 use crate::messages::Timing;
-use crate::timeouts::QUEUE_REPORT_TIMEOUT;
+use crate::timeouts::{COMPACTION_HOLD, QUEUE_REPORT_TIMEOUT};
+
+/// Compaction waits for a catch-up that moves this much in a tick. A slower one leaves it room, and may last for hours.
+const FAST_CATCH_UP_BYTES: u64 = 512 << 10;
 
 /// The kinds of class 4 work. Those that want more get equal shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +51,10 @@ pub(crate) struct Scheduler {
     compaction: Pacer,
     compaction_bucket: TokenBucket,
     compacted_bytes: u64,
+    /// What backlogs have sent and received in this tick.
+    catch_up_bytes: u64,
+    catching_up_until: Time,
+    pub copy_window: CopyWindow,
     shares: [Share; 4],
     /// When the first bucket that refused someone in this round will have tokens again.
     wake_at: Option<Time>,
@@ -74,7 +83,7 @@ struct Share {
 impl Scheduler {
     pub fn timing_for(&self, now: Time, to: NodeId, is_append_path: bool) -> Timing {
         let inbound = self.paths.get(&to).and_then(|path| path.inbound.standing(now));
-        let echo = inbound.map_or(self.ingress.delay, |delay| delay.max(self.disk_delay(now)));
+        let echo = inbound.unwrap_or(self.ingress.delay);
         Timing {
             sent_us: if is_append_path { now.0 / 1000 + 1 } else { 0 },
             echo_us: echo.as_micros().try_into().unwrap_or(u32::MAX),
@@ -96,6 +105,7 @@ impl Scheduler {
 
     pub fn record_sync(&mut self, took: Duration) {
         self.disk.record(took.as_micros() as i64);
+        self.copy_window.record_sync(took);
     }
 
     /// A larger batch takes longer to write, which is no queue until it takes twice as long.
@@ -105,7 +115,7 @@ impl Scheduler {
 
     pub fn tick(&mut self, now: Time) {
         self.disk.tick(now);
-        let (mut inbound, mut outbound) = (self.disk_delay(now), Duration::ZERO);
+        let (mut inbound, mut outbound) = (Duration::ZERO, Duration::ZERO);
         for path in self.paths.values_mut() {
             path.inbound.tick(now);
             inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
@@ -114,7 +124,11 @@ impl Scheduler {
             }
         }
         self.ingress.tick(now, inbound);
-        self.compaction.tick(now, inbound);
+        self.compaction.tick(now, inbound.max(self.disk_delay(now)));
+        if self.catch_up_bytes >= FAST_CATCH_UP_BYTES {
+            self.catching_up_until = now + COMPACTION_HOLD;
+        }
+        self.catch_up_bytes = 0;
         self.egress.tick(now, outbound);
         for share in &mut self.shares {
             share.was_short = std::mem::take(&mut share.is_short);
@@ -135,6 +149,10 @@ impl Scheduler {
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
     pub fn is_overrun(&self) -> bool {
         self.egress.is_overrun() || self.ingress.is_overrun()
+    }
+
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        now < self.catching_up_until
     }
 
     /// Whether compaction, which has read and written so much in all, may take another step. If not, the
@@ -171,6 +189,9 @@ impl Scheduler {
     pub fn record_sent(&mut self, kind: Background, bytes: u64) {
         self.shares[kind as usize].bucket.spend(bytes);
         self.egress.record(bytes);
+        if kind == Background::CatchUp {
+            self.catch_up_bytes += bytes;
+        }
     }
 
     /// How much class 4 work should send at once: about a millisecond's worth.
@@ -188,6 +209,7 @@ impl Scheduler {
 
     pub fn record_received_backlog(&mut self, bytes: u64) {
         self.ingress.record(bytes);
+        self.catch_up_bytes += bytes;
     }
 
     /// The rate to grant a source in another region that has so much still to send. Shares are in

@@ -1,16 +1,13 @@
 //! The delay-based controller that paces class 4, and the token bucket that holds a sender to its rate.
 //!
-//! Signal:   a growing queue in front of class 2 that is above the target. That is 2 ms, or up to 8 ms on a
-//!           machine whose readings are noisy even without class 4.
-//!           A reading that may be such noise counts only for what has stood for several ticks, less the mean noise.
-//! Decrease: to 4/5 of what class 4 was really using, and by half at most for what may be noise.
-//! Increase: to a margin above what it is using. The margin grows with the time since the last queue,
-//!           as in CUBIC, so the rate lingers near the last limit and then leaves it quickly.
-//!           Once class 4 is idle and there is no queue, the next work begins at the first rate again.
-//! Why:      a rate that follows what is *used* cannot run away while a distant sender has yet to obey it.
-//! See:      journal/88, and the gauges `sennit_background_*`.
+//! Signal: a queue in front of class 2 that stands above the target. The target rises with the jitter, which is the mean
+//!         fall from one reading to the next. A growing queue adds nothing to that, so it is measured at any load.
+//! Action: class 4 starts at full speed. What it was delivering when a queue formed is the bandwidth that the foreground
+//!         leaves, as in BBR, and it is cut to a little under that. It then returns to that limit, lingers there,
+//!         and leaves it ever faster, as in CUBIC (RFC 9438).
+//! Gauges: `sennit_background_*`.
 //!
-//! See journal/131.
+//! See journal/290.
 
 use std::time::Duration;
 
@@ -19,23 +16,28 @@ use sennit_wire::Time;
 use crate::timeouts::{BASE_DELAY_PERIOD, DELAY_READING_TIMEOUT};
 
 const MIN_TARGET: Duration = Duration::from_millis(2);
-const MAX_TARGET: Duration = Duration::from_millis(8);
-/// On shared VMs, one reading in a hundred is this many times the mean.
-const NOISE_FACTOR: u32 = 5;
-/// About how many ticks the noise is averaged over.
-const NOISE_TICKS: u32 = 50;
-/// A reading may be noise unless it is this many times the mean.
-const SPIKE_FACTOR: u32 = 10;
-/// Such a reading counts only if the queue has stood for this many ticks.
-const STANDING_TICKS: usize = 5;
-/// A queue is [too long](Pacer::is_overrun) at this delay, or at three times the noise.
+/// A queue counts once it has been so many times the jitter above [`MIN_TARGET`] for so many ticks.
+const STANDING: [(u32, usize); 2] = [(32, 2), (12, READINGS)];
+const READINGS: usize = 5;
+/// About how many readings the jitter is averaged over.
+const JITTER_READINGS: u32 = 32;
+/// No fall counts for more, since it may be a queue that has drained.
+const MAX_FALL: Duration = Duration::from_millis(10);
+/// A queue is [too long](Pacer::is_overrun) at this delay.
 const OVERRUN_DELAY: Duration = Duration::from_millis(5);
 /// Repair must end, however busy the node is.
 const MIN_BYTES_PER_S: u64 = 1 << 20;
-const FIRST_BYTES_PER_S: u64 = 32 << 20;
+const FULL_BYTES_PER_S: u64 = 4 << 30;
 const UNUSED_BYTES_PER_S: f64 = 4096.0;
-/// The margin reaches its largest, a half, after this long with no queue.
-const RAMP: Duration = Duration::from_secs(2);
+/// The share of the limit that a cut takes away, and how long it takes to regain.
+const CUT: f64 = 0.2;
+const RECOVERY: Duration = Duration::from_millis(600);
+/// A queue that stays is given this long to answer each cut.
+const CUT_INTERVAL: Duration = Duration::from_millis(100);
+/// A queue that has stood for this long was no chance.
+const LONG_QUEUE: Duration = Duration::from_millis(240);
+/// For each tick.
+const PEAK_DECAY: f64 = 0.98;
 /// About how far back the measured rate looks.
 const SMOOTHING: Duration = Duration::from_millis(60);
 
@@ -50,30 +52,59 @@ const MIN_SAMPLES: u32 = 4;
 
 pub(super) struct Pacer {
     pub bytes_per_s: u64,
-    /// The signal at the last tick.
+    /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
-    /// The mean signal while class 4 is too slow to be its cause.
-    noise: Duration,
-    /// The last readings, the newest last.
-    readings: [Duration; STANDING_TICKS],
+    jitter: Duration,
+    /// The last readings, the newest first.
+    readings: [Duration; READINGS],
     used_bytes_per_s: f64,
+    peak_bytes_per_s: f64,
     /// Since the last tick.
     bytes: u64,
     ticked: Time,
-    congested_at: Option<Time>,
+    limit: Option<Limit>,
+    busy: Busy,
+    /// When it last cut for the present queue, and how long that was.
+    queue: Option<(Time, Duration)>,
+}
+
+/// The time since a reading was last within the target. A sender fills buffers at first and then waits for them, so only its
+/// mean rate over all that time is what the link delivered.
+#[derive(Default)]
+struct Busy {
+    since: Time,
+    bytes: f64,
+}
+
+impl Busy {
+    fn bytes_per_s(&self, now: Time) -> f64 {
+        self.bytes / (now - self.since).max(SMOOTHING).as_secs_f64()
+    }
+}
+
+/// What class 4 was using when there was last a queue.
+#[derive(Clone, Copy)]
+struct Limit {
+    bytes_per_s: f64,
+    at: Time,
+    /// The queue was long, or the one before formed at about the same rate. Any other may have been chance, and is soon forgotten.
+    is_confirmed: bool,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
         Self {
-            bytes_per_s: FIRST_BYTES_PER_S,
+            bytes_per_s: FULL_BYTES_PER_S,
             delay: Duration::ZERO,
-            noise: Duration::ZERO,
+            jitter: Duration::ZERO,
             readings: Default::default(),
             used_bytes_per_s: 0.0,
+            peak_bytes_per_s: 0.0,
             bytes: 0,
             ticked: Time::default(),
-            congested_at: None,
+            limit: None,
+            busy: Busy::default(),
+            queue: None,
         }
     }
 }
@@ -85,42 +116,87 @@ impl Pacer {
 
     /// Whether there is a long queue though class 4 is near its least rate, which the link may therefore have no room for.
     pub fn is_overrun(&self) -> bool {
-        self.readings[STANDING_TICKS - 1] > OVERRUN_DELAY.max(3 * self.noise)
+        self.readings[0] > (STANDING[1].0 * self.jitter).clamp(OVERRUN_DELAY, 3 * OVERRUN_DELAY)
             && self.used_bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
     }
 
-    pub fn tick(&mut self, now: Time, delay: Duration) {
-        let elapsed = (now - std::mem::replace(&mut self.ticked, now)).as_secs_f64();
-        let memory = SMOOTHING.as_secs_f64();
-        let bytes = self.used_bytes_per_s * memory + std::mem::take(&mut self.bytes) as f64;
-        self.used_bytes_per_s = bytes / (memory + elapsed);
-        if self.used_bytes_per_s < 2.0 * MIN_BYTES_PER_S as f64 {
-            self.noise = (self.noise * (NOISE_TICKS - 1) + delay.min(MAX_TARGET)) / NOISE_TICKS;
-        }
-        let target = (NOISE_FACTOR * self.noise).clamp(MIN_TARGET, MAX_TARGET);
-        self.readings.rotate_left(1);
-        self.readings[STANDING_TICKS - 1] = delay;
-        let may_be_noise = delay <= SPIKE_FACTOR * self.noise;
-        let standing = self.readings.into_iter().fold(delay, Duration::min);
-        let delay = if may_be_noise { standing.saturating_sub(self.noise) } else { delay };
-        // One reading may last for several ticks, and a queue that is shrinking needs no second cut.
-        let is_growing = delay > std::mem::replace(&mut self.delay, delay).max(target);
+    pub fn tick(&mut self, now: Time, reading: Duration) {
+        let (elapsed, memory) = ((now - self.ticked).as_secs_f64(), SMOOTHING.as_secs_f64());
+        self.used_bytes_per_s = (self.used_bytes_per_s * memory + self.bytes as f64) / (memory + elapsed);
+        self.busy.bytes += self.bytes as f64;
+        (self.ticked, self.bytes) = (now, 0);
 
-        // A queue that class 4 had no part in says nothing of the rate that it could have.
-        if is_growing && self.used_bytes_per_s > MIN_BYTES_PER_S as f64 / 2.0 {
-            reached!("background work gave way to a queue");
-            // What is used dips whenever a feed waits for credit.
-            let least = MIN_BYTES_PER_S.max(if may_be_noise { self.bytes_per_s / 2 } else { 0 });
-            self.bytes_per_s = self.bytes_per_s.min((self.used_bytes_per_s * 0.8) as u64).max(least);
-            self.congested_at = Some(now);
-        } else if delay <= target {
-            let calm = self.congested_at.map_or(RAMP, |at| RAMP.min(now - at));
-            let margin = calm.div_duration_f64(RAMP) / 2.0;
-            self.bytes_per_s = self.bytes_per_s.max((self.used_bytes_per_s * (1.0 + margin)) as u64);
-            if calm == RAMP && self.used_bytes_per_s < UNUSED_BYTES_PER_S {
-                self.bytes_per_s = self.bytes_per_s.max(FIRST_BYTES_PER_S);
+        self.peak_bytes_per_s = self.used_bytes_per_s.max(self.peak_bytes_per_s * PEAK_DECAY);
+
+        self.record_reading(reading);
+        if self.delay.is_zero() {
+            self.end_queue(now);
+            self.recover(now);
+        } else {
+            self.cut(now);
+        }
+    }
+
+    fn record_reading(&mut self, reading: Duration) {
+        let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
+        self.jitter = (self.jitter * (JITTER_READINGS - 1) + fall) / JITTER_READINGS;
+        self.readings.rotate_right(1);
+        self.readings[0] = reading;
+        self.delay = Duration::ZERO;
+        for (factor, ticks) in STANDING {
+            let lowest = self.readings[..ticks].iter().copied().fold(reading, Duration::min);
+            if lowest > MIN_TARGET + factor * self.jitter {
+                self.delay = self.delay.max(lowest);
             }
         }
+    }
+
+    fn cut(&mut self, now: Time) {
+        let is_draining =
+            self.queue.is_some_and(|(at, delay)| now - at < CUT_INTERVAL || self.delay < delay * 3 / 4);
+        // A queue that class 4 had no part in says nothing of the rate that it could have.
+        if is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
+            return;
+        }
+        reached!("background work gave way to a queue");
+        // What is used dips whenever a feed waits for credit, so the first cut is from its peak.
+        let delivered = if self.queue.is_some() { self.used_bytes_per_s } else { self.peak_bytes_per_s };
+        let bytes_per_s = delivered.min(self.bytes_per_s as f64);
+        let is_confirmed = self.limit.is_some_and(|last| match self.queue {
+            Some(_) => last.is_confirmed,
+            None => (0.7..1.6).contains(&(bytes_per_s / last.bytes_per_s)),
+        });
+        self.limit = Some(Limit { bytes_per_s, at: now, is_confirmed });
+        self.queue = Some((now, self.delay));
+        let least = (self.busy.bytes_per_s(now) / 2.0).min(bytes_per_s);
+        self.bytes_per_s = MIN_BYTES_PER_S.max((bytes_per_s * (1.0 - CUT)).max(least) as u64);
+    }
+
+    fn end_queue(&mut self, now: Time) {
+        if self.readings[0] > MIN_TARGET + 4 * self.jitter {
+            return;
+        }
+        if self.queue.is_some() && now - self.busy.since >= LONG_QUEUE {
+            self.limit = Some(Limit { bytes_per_s: self.busy.bytes_per_s(now), at: now, is_confirmed: true });
+            self.bytes_per_s = MIN_BYTES_PER_S.max((self.busy.bytes_per_s(now) * (1.0 - CUT)) as u64);
+        }
+        (self.queue, self.busy) = (None, Busy { since: now, bytes: 0.0 });
+    }
+
+    fn recover(&mut self, now: Time) {
+        let Some(limit) = self.limit else { return };
+        let calm = (now - limit.at).div_duration_f64(RECOVERY);
+        if calm >= 2.0 && self.used_bytes_per_s < UNUSED_BYTES_PER_S {
+            (self.limit, self.bytes_per_s) = (None, FULL_BYTES_PER_S);
+            return;
+        }
+        let (share, headroom) = match limit.is_confirmed {
+            true => (1.0 + CUT * (calm - 1.0).powi(3), 2.0),
+            false => ((1.0 - CUT) * (8.0 * calm * calm).min(32.0).exp2(), 8.0),
+        };
+        // A rate that stays near what is used cannot run away while a distant sender has yet to obey it.
+        let bytes_per_s = (limit.bytes_per_s * share).min(headroom * self.peak_bytes_per_s);
+        self.bytes_per_s = self.bytes_per_s.max(bytes_per_s as u64);
     }
 }
 
@@ -262,7 +338,7 @@ mod tests {
     #[test]
     fn a_pacer_that_has_seen_the_most_noise_still_gives_way_to_a_queue() {
         for (bytes_per_s, lag_ticks) in [(30e6, 0), (1e9, 0), (30e6, 8), (200e6, 8)] {
-            let noisy = Pacer { noise: MAX_TARGET, ..Pacer::default() };
+            let noisy = Pacer { jitter: MAX_FALL / 8, ..Pacer::default() };
             let (share, longest) = fill_link_with(noisy, bytes_per_s, lag_ticks);
             assert!(
                 share > 0.8 && longest.as_millis() <= 80,

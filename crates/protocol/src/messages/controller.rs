@@ -73,8 +73,6 @@ pub(crate) struct NodeHealth {
     pub passing_ms: Vec<(NodeId, u64)>,
     /// Every lane of which it has any records, in order.
     pub lanes: Vec<ReplicaStatus>,
-    /// The other regions that answer it.
-    pub reaches: Vec<Origin>,
     /// Its disk is busy with large states, or just was, and is fast enough.
     pub is_writing_state: bool,
     /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.

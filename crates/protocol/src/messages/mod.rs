@@ -40,8 +40,8 @@ pub(crate) use self::retention::{
     HeadTime, Horizons, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
 pub use self::settings::SettingsMessage;
-pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
-pub(crate) use self::shipping::{FeedStatus, Pacing, Referral, RegionPong};
+pub(crate) use self::shipping::{Advert, FeedStatus, Offer, Referral, RegionPong, SessionKey, Tally};
+pub use self::shipping::{Batch, FeedKey, Grant, Pull, RegionPing, ShippingMessage};
 pub use self::urgency::Urgency;
 
 /// A message between servers. It may be lost, repeated or delayed.
@@ -63,6 +63,7 @@ pub enum Message {
     /// To the head of a lane, from another head.
     Head(Lane, HeadMessage),
     Shipping(ShippingMessage),
+    ShippingBatch(Batch),
     History(HistoryMessage),
     Archive(ArchiveMessage),
     Settings(SettingsMessage),
@@ -107,6 +108,7 @@ impl PeerMessage {
         match self.message {
             Message::Control(_)
             | Message::Shipping(_)
+            | Message::ShippingBatch(_)
             | Message::Head(
                 _,
                 HeadMessage::CatalogueQuery(..)
@@ -180,14 +182,13 @@ impl Message {
             }
             Message::Replica(..) | Message::Head(..) | Message::Lanes(_) => Channel::Data,
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
-            Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
-                Channel::Bulk
+            Message::Shipping(message) => message.channel(),
+            Message::ShippingBatch(batch) => {
+                batch.items.first().map_or(Channel::Control, ShippingMessage::channel)
             }
-            Message::Control(_)
-            | Message::Shipping(_)
-            | Message::History(_)
-            | Message::Archive(_)
-            | Message::Settings(_) => Channel::Control,
+            Message::Control(_) | Message::History(_) | Message::Archive(_) | Message::Settings(_) => {
+                Channel::Control
+            }
         }
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use sennit_wire::{
     EpochVector, Index, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, StreamState, Wire,
 };
 
+use super::Channel;
 use crate::state::{GenerationHistory, RegionUuids, RestorePoint, TrimPoint};
 
 #[derive(Clone, Debug, Wire)]
@@ -14,24 +16,22 @@ pub enum ShippingMessage {
     Ping(Box<RegionPing>),
     Pong(Box<RegionPong>),
     Pull(Box<Pull>),
+    Grant(Grant),
+    /// It ends each batch of records.
+    Tally(Tally),
     /// Consecutive records. They answer a seek that began at `from`, and may begin later.
     Records {
         feed: FeedKey,
         feed_id: u64,
         from: Index,
-        /// How much the sender had shipped to anyone before this, which orders its messages.
-        serial: u64,
         region_uuids: Box<RegionUuids>,
         records: Vec<Record>,
-        pacing: Pacing,
     },
-    /// Everything before `next` has been sent, and it came to so many bytes.
+    /// Everything before `next` has been sent. It follows the records, so any that have not come are lost.
     Sent {
         feed: FeedKey,
         feed_id: u64,
         next: Index,
-        bytes: u64,
-        serial: u64,
     },
     FeedStatus {
         feed: FeedKey,
@@ -42,6 +42,84 @@ pub enum ShippingMessage {
     },
     /// To a region that joined after the cluster was restored, for as long as its pulls show that it lacks them.
     RestorePoints(Stream, Vec<RestorePoint>),
+    /// It is answered twice: at once, and then with padding, which queues as records do.
+    Probe {
+        id: u64,
+    },
+    ProbeAnswer {
+        id: u64,
+        padding: Bytes,
+    },
+}
+
+impl ShippingMessage {
+    pub(crate) fn channel(&self) -> Channel {
+        match self {
+            Self::Records { .. } | Self::Sent { .. } | Self::Tally(_) => Channel::Bulk,
+            Self::ProbeAnswer { padding, .. } if !padding.is_empty() => Channel::Bulk,
+            _ => Channel::Control,
+        }
+    }
+}
+
+/// Several messages for one node. Each means the same as it would alone.
+#[derive(Clone, Debug, Wire)]
+pub struct Batch {
+    /// The sender, the relays and the addressee. It is empty if there is no relay.
+    pub path: Vec<NodeId>,
+    /// They are of one channel.
+    pub items: Vec<ShippingMessage>,
+}
+
+/// A *session* is all the feeds from one node to another. Those of history have a second, so that they hold up no others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SessionKey {
+    /// The other end.
+    pub node: NodeId,
+    pub is_backfill: bool,
+}
+
+/// A session's credit.
+#[derive(Clone, Copy, Debug, Default, Wire)]
+pub struct Grant {
+    pub is_backfill: bool,
+    /// A new number starts the counts afresh.
+    pub session: u64,
+    pub received: u64,
+    pub allowed: u64,
+    /// How fast the source may send what is not live. Zero stops that.
+    pub backlog_bytes_per_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct Tally {
+    pub is_backfill: bool,
+    pub session: u64,
+    /// The credit that the session has used, whether or not its records arrived.
+    pub sent: u64,
+    /// What was sent as class 4 since the last tally.
+    pub paced_bytes: u64,
+    /// Roughly how much the session has yet to send.
+    pub backlog_bytes: u64,
+    /// Whether it is now out of credit.
+    pub is_blocked: bool,
+}
+
+/// What a node tells one that pings it, for the [table of paths](crate::context::Paths).
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Advert {
+    pub ping_nanos: u64,
+    /// The nodes that it can relay to, each with the second relay if it needs one.
+    pub reaches: Vec<(NodeId, Option<NodeId>)>,
+    pub offers: Vec<Offer>,
+}
+
+/// The newest unbroken stretch of a stream that a node can ship.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct Offer {
+    pub stream: Stream,
+    pub first: Index,
+    pub last: Index,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -52,6 +130,8 @@ pub struct RegionPing {
     pub known_routes: (u64, u64),
     /// The regions that the caller cannot reach, perhaps because their nodes have been replaced.
     pub unreachable: Vec<Origin>,
+    /// The caller's clock, for the answer to repeat.
+    pub nanos: u64,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -64,6 +144,8 @@ pub(crate) struct RegionPong {
     pub retired: BTreeSet<Origin>,
     /// One for each region that the caller cannot reach.
     pub referrals: Vec<Referral>,
+    /// None if it answers no ping.
+    pub advert: Option<Advert>,
 }
 
 /// What one node knows of a region, for another that cannot reach it.
@@ -75,6 +157,8 @@ pub(crate) struct Referral {
     pub is_current: bool,
     /// What that region is known to have admitted.
     pub deps: EpochVector,
+    /// For a neighbour, which can pull from there through the sender.
+    pub routes: Option<Routes>,
 }
 
 /// What a receiver is after. A replica has at most one receiver for each.
@@ -87,8 +171,6 @@ pub struct FeedKey {
 
 #[derive(Clone, Debug, Wire)]
 pub struct Pull {
-    /// Who wants the records. It is not the sender if a member has forwarded the pull to a holder.
-    pub receiver: NodeId,
     pub feed: FeedKey,
     /// A new token starts the feed afresh from `from`.
     pub feed_id: u64,
@@ -96,11 +178,6 @@ pub struct Pull {
     /// Records may be leapt over as long as their clocks are at or below this.
     pub after: Stamp,
     pub until: Index,
-    /// Both count bytes since the token was new.
-    pub received: u64,
-    pub allowed: u64,
-    /// How fast a source in another region may send what is not live. Zero stops that.
-    pub backlog_bytes_per_s: u64,
     /// The receiver's region, and the regions that it takes the origins to be.
     pub region: Origin,
     pub region_uuids: RegionUuids,
@@ -109,7 +186,6 @@ pub struct Pull {
     /// With a pull of local history: what is committed, in case the source does not know.
     pub committed: Option<(GenerationHistory, Index)>,
     /// With a pull of history: admission waits for these records, so they must not queue behind repairs.
-    /// With any other: the receiver cannot reach their holders, so a member that lacks them should fetch them.
     pub is_requested: bool,
     /// With a pull of the growing end: how many of the stream's restore points the receiver's lane has.
     pub restore_points: Option<u64>,
@@ -138,13 +214,4 @@ pub(crate) enum FeedStatus {
         last: Index,
         is_lost: bool,
     },
-}
-
-/// What the receiver's [scheduler](crate::flow) needs to know of some records.
-#[derive(Clone, Copy, Debug, Wire)]
-pub(crate) struct Pacing {
-    /// Whether they were sent as class 3, and not as class 4.
-    pub is_live: bool,
-    /// Roughly how much the feed has yet to send after them.
-    pub backlog_bytes: u64,
 }

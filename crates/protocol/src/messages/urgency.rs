@@ -36,9 +36,11 @@ impl Message {
             Message::Lanes(parts) => {
                 parts.iter().map(LaneMessage::urgency).max().unwrap_or(Urgency::Background)
             }
-            // These measure the round trip.
-            Message::Shipping(ShippingMessage::Ping(_) | ShippingMessage::Pong(_)) => Urgency::Urgent,
-            Message::Shipping(_) => Urgency::Background,
+            Message::ShippingBatch(batch) => match batch.items[..] {
+                // These are timed, as pings are.
+                [ShippingMessage::ProbeAnswer { .. }] => Urgency::Urgent,
+                _ => Urgency::Background,
+            },
             _ => Urgency::Urgent,
         }
     }

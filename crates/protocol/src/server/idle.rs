@@ -12,7 +12,7 @@ use sennit_wire::{Request, Time};
 use super::{Lifecycle, Server};
 use crate::context::RemoteRegions;
 use crate::messages::Input;
-use crate::timeouts::{IDLE_DELAY, IDLE_PULL_INTERVAL, IDLE_TICK, TICK};
+use crate::timeouts::{IDLE_DELAY, IDLE_TICK, PULL_INTERVAL, TICK};
 
 #[derive(Default)]
 pub(super) struct IdleState {
@@ -79,8 +79,7 @@ impl Server {
         self.idle.next_skipped = self.has_nothing_to_do().then_some(self.tick_at);
         if self.idle.next_skipped.is_some() {
             reached!("an idle server skipped ticks");
-            let [tick_ms, periods_ms @ ..] =
-                [TICK, IDLE_TICK, IDLE_PULL_INTERVAL].map(|it| it.as_millis() as u64);
+            let [tick_ms, periods_ms @ ..] = [TICK, IDLE_TICK, PULL_INTERVAL].map(|it| it.as_millis() as u64);
             let now_ms = self.ctx.clocks.ticked_ms.1;
             let due_ms = periods_ms
                 .map(|period_ms| (now_ms + 1).next_multiple_of(period_ms).next_multiple_of(tick_ms));

@@ -15,9 +15,9 @@ use crate::lane::log::has_uncommitted_trim;
 use crate::lane::replica::Replica;
 use crate::messages::{
     Channel, ConnectionId, ControlMessage, HeadMessage, Input, LinkEvent, Message, Now, Output,
-    ReplicaMessage, ReplicationMessage, RetentionMessage, ShippingMessage,
 };
 use crate::serve::totals::Counter;
+use crate::ship::ShippingInputs;
 use crate::state::ControllerEpoch;
 
 impl Server {
@@ -84,6 +84,7 @@ impl Server {
             LinkEvent::Opened => {
                 ctx.scheduler.forget(node);
                 ctx.regions.handle_up(ctx.now, node);
+                self.mirrors.handle_up(node);
             }
             LinkEvent::Progress(Channel::Control) => {}
             LinkEvent::Progress(Channel::Data) => {
@@ -92,9 +93,10 @@ impl Server {
                     ctx.send(node, Message::Control(ControlMessage::Receiving));
                 }
             }
-            LinkEvent::Progress(Channel::Bulk) => self.mirrors.handle_part(ctx, node),
+            LinkEvent::Progress(Channel::Bulk) => ctx.regions.paths.handle_bulk(ctx.now, node),
             LinkEvent::Closed => {
                 self.controller.handle_down(node);
+                ctx.regions.paths.handle_down(node);
                 self.mirrors.handle_down(node);
                 self.history.handle_down(ctx, node);
             }
@@ -134,7 +136,8 @@ impl Server {
             Message::Settings(message) => {
                 self.settings.handle(ctx, led_epoch_lane(ctx, &self.replicas), from, message)
             }
-            Message::Shipping(message) => self.handle_shipping(from, message),
+            Message::Shipping(message) => self.shipping().handle(from, message),
+            Message::ShippingBatch(batch) => self.shipping().handle_batch(from, batch),
         }
     }
 
@@ -161,70 +164,9 @@ impl Server {
         }
     }
 
-    fn handle_shipping(&mut self, from: NodeId, message: ShippingMessage) {
-        let ctx = &mut self.ctx;
-        let region =
-            if ctx.map.nodes.contains_key(&from) { Some(ctx.origin) } else { ctx.regions.region_of(from) };
-        if let ShippingMessage::FeedStatus { feed, copy_end, .. } = &message
-            && let Some(region) = region.filter(|region| *region != ctx.origin)
-        {
-            ctx.remote_copies.record(feed.stream.lane, region, *copy_end);
-        }
-        match message {
-            // A source whose records may not be stored yet counts as silent, so that another is tried.
-            ShippingMessage::Sent { feed, .. } | ShippingMessage::FeedStatus { feed, .. }
-                if !feed.is_backfill && !region.is_some_and(|region| ctx.may_exchange_with(region)) => {}
-            ShippingMessage::Ping(ping) => RemoteRegions::handle_ping(ctx, from, *ping),
-            ShippingMessage::Pong(answer) => RemoteRegions::handle_pong(ctx, *answer),
-            ShippingMessage::Pull(pull) => {
-                let stream = pull.feed.stream;
-                let Some(replica) = self.replicas.get_mut(usize::from(stream.lane.0)) else { return };
-                if let Some((generation_history, committed)) =
-                    pull.committed.as_ref().filter(|_| stream.origin == ctx.origin)
-                {
-                    replica.commit_confirmed(ctx, generation_history, *committed);
-                }
-                if pull.region != ctx.origin && pull.region_uuids.is_same(&ctx.map.region_uuids, ctx.origin) {
-                    ctx.remote_copies.record(stream.lane, pull.region, pull.copy_end);
-                }
-                self.mirrors.handle_pull(ctx, &pull);
-                self.senders.handle_pull(ctx, from, &pull, replica);
-            }
-            ShippingMessage::Records {
-                feed,
-                feed_id,
-                from: index,
-                serial,
-                region_uuids,
-                records,
-                pacing,
-            } => {
-                ctx.interval.record_background(ctx.now);
-                self.mirrors.handle_traffic(ctx.now, from, serial, &records);
-                self.mirrors.handle_records(
-                    ctx,
-                    region,
-                    (feed, feed_id, index),
-                    &region_uuids,
-                    records,
-                    pacing,
-                );
-            }
-            ShippingMessage::RestorePoints(stream, points) => {
-                if let Some(placement) = ctx.map.placement(stream.lane) {
-                    let (head, generation) = (placement.head().node, placement.generation());
-                    let missed = RetentionMessage::MissedRestores(stream.origin, points);
-                    let body = ReplicationMessage::Retention(missed);
-                    ctx.send_to_replica(head, stream.lane, ReplicaMessage { generation, body });
-                }
-            }
-            ShippingMessage::Sent { feed, feed_id, next, bytes, serial } => {
-                self.mirrors.handle_sent(ctx.now, (feed, feed_id, next), bytes, serial)
-            }
-            ShippingMessage::FeedStatus { feed, feed_id, status, .. } => {
-                self.mirrors.handle_status(ctx, from, feed, feed_id, *status)
-            }
-        }
+    fn shipping(&mut self) -> ShippingInputs<'_> {
+        let Self { ctx, replicas, mirrors, senders, .. } = self;
+        ShippingInputs { ctx, replicas, mirrors, senders }
     }
 
     fn handle_request(&mut self, from: ConnectionId, principal: Principal, mut request: Request) {

@@ -32,7 +32,6 @@ impl Server {
             is_sending_large_record: ctx.links.transfers.is_sending_large_record,
             bucket: self.archiver.access(ctx.now),
             passing_ms: Vec::new(),
-            reaches: ctx.remote_origins().filter(|it| ctx.regions.is_reachable(ctx.now, *it)).collect(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),
         }
     }

@@ -156,7 +156,9 @@ impl Server {
             self.checkpoint();
         }
         let may_compact = self.ctx.scheduler.may_compact(self.ctx.now, self.ctx.store.compaction_bytes());
-        self.ctx.store.pause_compaction(!may_compact);
+        let has_room = self.ctx.store.spare_bytes() >= self.ctx.store.ample_bytes();
+        let is_held = has_room && self.ctx.scheduler.is_catching_up(self.ctx.now);
+        self.ctx.store.pause_compaction(is_held || !may_compact);
         let held_until = self.ctx.interval.hold_write(self.ctx.now);
         if let Some(until) = held_until {
             self.ctx.scheduler.wake_by(until);
@@ -185,7 +187,7 @@ impl Server {
         self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
         ctx.scheduler.tick(ctx.now);
-        self.senders.tick();
+        self.senders.tick(ctx.now);
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));

@@ -151,7 +151,7 @@ impl Backfill {
                 .vouching(committed);
         receiver.is_requested =
             self.requests.iter().any(|it| it.stream == stream && it.first <= range.0 && range.1 <= it.last);
-        receiver.extend_credit(ctx);
+        receiver.pull(ctx);
         self.receiver = Some(receiver);
     }
 
@@ -246,7 +246,6 @@ impl Backfill {
                 "R5: a repair of {stream:?} committed a record"
             );
         }
-        receiver.extend_credit(ctx);
         bytes
     }
 }

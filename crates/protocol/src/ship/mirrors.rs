@@ -9,15 +9,17 @@ use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, 
 use super::backfill::Backfill;
 use super::bundler::Bundler;
 use super::mirror::Mirror;
-use super::receiver::{MirrorReceiver, SourceFault, share_node_credit};
-use super::sender::size;
+use super::receiver::{MirrorReceiver, SourceFault};
+use super::senders::offers;
+use super::sessions::Sessions;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::keep::history::Repair;
 use crate::lane::log::Log;
 use crate::lane::replica::Replica;
-use crate::messages::{FeedKey, FeedStatus, PART_BYTES, Pacing, Pull};
+use crate::messages::{FeedKey, FeedStatus, SessionKey, Tally};
 use crate::state::RegionUuids;
+use crate::timeouts::OFFER_INTERVAL;
 
 /// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
 const THRIFTY_COPY_BYTES: u64 = 64 << 10;
@@ -30,6 +32,7 @@ pub(crate) struct Mirrors {
     whole: BTreeSet<Stream>,
     /// The lanes that it has history to copy of.
     backfills: BTreeMap<Lane, Backfill>,
+    sessions: Sessions,
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
     unsynced: VecDeque<(Lsn, u64)>,
     unsynced_bytes: u64,
@@ -88,7 +91,6 @@ impl Mirrors {
         batch: (FeedKey, u64, Index),
         region_uuids: &RegionUuids,
         records: Vec<Record>,
-        pacing: Pacing,
     ) {
         let (feed, feed_id, index) = batch;
         // Records name other origins' epochs, so they mean something only if the origins are the same.
@@ -101,42 +103,51 @@ impl Mirrors {
             // Those of an earlier source cannot be held back, since the receiver knows only its present one.
             && region.is_some_and(|region| region == receiver.source.0 || ctx.may_exchange_with(region))
         {
-            receiver.handle_pacing(ctx, pacing, size(&records));
-            receiver.handle_records(ctx, feed_id, index, records);
+            let (session, bytes) =
+                (receiver.session(), receiver.handle_records(ctx, feed_id, index, records));
+            if let Some(inflow) = self.sessions.inflows.get_mut(&session) {
+                inflow.record_useful(bytes);
+            }
         }
     }
 
-    pub fn handle_sent(&mut self, now: Time, end: (FeedKey, u64, Index), bytes: u64, serial: u64) {
-        let (feed, feed_id, next) = end;
+    pub fn handle_tally(&mut self, ctx: &mut NodeContext, from: NodeId, tally: Tally) {
+        let key = SessionKey { node: from, is_backfill: tally.is_backfill };
+        if let Some(inflow) = self.sessions.inflows.get_mut(&key) {
+            inflow.handle_tally(ctx, key, tally);
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Time, feed: FeedKey, feed_id: u64, next: Index) {
         if let Some(receiver) = self.receiver(feed) {
-            receiver.handle_sent(now, feed_id, next, bytes, serial);
+            receiver.handle_sent(now, feed_id, next);
         }
     }
 
     pub fn handle_status(
         &mut self,
-        ctx: &mut NodeContext,
+        now: Time,
         from: NodeId,
         feed: FeedKey,
         feed_id: u64,
         status: FeedStatus,
     ) {
-        let stream = feed.stream;
-        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
-        if let Some(mirror) = mirror.filter(|_| !feed.is_backfill) {
-            mirror.probe.handle_status(ctx, stream, (from, feed_id), &status);
-        }
         if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
-            receiver.handle_status(ctx.now, feed_id, status);
+            receiver.handle_status(now, feed_id, status);
+        }
+        if let Some(inflow) =
+            self.sessions.inflows.get_mut(&SessionKey { node: from, is_backfill: feed.is_backfill })
+        {
+            inflow.record_answer(now);
         }
     }
 
-    pub fn handle_pull(&mut self, ctx: &NodeContext, pull: &Pull) {
-        let stream = pull.feed.stream;
-        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
-        if let Some(mirror) = mirror.filter(|_| !pull.feed.is_backfill) {
-            mirror.handle_pull(ctx, pull);
-        }
+    pub fn handle_probe_answer(&mut self, ctx: &mut NodeContext, id: u64, is_padded: bool) {
+        self.sessions.slow_paths.handle_answer(ctx, &self.sessions.inflows, id, is_padded);
+    }
+
+    pub fn handle_up(&mut self, node: NodeId) {
+        self.sessions.opened.insert(node);
     }
 
     pub fn handle_bundled(&mut self, ctx: &mut NodeContext, lane: Lane, ticket: Ticket, answer: Answer) {
@@ -159,25 +170,9 @@ impl Mirrors {
 
     /// Stops waiting for a node whose process is known to be gone.
     pub fn handle_down(&mut self, node: NodeId) {
-        self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));
-    }
-
-    pub fn handle_traffic(&mut self, now: Time, from: NodeId, serial: u64, records: &[Record]) {
-        self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(now, serial));
-        let (mirrors, bytes) =
-            (self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut()), size(records));
-        mirrors.for_each(|mirror| mirror.detour.handle_traffic(now, from, bytes));
-    }
-
-    /// A link on which a large record is still arriving is neither silent nor blocked. To pull it again would only queue another copy.
-    pub fn handle_part(&mut self, ctx: &NodeContext, from: NodeId) {
-        self.receivers_of(from).for_each(|receiver| receiver.handle_part(ctx));
-        let mirrors = self.lanes.values_mut().flat_map(|lane| lane.mirrors.values_mut());
-        mirrors.for_each(|mirror| mirror.detour.handle_traffic(ctx.now, from, PART_BYTES as u64));
-    }
-
-    fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
-        self.receivers().filter(move |receiver| receiver.source.1 == node)
+        for receiver in self.receivers().filter(|receiver| receiver.source.1 == node) {
+            receiver.fault.get_or_insert(SourceFault::Missing);
+        }
     }
 
     fn receivers(&mut self) -> impl Iterator<Item = &mut MirrorReceiver> {
@@ -199,12 +194,13 @@ impl Mirrors {
         let cap = match ctx.store.space() {
             Space::Exhausted => 0,
             _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
-            _ => ctx.tuning.unsynced_copy_bytes + self.fair_share_bytes(ctx),
+            _ => ctx.scheduler.copy_window.bytes(ctx.tuning.unsynced_copy_bytes) + self.fair_share_bytes(ctx),
         };
         let before = self.unsynced_bytes;
         for (lane, backfill) in &mut self.backfills {
             if self.unsynced_bytes < cap && backfill.has_requested_records() {
-                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+                self.unsynced_bytes +=
+                    store_history(ctx, &mut self.sessions, backfill, replicas[usize::from(lane.0)].log());
             }
         }
         // On a small disk, one batch could take the half of the reserve that retention needs.
@@ -212,17 +208,25 @@ impl Mirrors {
             && ctx.store.space() != Space::Exhausted
             && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
         {
-            self.unsynced_bytes += mirror.store_next(ctx, stream);
+            let session = mirror.receiver.as_ref().expect("it has records ready").session();
+            let bytes = mirror.store_next(ctx, stream);
+            self.sessions.record_stored(session, bytes);
+            self.unsynced_bytes += bytes;
         }
         for (lane, backfill) in &mut self.backfills {
             if self.unsynced_bytes <= cap / 4
                 && cap > 0
                 && backfill.receiver.as_ref().is_some_and(MirrorReceiver::is_ready)
             {
-                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+                self.unsynced_bytes +=
+                    store_history(ctx, &mut self.sessions, backfill, replicas[usize::from(lane.0)].log());
             }
         }
         self.is_behind = self.unsynced_bytes >= cap || !self.backfills.is_empty();
+        self.sessions.extend_credit(ctx);
+        if self.unsynced_bytes >= cap && cap > 0 {
+            ctx.scheduler.copy_window.record_full();
+        }
         if self.unsynced_bytes > before {
             self.unsynced.push_back((ctx.store.written(), self.unsynced_bytes - before));
         }
@@ -260,9 +264,9 @@ impl Mirrors {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], repairs: &[Repair]) {
         let map = ctx.map.clone();
-        ctx.scheduler.inbound_backlog_bytes =
-            self.receivers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
-        share_node_credit(self.receivers().collect());
+        if ctx.is_period_start(OFFER_INTERVAL) {
+            ctx.regions.paths.offers = offers(ctx, replicas);
+        }
         let is_split = RemoteRegions::is_split(ctx);
 
         for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {
@@ -272,7 +276,12 @@ impl Mirrors {
             if let Some(placement) = map.placement(lane).filter(|_| replica.serves_reads()) {
                 for (&origin, mirror) in mirrors {
                     mirror.restore_points = replica.log().state.restore_points(origin).len() as u64;
-                    mirror.tick(ctx, Stream { lane, origin }, placement);
+                    mirror.tick(
+                        ctx,
+                        Stream { lane, origin },
+                        placement,
+                        self.sessions.slow_paths.avoids(origin),
+                    );
                 }
             }
         }
@@ -286,6 +295,9 @@ impl Mirrors {
             let repairs: Vec<_> = repairs.iter().filter(|it| it.stream.lane == *lane).copied().collect();
             backfill.tick(ctx, &replicas[usize::from(lane.0)], &repairs);
         }
+        let mut sessions = std::mem::take(&mut self.sessions);
+        sessions.tick(ctx, self.receivers().collect());
+        self.sessions = sessions;
     }
 
     /// Why some of this node's copies of the origin are not growing. It names the first.
@@ -298,11 +310,15 @@ impl Mirrors {
         Some(format!("lane {lane}: {reason}; lanes stalled here: {}", 1 + stalls.count()))
     }
 
-    pub fn queues(&self) -> [QueueSize; 2] {
+    pub fn queues(&self) -> [QueueSize; 3] {
         let mirrors = self.lanes.values().flat_map(|lane| lane.mirrors.values()).map(|it| &it.receiver);
         let receivers = mirrors.chain(self.backfills.values().map(|it| &it.receiver)).flatten();
         [
             QueueSize::bytes("unstored_copies", receivers.map(|it| it.arrived_bytes).sum()),
+            QueueSize::bytes(
+                "shipping_window",
+                self.sessions.inflows.values().map(|it| it.window_bytes()).sum(),
+            ),
             QueueSize::bytes("unsynced_copies", self.unsynced_bytes),
         ]
     }
@@ -319,6 +335,14 @@ impl Mirrors {
         };
         self.lanes.get(&lane).map_or_else(Vec::new, |lane| lane.mirrors.iter().map(report).collect())
     }
+}
+
+/// Stores the next records of history, and returns their size.
+fn store_history(ctx: &mut NodeContext, sessions: &mut Sessions, backfill: &mut Backfill, log: &Log) -> u64 {
+    let session = backfill.receiver.as_ref().expect("it has records ready").session();
+    let bytes = backfill.store_next(ctx, log);
+    sessions.record_stored(session, bytes);
+    bytes
 }
 
 fn oldest_ready<'a>(

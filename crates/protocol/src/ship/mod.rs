@@ -5,28 +5,34 @@
 //! and replacing what a disk damaged.
 //!
 //! ```text
-//! receiver ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
-//!        ◀─ Records, over any number of connections ──
-//!        ◀─ FeedStatus ───────────────────────────────            one for each Pull
-//!        ◀─ Sent, behind the Records ─────────────────            one too, if any have yet to arrive
+//! receiver ── Pull(this stream, from here) ──▶ source      one for each feed, repeated as a keep-alive
+//!          ── Grant(so many bytes) ──────────▶             one for the session: all feeds between the two nodes
+//!          ◀─ Records … Tally ────────────────             one batch for all feeds, the oldest epoch first
+//!          ◀─ FeedStatus ─────────────────────             one for each Pull
+//!          ◀─ Sent, behind the Records ───────             one too, if any have yet to arrive
 //! ```
 
 mod accepted_damage;
 mod backfill;
 mod bundler;
-mod detour;
 mod gap;
+mod inflow;
+mod inputs;
 mod mirror;
 mod mirrors;
+mod outflow;
 mod receiver;
 mod refill;
 mod sender;
+mod senders;
+mod sessions;
+mod slow_paths;
 mod source_log;
-mod source_probe;
-mod stand_in;
+mod sources;
 mod tombstones;
 
 pub(crate) use self::accepted_damage::AcceptedDamage;
+pub use self::inflow::NODE_CREDIT_BYTES;
+pub(crate) use self::inputs::ShippingInputs;
 pub(crate) use self::mirrors::Mirrors;
-pub use self::receiver::NODE_CREDIT_BYTES;
-pub(crate) use self::sender::MirrorSenders;
+pub(crate) use self::senders::MirrorSenders;

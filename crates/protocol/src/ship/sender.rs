@@ -1,35 +1,30 @@
-//! The sending side: a feed pushes committed records, as far as its receiver's credit allows.
+//! The sending side of one feed: it reads committed records ahead, and says why if it cannot.
 //!
 //! Records are live traffic, and go at once, up to a quarter faster than they were written. Anything beyond that
-//! is backlog, which goes as bundles, oldest first, at the pace that the [scheduler](crate::flow) allows.
+//! is backlog, which goes as bundles, at the pace that the [scheduler](crate::flow) allows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Store, Ticket, Want};
-use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
+use sennit_wire::{Epoch, Index, Origin, Record, Seek, Stream, Time};
 
 use super::gap::GapFiller;
-use super::receiver::MAX_CREDIT_BYTES;
+use super::outflow::{MESSAGE_BYTES, Outflow};
+use super::senders::session_of;
 use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey};
-use crate::diagnostics::QueueSize;
-use crate::flow::{Background, TokenBucket};
-use crate::keep::history::doubtful_end;
+use crate::flow::Background;
 use crate::lane::replica::Replica;
-use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
+use crate::messages::{FeedKey, FeedStatus, Pull, ShippingMessage};
 use crate::state::TrimPoint;
-use crate::timeouts::{
-    BUNDLE_INTERVAL, FETCH_FOR_RECEIVER_TIMEOUT, FETCH_NEARBY_TIMEOUT, HEAD_START, MAX_LIVE_COPY_AGE,
-    OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT,
-};
-
-/// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
-const MESSAGE_BYTES: u64 = 60 << 10;
-const MIN_MESSAGE_BYTES: u64 = 16 << 10;
+use crate::timeouts::{BUNDLE_INTERVAL, MAX_LIVE_COPY_AGE, OPEN_EPOCH_SEND_DELAY, TICK};
 
 /// A feed has one read under way, of half this, so that sets the speed of a catch-up from a busy node.
 const READ_BYTES: u64 = 8 << 20;
+
+/// A read becomes a bundle, which is admitted whole. So a session with no larger a window reads as little as it can.
+const THIN_WINDOW_BYTES: u64 = 256 << 10;
 
 /// Records of an open epoch wait for it to close, until there are this many bytes of them or
 /// [`OPEN_EPOCH_SEND_DELAY`] has passed.
@@ -38,26 +33,14 @@ const GATHER_BYTES: u64 = 128 << 10;
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
 
-/// A new member that lacks at most so many of the records that another region wants next gets them from its peers. To
-/// send the receiver there and back would take two long round trips.
-const FETCH_NEARBY_RECORDS: Index = 32;
-
-/// How many epochs of a backlog get a [`HeadStart`]. More do if they fit in the lane's share of these bytes, since the
-/// first epochs may have no entries.
-const HEAD_START_EPOCHS: u32 = 4;
-const HEAD_START_BYTES: u64 = 128 << 10;
-
 const RECORD_OVERHEAD_BYTES: u64 = 256;
 
-#[derive(Default)]
-pub(crate) struct MirrorSenders(BTreeMap<SenderKey, MirrorSender>);
-
-struct MirrorSender {
+pub(super) struct MirrorSender {
     /// The receiver's.
     region: Origin,
-    feed_id: u64,
+    pub feed_id: u64,
     /// Whose share of the link it takes, for what is not live.
-    kind: Background,
+    pub kind: Background,
     /// The next record to send, and the next to read.
     next: Index,
     seek: Seek,
@@ -67,91 +50,28 @@ struct MirrorSender {
     is_blocked: bool,
     /// Whether this node will get the stream's later records.
     is_member: bool,
-    /// The receiver has had no answer from a holder that it was sent to.
-    is_cut_from_holders: bool,
-    /// The first of the records that it has asked its peers for.
-    requested: Option<Index>,
-    /// The record that it last lacked for a receiver that is cut from its holders, and since when.
-    stalled_at: Option<(Index, Time)>,
-    /// The last pull, if it came straight from another region. So a pull is forwarded at most once.
-    remote_pull: Option<Pull>,
     /// The records from `next` up to `seek`, which are read and not yet sent.
     fetched: VecDeque<Record>,
-    fetched_bytes: u64,
+    pub fetched_bytes: u64,
     /// The mean size of the records that were last read, to judge the rest by.
     record_bytes: u64,
     until: Index,
-    sent: u64,
-    allowed: u64,
-    first_epoch: FirstEpoch,
-    head_start: Option<HeadStart>,
+    /// Roughly how much it had yet to send after its last records.
+    pub backlog_bytes: u64,
     live: LiveBudget,
-    /// Holds the backlog to the rate that the receiver has granted.
-    granted: TokenBucket,
-    granted_bytes_per_s: u64,
     began: Time,
-    heard: Time,
+    pub heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
     /// It has come to an accepted loss.
     gap: Option<Box<GapFiller>>,
 }
 
-/// How far a feed to another region has got with the first epoch that has entries for it.
-///
-/// The receiver can admit nothing until that epoch is whole, so it is sent without waiting for credit, up to
-/// the largest window. Credit starts small and grows once a round trip, which a heal has no time for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum FirstEpoch {
-    /// No entry has been sent yet.
-    Unknown,
-    Open(Epoch),
-    Closed,
-}
-
-impl FirstEpoch {
-    fn after_sending(self, record: &Record) -> Self {
-        let stream_state = record.stream_state();
-        let epoch = match self {
-            Self::Open(epoch) => epoch,
-            Self::Unknown if record.chunks().any(|chunk| chunk.shard != Shard::ADMISSIONS) => {
-                stream_state.newest_entry
-            }
-            Self::Unknown | Self::Closed => return self,
-        };
-        if stream_state.closed >= epoch { Self::Closed } else { Self::Open(epoch) }
-    }
-}
-
-/// A new feed to another region sends the first few epochs of a backlog, and the rest only after [`HEAD_START`].
-///
-/// An epoch can be admitted only when every lane has it, and lanes begin at different moments, on different nodes. On a thin
-/// link, the last lane's first epoch would otherwise queue behind a whole window of each of the others.
-struct HeadStart {
-    /// When the feed first had records to send.
-    since: Option<Time>,
-    /// The newest epoch that the records which were sent have closed, and how many have closed one.
-    closed: Epoch,
-    epochs: u32,
-    spare_bytes: u64,
-}
-
-impl HeadStart {
-    fn new(ctx: &NodeContext) -> Self {
-        let spare_bytes = HEAD_START_BYTES / ctx.layout.all_lanes().count() as u64;
-        Self { since: None, closed: Epoch(0), epochs: 0, spare_bytes }
-    }
-
-    fn includes(&self, record: &Record) -> bool {
-        self.epochs <= HEAD_START_EPOCHS || record.bytes().len() as u64 <= self.spare_bytes
-    }
-
-    fn record_sent(&mut self, now: Time, record: &Record) {
-        let closed = record.stream_state().closed;
-        self.since.get_or_insert(now);
-        self.spare_bytes = self.spare_bytes.saturating_sub(record.bytes().len() as u64);
-        self.epochs += u32::from(closed > std::mem::replace(&mut self.closed, closed));
-    }
+/// The least goes first. Fields are compared in this order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Turn {
+    is_repair: bool,
+    epoch: Epoch,
 }
 
 /// How far a feed may advance as live traffic. It counts the time that records took to write, and not their bytes.
@@ -217,138 +137,8 @@ impl Drained {
     }
 }
 
-impl MirrorSenders {
-    pub fn handle_pull(&mut self, ctx: &mut NodeContext, from: NodeId, pull: &Pull, replica: &Replica) {
-        let (key, feed_id) = ((pull.receiver, pull.feed), pull.feed_id);
-        if pull.region_uuids.conflicts_with(&ctx.map.region_uuids) || ctx.map.retired.contains(&pull.region) {
-            return;
-        }
-        let missed = replica.log().state.retention.missed_by(pull.region, pull.feed.stream.origin, pull.from);
-        if let Some(point) = missed.filter(|_| pull.region != ctx.origin && !pull.feed.is_backfill) {
-            self.0.remove(&key);
-            return send_status(ctx, key, pull.region, feed_id, FeedStatus::Trimmed(point.clone()));
-        }
-        // This region's members may take doubtful history as a last resort. They check local records for themselves.
-        let is_last_resort = pull.feed.is_backfill && pull.region == ctx.origin;
-        if !is_last_resort && (!replica.is_verified(ctx) || doubtful_end(ctx, pull.feed.stream).is_some()) {
-            self.0.remove(&key);
-            // A node that has long left the lane is never verified again, but it can say what is not on its disk.
-            let gap = gap_at(&ctx.store, pull.feed.stream, pull.from).filter(|_| pull.is_requested);
-            let status = gap.map_or(FeedStatus::Missing, |gap| FeedStatus::Evicted {
-                first: pull.from,
-                last: *gap.end(),
-                is_lost: false,
-            });
-            return send_status(ctx, key, pull.region, feed_id, status);
-        }
-        if self.0.get(&key).is_none_or(|sender| sender.feed_id != feed_id) {
-            assert!(
-                is_last_resort || !replica.log().has_diverged(),
-                "H1: a log that has diverged is shipped"
-            );
-            self.0.insert(key, MirrorSender::new(ctx, pull));
-        }
-        if let Some(sender) = self.0.get_mut(&key) {
-            (sender.allowed, sender.heard) = (sender.allowed.max(pull.allowed), ctx.now);
-            sender.granted_bytes_per_s = pull.backlog_bytes_per_s;
-            (sender.received, sender.is_blocked, sender.is_member) =
-                (pull.from, false, replica.serves_reads());
-            sender.remote_pull = (from == pull.receiver && pull.region != ctx.origin).then(|| pull.clone());
-            // Records that were given up for lost have arrived after all.
-            if pull.from > sender.next {
-                sender.skip_to(pull.from);
-                sender.sent = sender.sent.max(pull.received);
-            }
-            // Silence has the receiver try other sources, and keeps it ready for this one.
-            if !ctx.may_exchange_with(pull.region) {
-                return;
-            }
-            let (stream, state) = (pull.feed.stream, &replica.log().state);
-            if let Some(records) = sender.gap.as_ref().and_then(|it| it.fill(ctx, state, sender.next)) {
-                reached!("gap records were sent in place of an accepted loss");
-                sender.gap = None;
-                sender.take(ctx, key, Answer::Records(records));
-            }
-            let points = state.restore_points(stream.origin);
-            if pull.region != ctx.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
-                let message = ShippingMessage::RestorePoints(stream, points.to_vec());
-                ctx.send(pull.receiver, Message::Shipping(message));
-            }
-            let tip = *ctx.committed(pull.feed.stream).tip();
-            send_status(ctx, key, pull.region, feed_id, FeedStatus::Feeding { tip });
-            if pull.from < sender.next {
-                let (next, bytes, serial) = (sender.next, sender.sent, ctx.totals.shipped_bytes);
-                let sent = ShippingMessage::Sent { feed: pull.feed, feed_id, next, bytes, serial };
-                ctx.send(pull.receiver, Message::Shipping(sent));
-            }
-        }
-    }
-
-    pub fn advance(&mut self, ctx: &mut NodeContext) {
-        self.0.retain(|key, sender| ctx.now - sender.heard < SENDER_IDLE_TIMEOUT && sender.pump(ctx, *key));
-        while self.send_oldest(ctx, Background::CatchUp) {}
-        while self.send_oldest(ctx, Background::Repair) {}
-    }
-
-    /// Sends a message of the backlog that is furthest behind, since an epoch can be admitted only when
-    /// every lane has it. Returns whether there was one that could go.
-    fn send_oldest(&mut self, ctx: &mut NodeContext, kind: Background) -> bool {
-        let mut oldest = None;
-        for (key, sender) in &mut self.0 {
-            let is_paused = sender.is_paused(ctx, key.1);
-            if sender.kind == kind && sender.is_ready(ctx) && !is_paused {
-                let ready_at = sender.granted.ready_at(ctx.now, sender.granted_bytes_per_s);
-                let age = (sender.fetched[0].stream_state().wall_ms, *key);
-                if ctx.scheduler.has_come(ctx.now, ready_at) && oldest.is_none_or(|oldest| age < oldest) {
-                    oldest = Some(age);
-                }
-            }
-        }
-        let Some((_, key)) = oldest.filter(|_| ctx.scheduler.may_send(ctx.now, kind)) else { return false };
-        let sender = self.0.get_mut(&key).expect("the key was just found");
-        let max_bytes = ctx.scheduler.quantum_bytes().clamp(MIN_MESSAGE_BYTES, MESSAGE_BYTES);
-        let bytes = sender.send_message(ctx, key, max_bytes, false);
-        sender.granted.spend(bytes);
-        ctx.scheduler.record_sent(kind, bytes);
-        if !sender.fetch(ctx, key) {
-            self.0.remove(&key);
-        }
-        true
-    }
-
-    /// The records that feeds have read, and may not send yet.
-    pub fn queue(&self) -> QueueSize {
-        QueueSize::bytes("unshipped", self.0.values().map(|it| it.fetched_bytes).sum())
-    }
-
-    /// Whether every receiver has confirmed all that there is to send it.
-    pub fn is_drained(&self) -> bool {
-        self.0.values().all(|sender| {
-            sender.fetched.is_empty() && sender.reading.is_none() && sender.received >= sender.next
-        })
-    }
-
-    /// A feed that was held up may not make up for it later, except as a backlog.
-    pub fn tick(&mut self) {
-        for sender in
-            self.0.values_mut().filter(|sender| sender.drained.is_none() || !sender.fetched.is_empty())
-        {
-            sender.live.balance_us -= sender.live.balance_us.max(0) / 8;
-        }
-    }
-
-    pub fn handle_answer(&mut self, ctx: &mut NodeContext, key: SenderKey, ticket: Ticket, answer: Answer) {
-        if let Some(sender) = self.0.get_mut(&key)
-            && sender.reading.take_if(|reading| *reading == ticket).is_some()
-            && !sender.take(ctx, key, answer)
-        {
-            self.0.remove(&key);
-        }
-    }
-}
-
 impl MirrorSender {
-    fn new(ctx: &NodeContext, pull: &Pull) -> Self {
+    pub fn new(ctx: &NodeContext, pull: &Pull) -> Self {
         let is_repair = pull.feed.is_backfill && !pull.is_requested;
         Self {
             kind: if is_repair { Background::Repair } else { Background::CatchUp },
@@ -358,22 +148,13 @@ impl MirrorSender {
             received: pull.from,
             is_blocked: false,
             is_member: false,
-            is_cut_from_holders: pull.is_requested && !pull.feed.is_backfill,
-            requested: None,
-            stalled_at: None,
-            remote_pull: None,
             until: pull.until,
-            sent: pull.received,
-            allowed: 0,
-            first_epoch: if pull.region == ctx.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
-            head_start: (pull.region != ctx.origin && !pull.feed.is_backfill).then(|| HeadStart::new(ctx)),
+            backlog_bytes: 0,
             next: pull.from,
             fetched: VecDeque::new(),
             fetched_bytes: 0,
             record_bytes: 0,
             live: LiveBudget { balance_us: 0, topped_up: ctx.now, written_ms: None },
-            granted: TokenBucket::default(),
-            granted_bytes_per_s: 0,
             began: ctx.now,
             heard: ctx.now,
             reading: None,
@@ -382,76 +163,106 @@ impl MirrorSender {
         }
     }
 
-    fn is_finishing_first_epoch(&self) -> bool {
-        matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < MAX_CREDIT_BYTES
+    pub fn handle_pull(
+        &mut self,
+        ctx: &mut NodeContext,
+        key: SenderKey,
+        pull: &Pull,
+        replica: &Replica,
+        outflow: &mut Outflow,
+    ) {
+        (self.heard, self.received) = (ctx.now, pull.from);
+        (self.is_blocked, self.is_member) = (false, replica.serves_reads());
+        // An earlier source's records have arrived meanwhile.
+        if pull.from > self.next {
+            self.skip_to(pull.from);
+        }
+        // Silence has the receiver try other sources, and keeps it ready for this one.
+        if !ctx.may_exchange_with(pull.region) {
+            return;
+        }
+        let (stream, state) = (pull.feed.stream, &replica.log().state);
+        if let Some(records) = self.gap.as_ref().and_then(|it| it.fill(ctx, state, self.next)) {
+            reached!("gap records were sent in place of an accepted loss");
+            self.gap = None;
+            self.take(ctx, key, Answer::Records(records));
+        }
+        let points = state.restore_points(stream.origin);
+        if pull.region != ctx.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
+            ctx.answer_receiver(key.0, ShippingMessage::RestorePoints(stream, points.to_vec()));
+        }
+        let tip = *ctx.committed(stream).tip();
+        send_status(ctx, key, pull.region, self.feed_id, FeedStatus::Feeding { tip });
+        if pull.from < self.next {
+            let sent = ShippingMessage::Sent { feed: pull.feed, feed_id: self.feed_id, next: self.next };
+            outflow.push(ctx, session_of(key), sent, 0);
+        }
     }
 
-    /// Reads ahead, and sends what is live. Returns whether the feed can go on.
-    fn pump(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
-        if self.drained.is_some() && self.fetched.is_empty() && !ctx.interval.is_turn() {
+    /// Returns whether the feed can go on.
+    pub fn handle_answer(
+        &mut self,
+        ctx: &mut NodeContext,
+        key: SenderKey,
+        ticket: Ticket,
+        answer: Answer,
+    ) -> bool {
+        if self.reading != Some(ticket) {
             return true;
         }
-        // The wait is no saving, which would be spent in one burst.
-        if self.is_giving_way() {
-            self.live.balance_us = 0;
-        }
-        self.live.top_up(ctx.now);
-        while self.fetch(ctx, key) {
-            self.end_head_start(ctx, key.1.stream);
-            let is_live = (self.live.balance_us > 0 && !key.1.is_backfill) || self.is_finishing_first_epoch();
-            if !(is_live && self.is_ready(ctx)) {
-                return true;
-            }
-            self.send_message(ctx, key, MESSAGE_BYTES, true);
-        }
-        false
+        self.reading = None;
+        self.take(ctx, key, answer)
     }
 
-    /// It ends when its time is up, and at once if there is no backlog.
-    fn end_head_start(&mut self, ctx: &NodeContext, stream: Stream) {
-        let Some(head_start) = &self.head_start else { return };
-        let is_over = match (head_start.since, self.fetched.front()) {
-            (Some(since), _) if ctx.now - since >= HEAD_START => true,
-            (_, Some(next)) => {
-                let age_ms = ctx.committed(stream).tip().wall_ms.saturating_sub(next.stream_state().wall_ms);
-                u128::from(age_ms) < MAX_LIVE_COPY_AGE.as_millis()
-            }
-            (_, None) => false,
+    /// A feed that was held up may not make up for it later, except as a backlog.
+    pub fn tick(&mut self, now: Time) {
+        self.live.top_up(now);
+        if self.drained.is_none() || !self.fetched.is_empty() {
+            self.live.balance_us -= self.live.balance_us.max(0) / 8;
+        }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.fetched.is_empty() && self.reading.is_none() && self.received >= self.next
+    }
+
+    /// Whether it has sent everything, and the stream has not gained enough since, or that must wait for the interval's turn.
+    pub fn is_resting(&self, ctx: &NodeContext, stream: Stream) -> bool {
+        let is_level = |drained: &Drained| {
+            !ctx.interval.is_turn() || !drained.is_outgrown_by(&Drained::new(ctx, stream))
         };
-        self.head_start.take_if(|_| is_over);
+        self.is_member && self.fetched.is_empty() && self.drained.as_ref().is_some_and(is_level)
     }
 
-    /// Whether it is waiting for the other lanes to send their first epochs.
-    fn is_giving_way(&self) -> bool {
-        let next = self.head_start.as_ref().zip(self.fetched.front());
-        next.is_some_and(|(head_start, next)| !head_start.includes(next)) && !self.is_finishing_first_epoch()
+    pub fn is_on_first_read(&self, now: Time) -> bool {
+        self.reading.is_some() && self.fetched.is_empty() && now - self.began < TICK
     }
 
-    /// Whether a backlog must make do with class 3, because one of the two nodes is overrun.
-    fn is_paused(&self, ctx: &NodeContext, feed: FeedKey) -> bool {
-        let must_pause = |next: &Record| must_pause(ctx, feed, next.stream_state().wall_ms);
-        self.granted_bytes_per_s == 0 || self.fetched.front().is_some_and(must_pause)
+    /// Its place among the feeds, if it has records to send.
+    pub fn turn(&self, ctx: &NodeContext) -> Option<Turn> {
+        let epoch = self.fetched.front()?.stream_state().clock.epoch();
+        ctx.may_exchange_with(self.region)
+            .then_some(Turn { is_repair: self.kind == Background::Repair, epoch })
     }
 
-    fn has_credit(&self) -> bool {
-        self.sent < self.allowed || self.is_finishing_first_epoch()
+    pub fn is_live(&mut self, now: Time, feed: FeedKey) -> bool {
+        self.live.top_up(now);
+        self.live.balance_us > 0 && !feed.is_backfill
     }
 
-    fn is_ready(&self, ctx: &NodeContext) -> bool {
-        !self.fetched.is_empty()
-            && self.has_credit()
-            && !self.is_giving_way()
-            && ctx.may_exchange_with(self.region)
+    /// Whether this node has no room for the feed's class 4. One that has only fallen a little behind, as when its lane
+    /// moves, has little to send, and readers are waiting for it.
+    pub fn must_pause(&self, ctx: &NodeContext, feed: FeedKey) -> bool {
+        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(self.fetched[0].stream_state().wall_ms));
+        ctx.scheduler.is_overrun() && !feed.is_backfill && age >= MAX_LIVE_COPY_AGE
     }
 
     /// Reads the next records while the last are being sent. Returns whether the feed can go on.
-    fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
+    pub fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey, outflow: &Outflow) -> bool {
         let (_, FeedKey { stream, is_backfill }) = key;
         let present = Drained::new(ctx, stream);
-        // A bundle would hold far more than the first epochs.
-        let is_starting = self.head_start.is_some() && !self.is_finishing_first_epoch();
-        let max_bytes = if is_starting { MESSAGE_BYTES } else { READ_BYTES };
-        let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, max_bytes);
+        let wanted_bytes =
+            (outflow.window_bytes().saturating_sub(THIN_WINDOW_BYTES) / 2).clamp(MESSAGE_BYTES, READ_BYTES);
         if self.reading.is_some()
             || self.is_blocked
             || self
@@ -460,7 +271,7 @@ impl MirrorSender {
                 .is_some_and(|drained| self.is_member && !drained.is_outgrown_by(&present))
             || self.fetched_bytes >= wanted_bytes / 2
             || self.seek.from > self.until
-            || !self.has_credit()
+            || outflow.window_bytes() == 0
             || !ctx.may_exchange_with(self.region)
         {
             return true;
@@ -477,11 +288,10 @@ impl MirrorSender {
             return self.take(ctx, key, Answer::Missing);
         }
         let is_far_behind = !is_backfill && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
-        let want = if is_far_behind && self.head_start.is_none() {
-            Want::Bundles
-        } else {
-            Want::Records { until: self.until }
-        };
+        // A bundle would hold far more than the first epochs, which a heal waits for.
+        let is_starting = self.live.written_ms.is_none() && self.region != ctx.origin;
+        let want =
+            if is_far_behind && !is_starting { Want::Bundles } else { Want::Records { until: self.until } };
         let query =
             Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32, last_epoch: None };
         let (is_empty, goes_on) = match ctx.find(query, ReadWaiter::Sender(key)) {
@@ -506,7 +316,6 @@ impl MirrorSender {
             }
             return true;
         }
-        let has_come = self.requested.take().is_some_and(|it| ctx.store.holds(feed.stream, it..=it));
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)
@@ -534,10 +343,6 @@ impl MirrorSender {
                 self.gap = Some(Box::new(GapFiller::new(&ctx.store, loss)));
                 true
             }
-            // The read began before they came.
-            Answer::Missing if has_come => true,
-            Answer::Missing if !feed.is_backfill && self.request_nearby(ctx, feed.stream) => true,
-            Answer::Missing if !feed.is_backfill && self.request_from_cut_off(ctx, feed.stream) => true,
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
@@ -555,9 +360,7 @@ impl MirrorSender {
                     false if answer == Answer::Trimmed => FeedStatus::Missing,
                     false => {
                         let index = RangeMap::first_lacking(ctx, feed.stream, self.seek);
-                        let mut holders = RangeMap::holders(ctx, feed.stream, index);
-                        self.forward_pull(ctx, &mut holders);
-                        FeedStatus::HeldBy(holders)
+                        FeedStatus::HeldBy(RangeMap::holders(ctx, feed.stream, index))
                     }
                 };
                 let is_archived = trimmed < first && first <= ctx.store.archived(feed.stream);
@@ -571,59 +374,6 @@ impl MirrorSender {
         }
     }
 
-    /// Passes the pull to one of the holders, and puts that one first. It answers the receiver directly, which saves a
-    /// long round trip. A former member does not, since its receiver goes back to a member of its own choice.
-    fn forward_pull(&mut self, ctx: &mut NodeContext, holders: &mut [NodeId]) {
-        let Some(pull) = self.remote_pull.take().filter(|_| self.is_member && !holders.is_empty()) else {
-            return;
-        };
-        reached!("a pull was forwarded to a node that holds a backlog");
-        // Repeats of the pull must go to the same holder, or each holder would send the records.
-        holders.sort();
-        holders.rotate_left((self.feed_id % holders.len() as u64) as usize);
-        // A node that has just failed loses its lanes well before its inventory expires.
-        holders.sort_by_key(|node| !ctx.map.lanes.iter().any(|placement| placement.has_node(*node)));
-        ctx.send(holders[0], Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
-    }
-
-    /// Asks for the few records that were written just before this node joined the lane. Returns whether to wait for them.
-    fn request_nearby(&mut self, ctx: &mut NodeContext, stream: Stream) -> bool {
-        // A backlog that a split has left is shipped from where it lies.
-        let was_flowing = ctx.regions.is_stable(ctx.now, self.region);
-        if !was_flowing || !self.is_member || ctx.now - self.began >= FETCH_NEARBY_TIMEOUT {
-            return false;
-        }
-        let first = RangeMap::first_lacking(ctx, stream, self.seek);
-        let gap = ctx.store.gaps(stream).find(|gap| gap.contains(&first));
-        let Some(gap) = gap.filter(|gap| gap.end() - first < FETCH_NEARBY_RECORDS) else { return false };
-        reached!("a new member fetched the records that another region wanted next");
-        ctx.ranges.request(ctx.now, stream, first..=*gap.end());
-        self.requested = Some(first);
-        true
-    }
-
-    /// Asks for records whose only holders may be out of the receiver's reach. Returns whether to wait for them.
-    fn request_from_cut_off(&mut self, ctx: &mut NodeContext, stream: Stream) -> bool {
-        let is_asked = self.is_cut_from_holders && !ctx.is_disk_full();
-        if (ctx.map.cut_off.is_empty() && !is_asked) || self.region == ctx.origin || !self.is_member {
-            return false;
-        }
-        let first = RangeMap::first_lacking(ctx, stream, self.seek);
-        let holders: Vec<_> = RangeMap::holders_within(ctx, stream, first..=first).into_iter().collect();
-        let is_cut_off =
-            !holders.is_empty() && (is_asked || holders.iter().all(|node| ctx.map.cut_off.contains(node)));
-        let Some(gap) = ctx.store.gaps(stream).find(|gap| is_cut_off && gap.contains(&first)) else {
-            return false;
-        };
-        ctx.ranges.request(ctx.now, stream, first..=*gap.end());
-        self.requested = Some(first);
-        // The holder that was silent to the receiver may be so to this node too, while another would answer.
-        self.stalled_at.take_if(|(lacked, _)| *lacked != first);
-        let (_, since) = *self.stalled_at.get_or_insert((first, ctx.now));
-        ctx.now - since < FETCH_FOR_RECEIVER_TIMEOUT
-            || holders.iter().all(|node| ctx.map.cut_off.contains(node))
-    }
-
     fn would_leap_to(&self, store: &Store, (_, feed): SenderKey, record: &Record) -> bool {
         let before = record.first_index() - 1;
         !feed.is_backfill && before >= self.seek.from && store.holds(feed.stream, before..=before)
@@ -635,26 +385,22 @@ impl MirrorSender {
     }
 
     /// Sends one record, or as many as fit in `max_bytes`. Returns their size.
-    fn send_message(
+    pub fn send(
         &mut self,
         ctx: &mut NodeContext,
-        (node, feed): SenderKey,
+        key: SenderKey,
+        outflow: &mut Outflow,
         max_bytes: u64,
         is_live: bool,
     ) -> u64 {
         assert!(ctx.may_exchange_with(self.region), "C6: records went to {}, unverified", self.region);
-        assert!(self.has_credit(), "B2: records went to {node} without credit");
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        let is_budgeted = is_live && !self.is_finishing_first_epoch();
-        let last_ms = if is_budgeted { self.live.last_ms(&self.fetched[0]) } else { u64::MAX };
-        while !self.is_giving_way()
-            && self.fetched.front().is_some_and(|next| next.stream_state().wall_ms <= last_ms)
-            && let Some(record) =
-                self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
-        {
+        let (feed, mut records, mut bytes) = (key.1, Vec::new(), 0);
+        let last_ms = if is_live { self.live.last_ms(&self.fetched[0]) } else { u64::MAX };
+        while let Some(record) = self.fetched.pop_front_if(|next| {
+            let weight = bytes + next.bytes().len() as u64 + RECORD_OVERHEAD_BYTES * records.len() as u64;
+            bytes == 0 || (weight <= max_bytes && next.stream_state().wall_ms <= last_ms)
+        }) {
             bytes += record.bytes().len() as u64;
-            self.first_epoch = self.first_epoch.after_sending(&record);
-            self.head_start.iter_mut().for_each(|it| it.record_sent(ctx.now, &record));
             records.push(record);
         }
         self.fetched_bytes -= bytes;
@@ -671,29 +417,25 @@ impl MirrorSender {
             assert!(first <= tip, "M1: {feed:?} sent {first}, and is committed only through {tip}");
         }
         let end = self.until.min(ctx.committed(feed.stream).tip().position.index);
-        let pacing = Pacing {
-            is_live: is_live || self.head_start.is_some(),
-            backlog_bytes: (end + 1).saturating_sub(next).saturating_mul(self.record_bytes),
-        };
+        let backlog_bytes = (end + 1).saturating_sub(next).saturating_mul(self.record_bytes);
+        outflow.backlog_bytes =
+            outflow.backlog_bytes.saturating_sub(self.backlog_bytes).saturating_add(backlog_bytes);
+        self.backlog_bytes = backlog_bytes;
 
-        self.sent += weight(&records);
-        let serial = ctx.totals.shipped_bytes;
-        ctx.totals.shipped_bytes += weight(&records);
-        let (feed_id, region_uuids) = (self.feed_id, Box::new(ctx.map.region_uuids));
-        let message = ShippingMessage::Records { feed, feed_id, from, serial, region_uuids, records, pacing };
-        ctx.send(node, Message::Shipping(message));
+        let (feed_id, region_uuids, weight) =
+            (self.feed_id, Box::new(ctx.map.region_uuids), weight(&records));
+        ctx.totals.shipped_bytes += weight;
+        outflow.push(
+            ctx,
+            session_of(key),
+            ShippingMessage::Records { feed, feed_id, from, region_uuids, records },
+            weight,
+        );
         bytes
     }
 }
 
-/// Whether this node has no room for the class 4 of a feed that has got to records of this time. One that has only fallen
-/// a little behind, as when its lane moves, has little to send, and readers are waiting for it.
-pub(super) fn must_pause(ctx: &NodeContext, feed: FeedKey, written_ms: u64) -> bool {
-    let age = Duration::from_millis(ctx.wall_ms.saturating_sub(written_ms));
-    ctx.scheduler.is_overrun() && !feed.is_backfill && age >= MAX_LIVE_COPY_AGE
-}
-
-fn gap_at(store: &Store, stream: Stream, index: Index) -> Option<RangeInclusive<Index>> {
+pub(super) fn gap_at(store: &Store, stream: Stream, index: Index) -> Option<RangeInclusive<Index>> {
     let beyond_tip = store.tip(stream).position.index + 1..=Index::MAX;
     store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&index))
 }
@@ -730,7 +472,7 @@ pub(super) fn weight(records: &[Record]) -> u64 {
     size(records) + RECORD_OVERHEAD_BYTES * records.len() as u64
 }
 
-fn send_status(
+pub(super) fn send_status(
     ctx: &mut NodeContext,
     (node, feed): SenderKey,
     region: Origin,
@@ -738,5 +480,5 @@ fn send_status(
     status: FeedStatus,
 ) {
     let (status, copy_end) = (Box::new(status), ctx.copy_end(feed.stream.lane, region));
-    ctx.send(node, Message::Shipping(ShippingMessage::FeedStatus { feed, feed_id, status, copy_end }));
+    ctx.answer_receiver(node, ShippingMessage::FeedStatus { feed, feed_id, status, copy_end });
 }

@@ -230,7 +230,7 @@ pub(crate) struct ClusterMap {
     pub verified_regions: BTreeSet<Origin>,
     /// The regions that hold records of ours which we have lost.
     pub regions_ahead: BTreeSet<Origin>,
-    /// Nodes that kept a lane from a region which others can reach. They get no lanes until they reach it too.
+    /// Nothing reads this. Stored maps have it.
     #[wire(since = 5)]
     pub cut_off: BTreeSet<NodeId>,
     /// The regions that have been heard to have retired this one, and are believed.

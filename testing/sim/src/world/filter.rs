@@ -77,8 +77,21 @@ impl Envelope {
     }
 
     pub fn shipping(&self) -> Option<&ShippingMessage> {
-        let messages::Message::Shipping(message) = self.peer()? else { return None };
-        Some(message)
+        match self.peer()? {
+            messages::Message::Shipping(message) => Some(message),
+            messages::Message::ShippingBatch(batch) => batch.items.first(),
+            _ => None,
+        }
+    }
+
+    /// Its first sender and its last receiver, which differ from this hop's if it is relayed.
+    pub fn ends(&self) -> (Party, Party) {
+        if let Some(messages::Message::ShippingBatch(batch)) = self.peer()
+            && let [from, .., to] = batch.path[..]
+        {
+            return (Party::Node(from), Party::Node(to));
+        }
+        (self.from, self.to)
     }
 
     pub fn shipment(&self) -> Option<Shipment<'_>> {
@@ -152,6 +165,23 @@ impl Script {
     /// If it does, each lane's messages travel by themselves, so that it can tell them apart.
     pub fn selects_messages(&self) -> bool {
         self.filter.is_some() || !self.watchers.is_empty()
+    }
+
+    /// Scripts select shipping's messages by stream. So while one is looking, each travels in a batch of its own.
+    pub fn split_batch(&self, message: &mut Message) -> Option<Vec<Message>> {
+        fn items_of(message: &mut Message) -> Option<&mut Vec<ShippingMessage>> {
+            let Message::Peer(peer) = message else { return None };
+            let messages::Message::ShippingBatch(batch) = peer.body_mut() else { return None };
+            Some(&mut batch.items)
+        }
+        let is_looking = self.selects_messages();
+        let items = std::mem::take(items_of(message).filter(|items| is_looking && items.len() > 1)?);
+        let alone = |item| {
+            let mut alone = message.clone();
+            items_of(&mut alone)?.push(item);
+            Some(alone)
+        };
+        items.into_iter().map(alone).collect()
     }
 
     pub fn judge(&mut self, envelope: &Envelope) -> Fate {

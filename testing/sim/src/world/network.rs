@@ -190,7 +190,10 @@ impl World {
         if self.scope(from, to) == Scope::BetweenRegions { self.shape.remote_hop + local } else { local }
     }
 
-    pub(super) fn send(&mut self, from: Party, to: Party, message: Message) {
+    pub(super) fn send(&mut self, from: Party, to: Party, mut message: Message) {
+        if let Some(parts) = self.script.split_batch(&mut message) {
+            return parts.into_iter().for_each(|part| self.send(from, to, part));
+        }
         let message = if self.random.one_in(ENCODE_ONE_IN) { through_bytes(message) } else { message };
         let envelope = Box::new(Envelope { from, to, message });
         let fate = self.script.judge(&envelope);

@@ -87,9 +87,9 @@ fn assert_a_thin_link_has_few_repeats(seed: u64) {
     let sources = east.clone();
     // BUG-251. A restart wastes what its feeds had on their way, so none may ask for more than a second's worth.
     let greedy_pulls = world.count_messages(move |it| {
-        let Some(ShippingMessage::Pull(pull)) = it.shipping() else { return false };
+        let Some(ShippingMessage::Grant(grant)) = it.shipping() else { return false };
         let crosses = sources.contains(&it.to) && !sources.contains(&it.from);
-        crosses && pull.allowed.saturating_sub(pull.received) as f64 > BYTES_PER_S
+        crosses && grant.allowed.saturating_sub(grant.received) as f64 > BYTES_PER_S
     });
     world.filter(move |envelope| match (envelope.to, &envelope.message) {
         (to, Message::Peer(it))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_protocol::messages::ShippingMessage;
-use sennit_sim::{AppendId, Death, Party, ReaderId, Shape, Transcript, World};
+use sennit_sim::{AppendId, Death, Party, ReaderId, Shape, World};
 use sennit_wire::{Lane, NodeId, Origin, Time};
 
 const EAST: Origin = Origin(0);
@@ -142,7 +142,7 @@ fn entries_flow_though_a_lanes_only_replica_cannot_reach_the_other_region() {
 
 /// BUG-363. Every member of a lane is cut off in both directions, with a backlog that only they hold. Lanes then stay put.
 #[test]
-fn a_lane_moves_if_none_of_its_members_can_reach_the_other_region() {
+fn entries_flow_though_none_of_a_lanes_members_can_reach_the_other_region() {
     for (replicas, lane) in [(1, Lane(0)), (1, Lane(2)), (3, Lane(0)), (3, Lane(2))] {
         let mut shape = Shape::of(&[5, 5], 2, 2);
         (shape.tuning.replicas, shape.tuning.min_replicas) = (replicas, replicas.min(2));
@@ -169,9 +169,7 @@ fn a_lane_moves_if_none_of_its_members_can_reach_the_other_region() {
 
 /// Each of the two still reaches the other's region, so neither lane moves.
 #[test]
-#[ignore = "open bug: BUG-363"]
-#[should_panic(expected = "remote entries fell")]
-fn open_bug_entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() {
+fn entries_flow_though_the_link_between_a_lanes_only_replicas_is_cut() {
     let mut shape = Shape::of(&[3, 3], 2, 2);
     (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
     let mut world = World::healthy(shape);
@@ -299,10 +297,9 @@ fn a_backlog_does_not_wait_long_for_a_new_member_whose_own_source_is_frozen() {
     assert!(longest < ms(3000), "it took up to {longest:?}");
 }
 
-/// BUG-685. A read that began before the fetched records came still said that they were missing.
+/// BUG-685. Central can call only the new member, which lacks the first few records.
 #[test]
-fn a_new_member_sends_the_records_that_it_has_just_fetched() {
-    let mut sent_away = Vec::new();
+fn records_from_just_before_a_move_flow_though_only_the_new_member_is_in_reach() {
     for delay_ms in [0, 2, 5, 10, 20] {
         let mut shape = Shape::of(&[4, 3], 1, 1);
         (shape.storage.cache_bytes, shape.tuning.epoch) = (0, ms(200));
@@ -323,30 +320,22 @@ fn a_new_member_sends_the_records_that_it_has_just_fetched() {
         world.append(session, &[0]);
         world.run_for(ms(1500));
         world.delay_syncs(spare, ms(delay_ms));
-        let count = || Transcript::times_reached("a pull was forwarded to a node that holds a backlog");
-        let fetches =
-            || Transcript::times_reached("a new member fetched the records that another region wanted next");
-        let before = (count(), fetches());
         let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
         let holders = Vec::from_iter(members.into_iter().map(Party::Node));
         world.clear_filter();
-        world.drop_messages(move |it| {
-            matches!(it.shipping(), Some(ShippingMessage::Pull(_)))
-                && central.contains(&it.from)
-                && holders.contains(&it.to)
-        });
+        for holder in holders {
+            central.iter().for_each(|node| world.cut(*node, holder));
+        }
+        let began = world.now();
         world.run_until("the entry to be read", |it| it.reading(tail.reader).delivered.len() == 4);
-        assert!(fetches() > before.1, "the new member fetched nothing");
-        sent_away.extend((count() > before.0).then_some(delay_ms));
+        let took = world.now() - began;
+        assert!(took < ms(2000), "it took {took:?}, with a disk that is {delay_ms} ms late");
     }
-    assert_eq!(sent_away, [0; 0], "the delays of its disk at which it sent central to a holder");
 }
 
-/// It goes back to nodes that it cannot reach, and so hears late of lanes that have moved.
+/// BUG-685. It went back to nodes that it could not reach, and so heard late of lanes that had moved.
 #[test]
-#[ignore = "open bug: BUG-685"]
-#[should_panic(expected = "30 pings were due")]
-fn open_bug_a_node_goes_on_pinging_the_one_node_of_a_region_that_answers() {
+fn a_node_goes_on_pinging_the_one_node_of_a_region_that_answers() {
     let counts = [0, 1, 2, 3, 4, 5, 6, 7].map(|place| {
         let mut world = World::healthy(Shape::of(&[3, 8], 1, 1));
         world.allow_unfired_faults();

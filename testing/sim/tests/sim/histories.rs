@@ -194,11 +194,12 @@ fn strand_a_copy(world: &mut World) -> NodeId {
     let entries = |world: &World, node| world.server(node).unwrap().store().tip(STREAM).entries;
     let before = entries(world, members[0]);
     append_and_die(world, EAST, 3);
-    // Several members may be pulling from east, since nothing has come for a while. Only the first gets the records.
-    let first = std::cell::OnceCell::new();
+    // Only the gateway gets the records. It may be pulling through relays, since nothing has come for a while.
+    let gateway = members[1];
     world.drop_messages(move |it| {
-        let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
-        let passes = |stream| is_from_east && stream == STREAM && *first.get_or_init(|| it.to) == it.to;
+        let (from, to) = it.ends();
+        let is_from_east = east.iter().any(|node| from == Party::Node(*node));
+        let passes = |stream| is_from_east && stream == STREAM && to == Party::Node(gateway);
         it.shipment().is_some_and(|it| it.stream.origin == EAST && !passes(it.stream))
     });
     let holder = |world: &World| members.iter().copied().find(|it| entries(world, *it) == before + 3);

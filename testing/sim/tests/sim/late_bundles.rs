@@ -18,7 +18,10 @@ const SECOND: Duration = Duration::from_secs(1);
 fn records_of(envelope: &mut Envelope) -> Option<&mut Vec<Record>> {
     let Message::Peer(message) = &mut envelope.message else { return None };
     match message.body_mut() {
-        messages::Message::Shipping(ShippingMessage::Records { records, .. }) => Some(records),
+        messages::Message::ShippingBatch(batch) => match &mut batch.items[..] {
+            [ShippingMessage::Records { records, .. }] => Some(records),
+            _ => None,
+        },
         _ => None,
     }
 }

@@ -45,6 +45,7 @@ mod open_bugs;
 mod operations;
 mod overrule;
 mod overruled_keys;
+mod pacing;
 mod restored_regions;
 mod restores;
 mod retention_changes;

@@ -102,7 +102,7 @@ fn a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move
 }
 
 #[test]
-fn a_holder_that_was_forwarded_a_pull_sends_the_backlog_once() {
+fn a_backlog_on_former_members_crosses_once() {
     Transcript::begin(false);
     let mut world = World::healthy(Shape::of(&[6, 3], 1, 1));
     let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
@@ -129,7 +129,6 @@ fn a_holder_that_was_forwarded_a_pull_sends_the_backlog_once() {
     let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
     world.run_until("the backlog", |it| it.reading(reader).delivered.len() == 64);
     world.run_for(SECOND);
-    assert!(Transcript::times_reached("a pull was forwarded to a node that holds a backlog") > 0);
     assert!(sent_bytes.get() < 65 * (16 << 10), "64 entries took {} bytes", sent_bytes.get());
     world.finish();
 }

@@ -138,9 +138,8 @@ fn jitter_does_not_slow_a_catch_up() {
 
 /// A twentieth of promise 9's 6 GB. The jitter begins in the catch-up, as it does on a machine that the catch-up makes busy.
 #[test]
-#[ignore = "open bug: BUG-1121"]
-#[should_panic(expected = "300 MB took")]
-fn open_bug_jitter_that_begins_in_a_catch_up_does_not_make_it_late() {
+#[ignore = "long; .ci/run runs it"]
+fn jitter_that_begins_in_a_catch_up_does_not_make_it_late() {
     for from_ms in [14_300, 14_000, 13_700] {
         let took = drain_time_with([100, 30_000], ms(5), from_ms);
         assert!(took < Duration::from_secs(5), "300 MB took {took:?}, with jitter from {from_ms} ms");
@@ -373,9 +372,7 @@ fn lag_with_no_bulk(sizes: &[u16], is_split: bool, seed: u64) -> Duration {
 /// One node's link carries 200 KB/s, and its peers' have no limit. Were it cut, they would take over.
 /// The load is even, so that the balancer does not happen to mend it.
 #[test]
-#[ignore = "open bug: BUG-391"]
-#[should_panic(expected = "remote entries fell")]
-fn open_bug_entries_go_round_one_nodes_slow_link_with_two_regions() {
+fn entries_go_round_one_nodes_slow_link_with_two_regions() {
     let mut world = World::healthy(Shape::of(&[3, 3], 3, 3));
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
     let gateway = Party::Node(world.replicas(CENTRAL, Lane(0))[1]);
@@ -595,9 +592,7 @@ fn a_heal_is_on_time_though_a_disk_is_full_in_a_region_with_no_spare_node() {
 
 /// Far's own link is the limit, so no detour can help. With two regions none is tried.
 #[test]
-#[ignore = "open bug: BUG-391"]
-#[should_panic(expected = "with no detour to try")]
-fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link() {
+fn trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_link() {
     let [without_s, with_s] = [&[3, 3][..], &[3, 3, 3]].map(|sizes| {
         let mut free_at = Time(0);
         drain_s(Shape::of(sizes, 16, 16), move |bulk_bytes, now| {
@@ -611,9 +606,7 @@ fn open_bug_trying_detours_does_not_lengthen_a_catch_up_on_a_regions_own_thin_li
 
 /// Nothing fails. Every link between regions has 2 Mbit/s, so the entry needs 4 s.
 #[test]
-#[ignore = "open bug: BUG-1501"]
-#[should_panic(expected = "behind east")]
-fn open_bug_one_large_entry_crosses_thin_links_without_being_sent_again_and_again() {
+fn one_large_entry_crosses_thin_links_without_being_sent_again_and_again() {
     let mut world = World::healthy(Shape::of(&[4, 4, 4], 4, 4));
     let sessions = [EAST, CENTRAL, FAR].map(|region| world.new_session(region));
     let mut tail = Tail::new(&mut world, FAR, &[0]);
@@ -751,9 +744,7 @@ fn large_entries_go_through_a_third_region_though_their_parts_still_arrive() {
 
 /// The other nodes' links have 100 MB/s.
 #[test]
-#[ignore = "open bug: BUG-1590"]
-#[should_panic(expected = "remote entries fell")]
-fn open_bug_large_entries_go_round_one_nodes_bad_link_with_two_regions() {
+fn large_entries_go_round_one_nodes_bad_link_with_two_regions() {
     let lags = [trickle, lose_pulls].map(|fault| lag_among_large_entries(&[3, 3], 2, fault));
     assert!(lags.iter().all(|lag| *lag < ms(5000)), "remote entries fell {lags:?} behind");
 }
@@ -782,9 +773,8 @@ fn heal_with_a_power_loss(seed: u64, place: usize, after: Duration) -> Duration 
 
 /// It is late if central is sent to the very holder that has failed.
 #[test]
-#[ignore = "open bug: BUG-1502"]
-#[should_panic(expected = "the heal took")]
-fn open_bug_a_heal_takes_under_a_second_whichever_node_fails_then() {
+#[ignore = "long; .ci/run runs it"]
+fn a_heal_takes_under_a_second_whichever_node_fails_then() {
     for (seed, place) in (1..=16).flat_map(|seed| (0..5).map(move |place| (seed, place))) {
         for after in [0, 50, 100, 150, 200, 250].map(ms) {
             let took = heal_with_a_power_loss(seed, place, after);

@@ -4,4 +4,3 @@ pub(crate) mod balance;
 pub(crate) mod churn;
 pub(crate) mod load;
 pub(crate) mod planner;
-pub(crate) mod reach;

@@ -9,7 +9,6 @@ use std::time::Duration;
 use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Time};
 
 use super::balance::Balance;
-use super::reach::CutOffLanes;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::control::divergence::Divergence;
 use crate::control::health::failure_detector::FailureDetector;
@@ -43,7 +42,6 @@ pub(crate) struct Planner {
     /// When each node last said that its disk was full.
     full_at: BTreeMap<NodeId, Time>,
     on_time_work: OnTimeWork,
-    cut_off_lanes: CutOffLanes,
     balance: Balance,
 }
 
@@ -60,7 +58,6 @@ impl Planner {
             began: now,
             full_at: BTreeMap::new(),
             on_time_work: OnTimeWork::default(),
-            cut_off_lanes: CutOffLanes::default(),
             commands,
             changed,
             complaints,
@@ -107,7 +104,6 @@ impl Planner {
         self.update_exclusions(ctx, detector, &mut map);
         let mut view = self.view(ctx, detector, &map);
         self.update_set_aside(&mut view, &mut map);
-        self.cut_off_lanes.update(&mut view, &mut map);
         Self::compare_with_other_regions(&view, &mut map);
         self.balance.loads.sample(&view, &map);
         if map.lanes.is_empty() {
@@ -281,7 +277,6 @@ impl Planner {
                 && (takes_cramped || !view.is_cramped(it.node))
                 && self.can_follow(view, map, it.node)
                 && !map.set_aside.contains(&it.node)
-                && !map.cut_off.contains(&it.node)
         })
     }
 
@@ -617,7 +612,6 @@ impl Planner {
             Some(heartbeat) if heartbeat.health.leaving => "is stopping, or has diverged",
             Some(_) if !map.is_serving(member.node) => "is draining",
             Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
-            Some(_) if map.cut_off.contains(&member.node) => "cannot reach another region",
             Some(_) => "is set aside as slow",
         }
     }

@@ -193,7 +193,7 @@ impl Memo {
         let mut outcome = Outcome { local: self.locals.id(key, local), sends: Vec::new(), facts: Vec::new() };
         for effect in effects {
             match &effect {
-                Effect::Send(_, Message::Control(_) | Message::Shipping(_)) => {}
+                Effect::Send(_, Message::Control(_) | Message::Shipping(_) | Message::ShippingBatch(_)) => {}
                 Effect::Send(to, message) => {
                     outcome.sends.push((to.0, self.event(Event::Peer(me.node, message.clone()))))
                 }

@@ -1,0 +1,271 @@
+//! The receiving end of a session: one window for all that one node sends this one.
+//!
+//! Signal: how much the source delivers while one grant is used up, which takes a round trip at least.
+//! Action: the window is what that rate delivers in two round trips and [`MAX_SHIPPING_QUEUE`]. So it grows until it fills a
+//!         long link, and little queues for a thin one. That matters when a feed begins again, since credit cannot be recalled.
+//! Gauge:  the queue `shipping_window`.
+//!
+//! A small window arrives in one burst, whose speed shows the link's, as a packet train does. So the window goes at once to
+//! this session's share of that speed. A wait that is the link's own delay therefore never shrinks it.
+//!
+//! See journal/291.
+
+use std::time::Duration;
+
+use sennit_wire::{Origin, Time};
+
+use crate::context::{NodeContext, Relays};
+use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
+use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
+
+/// Inside a region, and for history, the window is fixed. It is also the first for streams that were keeping up.
+const FIXED_WINDOW_BYTES: u64 = 8 << 20;
+
+/// After a split, all of a region's lanes begin with this much together. So each one's first epochs cross a thin link in time.
+const FIRST_BYTES: u64 = 96 << 10;
+
+/// They have this much together, at least, while there is no backlog.
+const LIVE_BYTES: u64 = 4 << 20;
+
+const MIN_WINDOW_BYTES: u64 = 16 << 10;
+
+/// Any session may have this much, which is 400 MB a second over a round trip of 150 ms.
+const OWN_BYTES: u64 = 64 << 20;
+
+/// Those with backlogs share this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
+pub const NODE_CREDIT_BYTES: u64 = 256 << 20;
+
+/// A burst is timed no more finely than a round, so it multiplies the window by this at most.
+const MAX_GROWTH: u64 = 32;
+
+/// A burst shows all of a link's speed, of which appends may leave only this much.
+const BURST_TRUST: f64 = 0.125;
+
+/// New credit is worth a message at a quarter of the window, or at this much.
+const GRANT_BYTES: u64 = 1 << 20;
+
+/// About how far back [`Inflow::bytes_per_s`] looks.
+const SMOOTHING: Duration = Duration::from_millis(300);
+
+/// What a session's feeds have in common, as of the last tick.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub feeds: u64,
+    /// Whether any of them was over a second behind, or idle.
+    pub is_old: bool,
+    /// The longest that any has waited for a record that its source has.
+    pub lateness: Duration,
+}
+
+pub(super) struct Inflow {
+    pub region: Origin,
+    pub relays: Relays,
+    /// Its path has changed, which is logged once that delivers.
+    pub is_news: bool,
+    pub demand: Demand,
+    session: u64,
+    /// Both count bytes since the session began.
+    received: u64,
+    allowed: u64,
+    /// What has arrived, and is not yet stored.
+    pub held_bytes: u64,
+    /// None while the window is fixed.
+    window_bytes: Option<u64>,
+    max_bytes: u64,
+    flight: Flight,
+    /// What a source in another region has yet to send.
+    backlog_bytes: u64,
+    granted_bytes_per_s: u64,
+    heard: Time,
+    /// The rate of useful records, and their bytes since it was last computed.
+    pub bytes_per_s: f64,
+    unmeasured: (u64, Time),
+}
+
+/// The use of one grant.
+struct Flight {
+    began: Time,
+    /// The count of bytes received at which it is used up.
+    end: u64,
+    bytes: u64,
+    arrived_at: Time,
+    /// The longest wait for a message, and that message's size. The other messages are the burst.
+    longest_wait: (Duration, u64),
+    /// The source ran out of credit. Otherwise the link may be much faster than it seems.
+    was_blocked: bool,
+}
+
+impl Flight {
+    fn new(now: Time, end: u64) -> Self {
+        Self {
+            began: now,
+            end,
+            bytes: 0,
+            arrived_at: now,
+            longest_wait: Default::default(),
+            was_blocked: false,
+        }
+    }
+
+    fn record(&mut self, now: Time, bytes: u64) {
+        self.longest_wait = self.longest_wait.max((now - self.arrived_at, bytes));
+        (self.bytes, self.arrived_at) = (self.bytes.saturating_add(bytes), now);
+    }
+
+    /// The rate that a session with this share of the link can count on.
+    fn bytes_per_s(&self, share: f64) -> f64 {
+        let seconds = |took: Duration| took.as_secs_f64().max(1e-3);
+        let (took, (wait, first_bytes)) = (self.arrived_at - self.began, self.longest_wait);
+        let burst = (self.bytes - first_bytes) as f64 / seconds(took.saturating_sub(wait));
+        (self.bytes as f64 / seconds(took)).max(burst * share * BURST_TRUST)
+    }
+}
+
+impl Inflow {
+    /// `bytes_per_s` is what that source delivered before.
+    pub fn new(
+        ctx: &mut NodeContext,
+        key: SessionKey,
+        region: Origin,
+        demand: Demand,
+        bytes_per_s: f64,
+    ) -> Self {
+        let carried_bytes = bytes_per_s * ctx.regions.paths.round_trip(key.node).as_secs_f64();
+        let first_bytes = if !demand.is_old && ctx.regions.is_stable(ctx.now, region) {
+            FIXED_WINDOW_BYTES
+        } else {
+            share_of(ctx, FIRST_BYTES, demand).max(carried_bytes as u64).min(FIXED_WINDOW_BYTES)
+        };
+        Self {
+            region,
+            relays: ctx.regions.paths.relays_to(ctx.now, key.node).unwrap_or_default(),
+            is_news: false,
+            demand,
+            session: ctx.random.u64(1..),
+            received: 0,
+            allowed: 0,
+            held_bytes: 0,
+            window_bytes: (region != ctx.origin && !key.is_backfill).then_some(first_bytes),
+            max_bytes: OWN_BYTES,
+            flight: Flight::new(ctx.now, first_bytes),
+            backlog_bytes: 0,
+            granted_bytes_per_s: 0,
+            heard: ctx.now,
+            bytes_per_s: 0.0,
+            unmeasured: (0, ctx.now),
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(MIN_WINDOW_BYTES, self.max_bytes))
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.heard >= SOURCE_SILENCE_TIMEOUT
+    }
+
+    /// Whether it is this node, and not the path, that keeps the records from coming faster.
+    pub fn is_held_back(&self) -> bool {
+        self.held_bytes > self.window_bytes() / 2 || self.granted_bytes_per_s as f64 <= 2.0 * self.bytes_per_s
+    }
+
+    pub fn record_answer(&mut self, now: Time) {
+        self.heard = now;
+    }
+
+    pub fn record_useful(&mut self, bytes: u64) {
+        self.unmeasured.0 += bytes;
+        self.held_bytes += bytes;
+    }
+
+    pub fn handle_tally(&mut self, ctx: &mut NodeContext, key: SessionKey, tally: Tally) {
+        if tally.session != self.session || tally.sent < self.received {
+            return;
+        }
+        let bytes = tally.sent - self.received;
+        (self.received, self.heard) = (tally.sent, ctx.now);
+        if self.region != ctx.origin {
+            ctx.scheduler.record_received_backlog(tally.paced_bytes);
+            self.backlog_bytes = tally.backlog_bytes;
+        }
+        let Some(mut window_bytes) = self.window_bytes.filter(|_| bytes > 0) else { return };
+        self.flight.record(ctx.now, bytes);
+        self.flight.was_blocked |= tally.is_blocked;
+        if self.received >= self.flight.end {
+            window_bytes = self.resize(ctx, key);
+            self.flight = Flight::new(ctx.now, self.allowed.max(self.received.saturating_add(window_bytes)));
+        }
+        if tally.backlog_bytes == 0 && !self.demand.is_old {
+            window_bytes = window_bytes.max(share_of(ctx, LIVE_BYTES, self.demand));
+        }
+        self.window_bytes = Some(window_bytes);
+    }
+
+    fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
+        let streams = ctx.layout.all_lanes().count() * ctx.remote_origins().count();
+        let bytes_per_s = self.flight.bytes_per_s(self.demand.feeds as f64 / streams as f64);
+        let horizon = 2 * ctx.regions.paths.round_trip(key.node) + MAX_SHIPPING_QUEUE;
+        let fitting =
+            ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH));
+        let least = if self.flight.was_blocked { MIN_WINDOW_BYTES } else { self.window_bytes() };
+        let awaits_disk = self.held_bytes > FIXED_WINDOW_BYTES.max(self.window_bytes() / 2);
+        let most = if awaits_disk { self.window_bytes() } else { self.max_bytes };
+        fitting.clamp(least, most)
+    }
+
+    fn credit(&self) -> u64 {
+        self.received.saturating_add(self.window_bytes()).saturating_sub(self.held_bytes)
+    }
+
+    pub fn extend_credit(&mut self, ctx: &mut NodeContext, key: SessionKey) {
+        if self.credit().saturating_sub(self.allowed) >= GRANT_BYTES.min(self.window_bytes() / 4) {
+            self.grant(ctx, key);
+        }
+    }
+
+    /// `max_bytes` is its share of [`NODE_CREDIT_BYTES`].
+    pub fn tick(&mut self, ctx: &mut NodeContext, key: SessionKey, max_bytes: u64, is_due: bool) {
+        let (bytes, since) = std::mem::replace(&mut self.unmeasured, (0, ctx.now));
+        let memory = SMOOTHING.as_secs_f64();
+        self.bytes_per_s =
+            (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
+        self.max_bytes = max_bytes + OWN_BYTES;
+        let has_new_rate =
+            self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
+        if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {
+            self.grant(ctx, key);
+        }
+    }
+
+    fn rate(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
+        if self.region == ctx.origin {
+            u64::MAX
+        } else if ctx.scheduler.is_overrun() && self.demand.is_old && !key.is_backfill {
+            0
+        } else {
+            ctx.scheduler.grant(self.backlog_bytes())
+        }
+    }
+
+    fn grant(&mut self, ctx: &mut NodeContext, key: SessionKey) {
+        self.allowed = self.allowed.max(self.credit());
+        self.granted_bytes_per_s = self.rate(ctx, key);
+        let grant = Grant {
+            is_backfill: key.is_backfill,
+            session: self.session,
+            received: self.received,
+            allowed: self.allowed,
+            backlog_bytes_per_s: self.granted_bytes_per_s,
+        };
+        ctx.ask_source(key.node, ShippingMessage::Grant(grant));
+    }
+}
+
+/// A session's part of what a region's lanes have together.
+fn share_of(ctx: &NodeContext, bytes: u64, demand: Demand) -> u64 {
+    (bytes * demand.feeds / ctx.layout.all_lanes().count() as u64).max(MIN_WINDOW_BYTES)
+}

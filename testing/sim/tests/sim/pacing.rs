@@ -1,0 +1,123 @@
+//! Promise 9: a backlog takes the bandwidth that appends leave, and appends do not wait for it.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{AppendId, Limits, SessionId, Shape, World};
+use sennit_wire::{Origin, Time};
+
+const EAST: Origin = Origin(0);
+const FAR: Origin = Origin(1);
+const LANES: u32 = 6;
+const LOCAL_BYTES: usize = 4000;
+const LOCAL_EVERY: Duration = Duration::from_millis(2);
+
+/// Far's own appends, while every node's delay is drawn afresh each 20 ms.
+struct Foreground {
+    session: SessionId,
+    jitter: Duration,
+    random: fastrand::Rng,
+    turn: u32,
+    awaited: Vec<(AppendId, Time)>,
+    waits: Vec<Duration>,
+}
+
+impl Foreground {
+    fn step(&mut self, world: &mut World) {
+        if self.turn.is_multiple_of(10) {
+            for node in Vec::from_iter(world.all_nodes()) {
+                world.delay_link(node, self.jitter.mul_f64(-(1.0 - self.random.f64()).ln()));
+            }
+        }
+        self.turn += 1;
+        self.awaited.push((world.append_sized(self.session, &[self.turn % LANES], LOCAL_BYTES), world.now()));
+        let end = world.now() + LOCAL_EVERY;
+        while world.step(end) {
+            let done = self.awaited.extract_if(.., |(append, _)| world.result(*append).is_some());
+            self.waits.extend(done.map(|(_, began)| world.now() - began));
+        }
+    }
+
+    fn take_p99(&mut self) -> Duration {
+        let mut waits = std::mem::take(&mut self.waits);
+        waits.sort();
+        waits[waits.len() * 99 / 100]
+    }
+}
+
+/// Returns the share of `bytes_per_s`, less the appends', at which a backlog of four seconds' worth drains once it has begun
+/// to flow. Also how many times as long far's appends then take, at p99.
+fn drain(limits: Limits, bytes_per_s: u64, jitter: Duration, seed: u64) -> (f64, f64) {
+    const ENTRY_BYTES: u64 = 20_000;
+    let mut shape = Shape { limits, ..Shape::of(&[3, 3], LANES as u16, LANES + 1) };
+    // Appends then have a p99 of about 10 ms with no catch-up.
+    (shape.disk_job, shape.storage.compact_after) = (Duration::from_millis(5), None);
+    let mut world = World::new(shape, seed);
+    world.await_health();
+    let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
+    let reader = world.read(session, &[LANES], Start::Oldest, Until::Forever);
+    world.isolate(FAR);
+    world.append_in_turn(writer, LANES, 1);
+    let entries = 4 * bytes_per_s / ENTRY_BYTES;
+    for turn in 0..entries as u32 {
+        world.append_sized(writer, &[turn % LANES], ENTRY_BYTES as usize);
+        world.run_for(Duration::from_secs(20) / entries as u32);
+    }
+    world.append_in_turn(writer, LANES, 1);
+
+    let random = fastrand::Rng::with_seed(seed);
+    let mut load = Foreground { session, jitter, random, turn: 0, awaited: Vec::new(), waits: Vec::new() };
+    (0..1000).for_each(|_| load.step(&mut world));
+    let before = load.take_p99();
+    world.mend_all();
+    let healed = world.now();
+    let [began, ended] = [1, 2].map(|count| {
+        while world.reading(reader).delivered.len() < count && world.now() - healed < Duration::from_secs(20)
+        {
+            load.step(&mut world);
+        }
+        world.now()
+    });
+    let (during, took) = (load.take_p99(), ended - began);
+    let spare_bytes_per_s = bytes_per_s as f64 - LOCAL_BYTES as f64 / LOCAL_EVERY.as_secs_f64();
+    let share = (entries * ENTRY_BYTES) as f64 / took.as_secs_f64() / spare_bytes_per_s;
+    println!(
+        "jitter {jitter:?}, seed {seed}: {share:.2} of the spare bandwidth; p99 {before:?}, then {during:?}"
+    );
+    assert!(began - healed < Duration::from_secs(1), "it began to flow after {:?}", began - healed);
+    (share, during.div_duration_f64(before))
+}
+
+fn assert_shares_links(jitter_us: u64) {
+    const BYTES_PER_S: u64 = 50_000_000;
+    let limits = Limits { node_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
+    let runs = [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Duration::from_micros(jitter_us), seed));
+    assert!(runs.iter().all(|(share, slowdown)| *share >= 0.7 && *slowdown < 2.0), "{runs:.2?}");
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_takes_most_of_the_spare_bandwidth_with_no_jitter() {
+    assert_shares_links(0);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_takes_most_of_the_spare_bandwidth_with_one_millisecond_of_jitter() {
+    assert_shares_links(1000);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_takes_most_of_the_spare_bandwidth_with_five_milliseconds_of_jitter() {
+    assert_shares_links(5000);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_takes_most_of_a_disk_and_appends_do_not_wait_behind_it() {
+    const BYTES_PER_S: u64 = 50_000_000;
+    let limits = Limits { disk_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
+    let runs = [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Duration::ZERO, seed));
+    assert!(runs.iter().all(|(share, slowdown)| *share >= 0.5 && *slowdown < 2.0), "{runs:.2?}");
+}
