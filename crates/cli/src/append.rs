@@ -16,8 +16,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
+use sennit::json::EntryInput;
 use sennit::{
-    AppendError, AppendKey, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet, Stamp,
+    AppendError, AppendKey, AsEntry, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet, Stamp,
     WithMetadata, Writer,
 };
 use sennit_wire::MAX_ATOMIC_SHARDS;
@@ -54,6 +55,9 @@ pub struct Append {
     /// Split stdin at each LF and keep every other byte: blank lines, carriage returns and byte order marks too
     #[arg(long, conflicts_with = "data")]
     raw: bool,
+    /// With `json`, each entry is an object with its key, headers and data, as `read --json` prints it
+    #[arg(long, value_enum, default_value_t = Input::Lines)]
+    input: Input,
     /// Append after all that this file has seen, and keep it up to date
     #[arg(long, value_name = "FILE")]
     context: Option<PathBuf>,
@@ -83,6 +87,20 @@ pub struct Append {
     json: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Input {
+    Lines,
+    Json,
+}
+
+/// JSON spells a control byte with six, and a header of two bytes takes more than that.
+const MAX_JSON_EXPANSION: u64 = 16;
+
+fn parse_json(line: &[u8]) -> anyhow::Result<EntryInput> {
+    // The error counts lines from this one.
+    serde_json::from_slice(line).map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))
+}
+
 fn parse_header(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=')
         .map(|(name, value)| (name.into(), value.into()))
@@ -100,6 +118,9 @@ impl Append {
             return Err(Exit::usage(format!("an append may name at most {MAX_ATOMIC_SHARDS} shards")));
         }
         let metadata = &self.metadata().map_err(Exit::usage)?;
+        if self.input == Input::Json && (self.raw || !metadata.is_empty()) {
+            return Err(Exit::usage("--input json cannot be used with --key, --header or --raw"));
+        }
         if let Some(key) = self.idempotency_key {
             return self.append_keyed(target, key, metadata).await.map_err(|error| {
                 match error.downcast_ref() {
@@ -125,15 +146,17 @@ impl Append {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let source = || writer.as_ref().map_or_else(|| session.context(), Writer::context);
         let mut receipts = Receipts::new(seen, &source, self.json);
+        let expansion = if self.input == Input::Json { MAX_JSON_EXPANSION } else { 1 };
+        let metadata = (self.input == Input::Lines).then_some(metadata);
         let lines = match self.data {
             Some(data) => lines::only(data.into_vec()),
-            None => lines::of_stdin(self.raw, client.max_entry_bytes().into()),
+            None => lines::of_stdin(self.raw, u64::from(client.max_entry_bytes()) * expansion),
         };
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
-        let (session, writer) = (&session, writer.as_ref());
+        let to = Destination { session: &session, writer: writer.as_ref(), shards, conditions };
         let submitting = async move {
             tokio::select! {
-                outcome = submit(lines, session, writer, shards, (conditions, metadata), &submitted) => outcome,
+                outcome = submit(lines, &to, metadata, &submitted) => outcome,
                 () = submitted.closed() => Ok(()),
                 () = interrupted => bail!("interrupted before the end of the input"),
             }
@@ -166,14 +189,17 @@ impl Append {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let append = async {
             let conditions = self.conditions()?;
+            let data = self.data.expect("a key requires DATA").into_vec();
+            let parsed = (self.input == Input::Json).then(|| parse_json(&data)).transpose().map_err(Exit::usage)?;
             let session = target.connect().await?.session();
             let seen = Seen::follow(self.context, self.no_create, &session).await?;
             let source = || session.context();
             let mut receipts = Receipts::new(seen, &source, self.json);
-            let data = self.data.expect("a key requires DATA").into_vec();
             let shards = self.shards.resolve(session.client()).await?;
-            let stamp =
-                session.append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions).await?;
+            let stamp = match parsed {
+                Some(entry) => session.append_keyed_if(&key, shards, entry, &conditions).await?,
+                None => session.append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions).await?,
+            };
             receipts.note(1, Ok(stamp));
             receipts.finish(Ok(()))
         };
@@ -184,26 +210,40 @@ impl Append {
     }
 }
 
+struct Destination<'a> {
+    session: &'a Session,
+    writer: Option<&'a Writer>,
+    shards: &'a [ShardSet],
+    conditions: &'a Conditions,
+}
+
+impl Destination<'_> {
+    async fn submit(&self, number: u64, entry: impl AsEntry) -> Pending {
+        match (self.writer, self.shards) {
+            (Some(writer), shards) => writer.submit(number, shards.iter().copied(), entry).await,
+            (None, [shard]) if self.conditions.is_empty() => self.session.submit(*shard, entry).await,
+            (None, shards) => self.session.submit_if(shards.iter().copied(), entry, self.conditions).await,
+        }
+    }
+}
+
+/// Without `metadata`, each line is JSON and has its own.
 async fn submit(
     mut lines: Lines,
-    session: &Session,
-    writer: Option<&Writer>,
-    shards: &[ShardSet],
-    (conditions, metadata): (&Conditions, &Metadata),
+    to: &Destination<'_>,
+    metadata: Option<&Metadata>,
     submitted: &mpsc::Sender<(u64, Pending)>,
 ) -> anyhow::Result<()> {
-    let mut numbers = writer.map_or(0, Writer::next_number)..;
+    let mut numbers = to.writer.map_or(0, Writer::next_number)..;
     while let Some(ready) = lines.recv().await {
         for (Line { number: line_number, data }, number) in
             ready.context("cannot read stdin")?.into_iter().zip(&mut numbers)
         {
             // Room comes first, so that nothing is submitted whose outcome would go unreported.
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
-            let line = WithMetadata(&data, metadata);
-            let pending = match (writer, shards) {
-                (Some(writer), _) => writer.submit(number, shards.iter().copied(), line).await,
-                (None, [shard]) if conditions.is_empty() => session.submit(*shard, line).await,
-                (None, _) => session.submit_if(shards.iter().copied(), line, conditions).await,
+            let pending = match metadata {
+                Some(metadata) => to.submit(number, WithMetadata(&data, metadata)).await,
+                None => to.submit(number, parse_json(&data).with_context(|| format!("line {line_number}"))?).await,
             };
             room.send((line_number, pending));
         }

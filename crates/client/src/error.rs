@@ -75,6 +75,18 @@ pub enum KeyedError {
     Unknown(KeyedUnknown),
 }
 
+/// Some entries of a [batch](crate::Session::append_batch) were not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+#[error("entry {}: {cause}", index + 1)]
+pub struct BatchError {
+    /// Of an entry that failed.
+    pub index: usize,
+    /// Unless it is a reused key, it [is definite](AppendError::is_definite) only if every failure is.
+    pub cause: AppendError,
+    /// For each entry, its stamp if it was acknowledged.
+    pub stamps: Vec<Option<Stamp>>,
+}
+
 /// Why nobody can say whether a keyed append happened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum KeyedUnknown {
@@ -104,7 +116,7 @@ impl KeyedError {
     }
 
     /// What the fate of one attempt says about its key.
-    pub(crate) fn of_attempt(error: AppendError) -> Self {
+    pub fn of_attempt(error: AppendError) -> Self {
         match error {
             AppendError::Refused(Refused::Because(Refusal::KeyReused(stamp))) => Self::Reused(stamp),
             AppendError::Refused(refused) => Self::Unknown(KeyedUnknown::AttemptRefused(refused)),

@@ -37,6 +37,7 @@ mod discovery;
 mod driver;
 mod error;
 pub mod json;
+mod json_input;
 mod lossless;
 pub mod machine;
 mod metadata;

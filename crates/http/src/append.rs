@@ -79,27 +79,27 @@ pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     Ok(Json(json!({ "key": key.to_string() })))
 }
 
+/// Reads a body that is one entry.
 pub async fn read_body(caller: &HttpCaller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
-    let permit = reserve(caller, body.size_hint().upper()).await?;
-    Ok((read_entry(body, caller.state.host.cluster().max_entry_bytes).await?, permit))
+    let limit_bytes = caller.state.host.cluster().max_entry_bytes.into();
+    let permit = reserve(caller, body.size_hint().upper().unwrap_or(limit_bytes).min(limit_bytes)).await?;
+    let data = read_up_to(body, limit_bytes as usize).await?;
+    Ok((data.ok_or(Refusal::TooLarge { limit_bytes })?, permit))
 }
 
-/// Waits for room for the whole body, since bodies that each held a part could wait for one another.
-async fn reserve(caller: &HttpCaller, declared_bytes: Option<u64>) -> Result<Option<Permit>, Problem> {
-    let limit_bytes = u64::from(caller.state.host.cluster().max_entry_bytes);
-    let bytes = declared_bytes.map_or(limit_bytes, |declared| declared.min(limit_bytes));
+/// Waits for room for a whole body, since bodies that each held a part could wait for one another.
+pub async fn reserve(caller: &HttpCaller, bytes: u64) -> Result<Option<Permit>, Problem> {
     if bytes <= SMALL_BODY_BYTES {
         return Ok(None);
     }
     caller.reserve(bytes as usize).await.map(Some)
 }
 
-async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
-    match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes as usize)).await {
-        Ok(Ok(data)) => Ok(data),
-        Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
-            Err(Refusal::TooLarge { limit_bytes: limit_bytes.into() }.into())
-        }
+/// None if the body is longer.
+pub async fn read_up_to(body: Body, limit_bytes: usize) -> Result<Option<Bytes>, Problem> {
+    match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes)).await {
+        Ok(Ok(data)) => Ok(Some(data)),
+        Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => Ok(None),
         Ok(Err(error)) => Err(Problem::short_body(error)),
         Err(_) => Err(Problem::slow_body()),
     }

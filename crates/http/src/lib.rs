@@ -3,6 +3,7 @@
 //! It has a thread of its own, and reaches the log as any client does, with the caller's token.
 
 mod append;
+mod batch;
 mod caller;
 mod connection;
 mod console;
@@ -124,6 +125,7 @@ fn routes() -> Router<Arc<HttpState>> {
     let astray = |status, code| Problem::new(status, code, "/openapi.json lists the paths and their methods");
     Router::new()
         .route("/v1/append", post(append::append))
+        .route("/v1/append/batch", post(batch::append))
         .route("/v1/keys", post(append::new_key))
         .route("/v1/read", get(read::read))
         .route("/v1/follow", get(read::follow))

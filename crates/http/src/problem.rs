@@ -8,7 +8,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use sennit::{
-    AppendError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused,
+    AppendError, BatchError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused,
     TopicError, TrimError, Unknown,
 };
 use sennit_wire::Malformed;
@@ -25,6 +25,9 @@ pub struct Problem {
     /// The stamp of the entry that a guard failed on.
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict: Option<String>,
+    /// For each entry of a batch, its stamp if it was acknowledged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stamps: Option<Box<[Option<String>]>>,
     /// Whether it is both safe and useful to send the same request again.
     retryable: bool,
 }
@@ -41,7 +44,7 @@ enum ProblemOutcome {
 impl Problem {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
         let retryable = matches!(status.as_u16(), 408 | 429 | 503 | 504 | 507);
-        Self { status, error, message: message.to_string(), outcome: None, conflict: None, retryable }
+        Self { status, error, message: message.to_string(), outcome: None, conflict: None, stamps: None, retryable }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -75,6 +78,16 @@ impl Problem {
 
     pub fn of_unknown_outcome(self) -> Self {
         Self { outcome: Some(ProblemOutcome::Unknown), retryable: false, ..self }
+    }
+
+    pub fn of_batch(BatchError { index, cause, stamps }: BatchError, is_keyed: bool) -> Self {
+        let problem = if is_keyed { Self::from(KeyedError::of_attempt(cause)) } else { cause.into() };
+        let is_partial = !is_keyed && stamps.iter().any(Option::is_some);
+        Self {
+            message: format!("entry {}: {}", index + 1, problem.message),
+            stamps: Some(stamps.iter().map(|stamp| stamp.map(|it| it.to_string())).collect()),
+            ..if is_partial { problem.of_unknown_outcome() } else { problem }
+        }
     }
 
     /// Says what this means for an append. However a keyed one failed, it may be a repeat of one that

@@ -9,10 +9,10 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
 use sennit::json::EntryJson;
-use sennit::{Entry, Reader, Session, Start, Until};
+use sennit::{Reader, Session, Start, Until};
 use sennit_gateway::Permit;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::time::timeout;
 
 use crate::caller::HttpCaller;
@@ -95,7 +95,7 @@ pub async fn read(
                 reading.session.client().learn_names(entry.shards()).await.ok();
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
-                serde_json::to_writer(&mut json, &reading.describe(&entry)).expect("a value is valid JSON");
+                serde_json::to_writer(&mut json, &EntryJson::new(reading.session.client(), &entry)).expect("a value is valid JSON");
                 (entries, bytes) = (entries + 1, bytes + entry.bytes());
                 drop(reserved);
                 has_room = memory.grow(json.len() - before);
@@ -202,13 +202,16 @@ impl Reading {
             self.event_memory = reserve_json(&self.caller, entry.bytes()).await?;
         }
         Ok(next.map(|entry| {
-            let mut described = self.describe(&entry);
-            described["context"] = self.session.context().to_string().into();
-            Event::default().id(self.reader.bookmark().to_string()).data(described.to_string())
+            let entry = EntryJson::new(self.session.client(), &entry);
+            let json = serde_json::to_string(&EventJson { entry, context: self.session.context().to_string() });
+            Event::default().id(self.reader.bookmark().to_string()).data(json.expect("a value is valid JSON"))
         }))
     }
+}
 
-    fn describe(&self, entry: &Entry) -> Value {
-        json!(EntryJson::new(self.session.client(), entry))
-    }
+#[derive(Serialize)]
+struct EventJson<'a> {
+    #[serde(flatten)]
+    entry: EntryJson<'a>,
+    context: String,
 }

@@ -97,6 +97,8 @@ pub enum Body {
     },
     /// A batch of one shard's entries, which its client never joins to another or splits.
     Run(RunHeader, Bytes),
+    /// A batch under a key, which its own lane remembers. A repeat is refused as [`Refusal::Repeated`].
+    Keyed(Key, Bytes),
 }
 
 impl Body {
@@ -106,7 +108,7 @@ impl Body {
 
     pub fn sequence(&self) -> Sequence {
         match self {
-            Self::Batch(_) | Self::Run(..) => Sequence::Batches,
+            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) => Sequence::Batches,
             Self::Atomic { .. } => Sequence::Atomics,
         }
     }
@@ -114,13 +116,14 @@ impl Body {
     pub fn key(&self) -> Option<Key> {
         match self {
             Self::Batch(_) | Self::Run(..) => None,
+            Self::Keyed(key, _) => Some(*key),
             Self::Atomic { key, .. } => *key,
         }
     }
 
     pub fn tagging(&self) -> Option<&Tagging> {
         match self {
-            Self::Batch(_) | Self::Run(..) => None,
+            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) => None,
             Self::Atomic { tagging, .. } => tagging.as_deref(),
         }
     }

@@ -157,3 +157,29 @@ async fn a_reader_goes_on_after_an_error_that_passes() {
     }
     assert_eq!(rest, ["after"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn json_input_takes_what_a_read_prints_and_stops_at_a_bad_line() {
+    let rig = Rig::one_region(|_| {}).await;
+    let entries = [
+        json!({ "key": "k", "headers": { "a": "b" }, "data": "two\nlines" }),
+        json!({ "key_base64": "/w==", "data_base64": "/gA=" }),
+        json!({ "raw_headers": [{ "name": "hop" }], "timestamp_ms": -5, "is_null": true, "data": "" }),
+    ];
+    let mut lines = String::from_iter(entries.iter().map(|entry| format!("\u{feff}{entry}\r\n\r\n")));
+    for topic in ["first", "copy"] {
+        rig.shell.run(&format!("topic create {topic} --shards 1")).await.succeeds();
+        rig.shell.feed(&format!("append --topic {topic} --input json"), lines.as_bytes()).await.succeeds();
+        lines = rig.shell.run(&format!("read --topic {topic} --json --links")).await.succeeds();
+    }
+    let own_part = |line: &str| {
+        let mut entry: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+        entry.retain(|field, _| !["origin", "stamp", "shards", "time", "links"].contains(&&**field));
+        json!(entry)
+    };
+    assert_eq!(Vec::from_iter(lines.lines().map(own_part)), entries);
+    let feed = async |lines: &str| rig.shell.feed("append --topic copy --input json", lines.as_bytes()).await;
+    feed("plain text\n").await.fails(1, "line 1: expected value at column 1");
+    feed("{\"data\":\"a\"}\n{\"data\":5}\n{\"data\":\"c\"}\n").await.fails(3, "with 1 appended: line 2");
+    rig.shell.run("append --topic copy --input json --key k {}").await.fails(2, "cannot be used with");
+}

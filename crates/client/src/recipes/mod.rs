@@ -3,3 +3,4 @@
 pub(crate) mod group;
 pub(crate) mod snapshot;
 pub(crate) mod state_machine;
+mod batch;

@@ -106,7 +106,7 @@ impl Permissions<'_> {
         let grants = &self.0.grants;
         match body {
             _ if grants.append.is_empty() => false,
-            Body::Batch(batch) | Body::Run(_, batch) => {
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
                 // `all` leaves out only the topics of snapshots, and the head refuses those in any later entry.
                 let checked = if grants.append.is_all() { 1 } else { usize::MAX };
                 batch_entries(batch)
@@ -126,7 +126,7 @@ impl Permissions<'_> {
         };
         match body {
             _ if granted.is_all() => true,
-            Body::Batch(batch) | Body::Run(_, batch) => batch_entries(batch)
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => batch_entries(batch)
                 .map_while(Result::ok)
                 .all(|(shard, payload)| is_allowed(&[shard], payload)),
             Body::Atomic { shards, data, .. } => is_allowed(shards, data),

@@ -980,3 +980,33 @@ async fn a_group_reads_several_topics_if_its_token_may_read_them_all() {
     steer("reset?to=end").await;
     assert_eq!(success(port.get("/v1/groups/both")).await["lag_entries"], 0);
 }
+
+#[tokio::test]
+async fn a_batch_is_appended_once_under_its_key_and_a_mistake_in_it_appends_nothing() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=4")).await;
+    let post = |to: &str, body: &str| port.request(Method::POST, &format!("/v1/append/batch?{to}")).body(body.to_owned());
+    let entries = Vec::from_iter((0..20).map(|it| json!({ "key": it.to_string(), "headers": { "a": "b" }, "data": "é" })));
+    let lines = String::from_iter(entries.iter().map(|entry| format!("{entry}\r\n")));
+    for to in ["topic=orders", "topic=orders&shards=3"] {
+        let key = success(port.request(Method::POST, "/v1/keys")).await["key"].clone();
+        let send = async |body: &str| success(post(to, body).header("idempotency-key", text(&key))).await["stamps"].clone();
+        assert_eq!(send(&json!(entries).to_string()).await, send(&format!("\u{feff}{lines}")).await);
+    }
+    let long_key = json!({ "key": "k".repeat(2000), "data": "" }).to_string();
+    for (last, complaint) in [
+        (r#"{"date":"x"}"#, "entry 21: unknown field"),
+        (r#"{"key":"x"}"#, "entry 21: an entry needs data"),
+        (r#"{"data_base64":"!"}"#, "entry 21: data_base64 is not base64"),
+        (r#"{"data":"#, "entry 21: EOF"),
+        (&long_key, "entry 21: "),
+        (&r#"{"data":""}"#.repeat(50_000), "a batch may have 50000 entries"),
+    ] {
+        let (_, problem) = answer(post("topic=orders", &format!("{lines}{last}"))).await;
+        assert!(text(&problem["message"]).starts_with(complaint) && problem["outcome"] == "refused", "{problem}");
+    }
+    assert_eq!(success(post("topic=orders", "[]")).await["stamps"], json!([]));
+    let page = success(port.get("/v1/read?topic=orders")).await;
+    assert_eq!((page["entries"].as_array().unwrap().len(), &page["entries"][39]["headers"]), (40, &json!({ "a": "b" })));
+}

@@ -24,6 +24,7 @@ mod group_scale;
 mod group_steering;
 mod group_topics;
 mod groups;
+mod keyed_batches;
 mod histories;
 mod history;
 mod history_faults;

@@ -100,6 +100,12 @@ impl AppendKey {
         layout.home(self.hash.0)
     }
 
+    /// The key of one part of a batch. It has this one's date.
+    pub(crate) fn for_part(&self, part: [u64; 2]) -> Self {
+        let words = [self.hash.0, self.hash.1, part[0], part[1]];
+        Self { hash: hash(words.map(u64::to_le_bytes).as_flattened()), ..*self }
+    }
+
     pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp, token: TokenTag) -> Self {
         Self { hash, made: Some(Made { origin, since, token: Some(token) }) }
     }

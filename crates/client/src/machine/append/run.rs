@@ -6,14 +6,14 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence, Shard,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence, Shard,
     Stamp, Time, put_batch_entry_prefix,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
 use super::{Batch, NoRoom, Pending};
 use crate::machine::{ClientCore, SessionState};
-use crate::{Addressed, AppendError, AsEntry, BadEntry};
+use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry, Refused};
 
 /// The room that a run takes beyond its entries.
 const RUN_OVERHEAD_BYTES: usize = 256;
@@ -152,24 +152,58 @@ impl ClientCore {
         header: RunHeader,
         encoded: &Bytes,
     ) -> Result<PendingRun, NoRoom> {
-        let (writer, lane) = (self.appends.own, self.view.layout.lane_of(header.shard));
         if header.entries == 0 {
             return Ok(PendingRun::failed(header, BadEntry::EmptyRun));
         } else if let Err(refusal) = self.check_entry(header.shard, &[]) {
             return Ok(PendingRun::failed(header, refusal));
         }
+        let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
+        Ok(PendingRun { header, pending: self.queue_whole(now, session, lane, body, (header.entries, encoded.len()))? })
+    }
+
+    /// Whether a batch may have this entry.
+    pub(crate) fn check_batched(&self, shards: &[Shard], payload: &[u8]) -> Result<(), Refusal> {
+        shards.iter().try_for_each(|shard| self.check_entry(*shard, payload))
+    }
+
+    /// Submits [checked](Self::check_batched) entries of one lane, to be appended all or none. The stamp is the first one's.
+    pub(crate) fn submit_part(
+        &mut self,
+        now: Time,
+        session: &SessionState,
+        key: Option<AppendKey>,
+        lane: Lane,
+        (entries, encoded): (u32, &Bytes),
+    ) -> Result<Pending, NoRoom> {
+        let body = match key.map(|key| key.for_client(self.view.origin, self.appends.token)) {
+            None => Body::Batch(encoded.clone()),
+            Some(Ok(key)) => Body::Keyed(key, encoded.clone()),
+            Some(Err(refused)) => return Ok(Pending::failed(AppendError::Refused(refused))),
+        };
+        self.queue_whole(now, session, lane, body, (entries, encoded.len()))
+    }
+
+    fn queue_whole(
+        &mut self,
+        now: Time,
+        session: &SessionState,
+        lane: Lane,
+        body: Body,
+        (entries, bytes): (u32, usize),
+    ) -> Result<Pending, NoRoom> {
+        let writer = self.appends.own;
         self.appends.budget.check(lane, Sequence::Batches)?;
         let batch = Batch {
-            body: Body::Run(header, encoded.clone()),
+            body,
             guarded_from: Vec::new(),
             guarded_commits: Vec::new(),
             hearsay: Vec::from_iter(session.hearsay()),
             number: 0,
             numbering: None,
-            entries: header.entries,
-            bytes: encoded.len() + RUN_OVERHEAD_BYTES,
+            entries,
+            bytes: bytes + RUN_OVERHEAD_BYTES,
             deadline: now + self.view.tuning.timeout,
-            sessions: vec![(session.clone(), header.entries - 1)],
+            sessions: vec![(session.clone(), entries - 1)],
             completion: Arc::default(),
         };
         self.appends.budget.take_for_entry(lane, batch.bytes);
@@ -178,6 +212,6 @@ impl ClientCore {
         lane_writer.close_batch(&self.view.tuning);
         lane_writer.batches.waiting.push_back(batch);
         self.appends.mark_dirty(writer, lane);
-        Ok(PendingRun { header, pending })
+        Ok(pending)
     }
 }

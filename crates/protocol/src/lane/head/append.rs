@@ -143,11 +143,18 @@ impl Head {
                 return Ok(());
             }
             DedupStatus::OutOfOrder => return Err((BlockedOn::Clock, pending)),
+            // The writer's next batch waits until this one has an outcome of its own.
+            DedupStatus::Duplicate(Receipt::Stamped(first))
+                if matches!(append.body, Body::Keyed(..))
+                    && self.builder.state.dedup.lookup(pending.principal, append) == DedupStatus::New =>
+            {
+                Some(Refusal::Repeated(Some(first)))
+            }
             DedupStatus::Duplicate(receipt) => {
                 reached!("a retry was answered from memory");
                 ctx.totals.duplicates += 1;
                 match append.body {
-                    Body::Batch(_) | Body::Run(..) => {
+                    Body::Batch(_) | Body::Run(..) | Body::Keyed(..) => {
                         self.builder.on_commit(pending.reply_to().on_commit(receipt))
                     }
                     Body::Atomic { .. } => {
@@ -167,7 +174,7 @@ impl Head {
                 self.query_shard(ctx, shard);
                 return Err((BlockedOn::Lane, pending));
             }
-            (Ok(Validated { count, .. }), Body::Batch(batch) | Body::Run(_, batch)) => {
+            (Ok(Validated { count, .. }), Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch)) => {
                 self.write_batch(ctx, &pending, count, batch)
             }
             (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
@@ -201,7 +208,7 @@ impl Head {
             (ctx.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
         let bytes = match &append.body {
-            Body::Batch(batch) | Body::Run(_, batch) => {
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
                 let run = append.body.run();
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
@@ -226,12 +233,12 @@ impl Head {
                 require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
                 // An append that is bound to conflict should trouble no other lane.
                 tagging.map_or(Ok(()), |tagging| self.builder.check_guards(ctx.now, tagging))?;
-                require(key.is_none_or(|key| key.since <= append.after))?;
                 unknown_shard = shards.iter().copied().find(|shard| known.lacks(*shard));
                 count = 1;
                 data.len() * shards.len()
             }
         };
+        require(append.body.key().is_none_or(|key| key.since <= append.after))?;
         require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
         require(
             append.numbering.as_ref().is_none_or(|it| it.is_sound() && append.id.writer.incarnation > 0),

@@ -28,7 +28,7 @@ impl PendingAppend {
 
     pub fn bytes(&self) -> usize {
         let body_bytes = match &self.append.body {
-            Body::Batch(batch) | Body::Run(_, batch) => batch.len(),
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => batch.len(),
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
         };
         let gap_bytes = self.append.numbering.as_ref().map_or(0, |it| it.gaps() * size_of::<(u64, u64)>());

@@ -1,7 +1,7 @@
 //! The idempotency keys that a lane remembers: for each, its entry's fingerprint and stamp.
 //!
-//! A key lives in the lane that its hash chooses, whatever its entry's shards. A lane may hold
-//! millions, so the table is log-structured: new keys gather in a small ordered map, which is then
+//! A key lives in the lane that its hash chooses, whatever its entry's shards. That of a batch lives in the batch's lane.
+//! A lane may hold millions, so the table is log-structured: new keys gather in a small ordered map, which is then
 //! frozen into an immutable [`KeyRun`]. Runs expire whole, oldest first.
 //!
 //! The lane's state only *describes* its runs. Their bodies are shared in memory, kept in the store's
@@ -18,7 +18,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use ring::digest::{Context, SHA256};
-use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Stamp, Wire, checksum};
+use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Shards, Stamp, Wire, checksum};
 
 /// A principal may hold this many times the capacity that is still free (the dynamic thresholds of
 /// Choudhury and Hahne, 1998). Alone it can take four fifths, and whoever comes next finds room.
@@ -66,12 +66,17 @@ pub(crate) struct KeyClaim {
 impl KeyClaim {
     /// None for an append without a key.
     pub fn of(principal: Principal, append: &Append) -> Option<Self> {
-        let Body::Atomic { shards, key: Some(key), tagging, data } = &append.body else { return None };
+        let (key, tagging) = (append.body.key()?, append.body.tagging());
+        // A batch has its shards inside it, and no single entry has an empty list.
+        let (shards, data) = match &append.body {
+            Body::Atomic { shards, data, .. } => (shards, data),
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => (&Shards::new(), batch),
+        };
         let id = Digest::of([[principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes).as_flattened()]);
         // The list's encoding begins with its length, so no shard can pass for data.
         let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
         // Tags are part of the entry. Guards are not: a repeat may well have read further.
-        if let Some(tagging) = tagging.as_ref().filter(|tagging| !tagging.tags.is_empty()) {
+        if let Some(tagging) = tagging.filter(|tagging| !tagging.tags.is_empty()) {
             fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tagging.tags.to_bytes()]);
         }
         Some(Self { principal, id, fingerprint })

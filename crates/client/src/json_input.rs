@@ -1,0 +1,110 @@
+//! Entries to append, in the form that [`EntryJson`](crate::json::EntryJson) gives them.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::{AsEntry, Metadata, RichEntry};
+
+/// An entry that is read from JSON. What the log gave it, such as its stamp and its shards, is ignored.
+#[derive(Debug, Deserialize)]
+#[serde(try_from = "Fields")]
+pub struct EntryInput(Form);
+
+#[derive(Debug)]
+enum Form {
+    Plain(Vec<u8>, Metadata),
+    Rich(RichEntry<Vec<u8>>),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an entry, such as {\"key\": \"17\", \"data\": \"refund\"}")]
+#[expect(dead_code, reason = "the ignored fields are named so that no other is taken")]
+struct Fields {
+    key: Option<String>,
+    key_base64: Option<String>,
+    headers: Option<BTreeMap<String, String>>,
+    raw_headers: Option<Vec<HeaderFields>>,
+    timestamp_ms: Option<i64>,
+    #[serde(default)]
+    is_null: bool,
+    data: Option<String>,
+    data_base64: Option<String>,
+    origin: Option<IgnoredAny>,
+    stamp: Option<IgnoredAny>,
+    shards: Option<IgnoredAny>,
+    time: Option<IgnoredAny>,
+    links: Option<IgnoredAny>,
+    context: Option<IgnoredAny>,
+    starts_anew: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HeaderFields {
+    name: Option<String>,
+    name_base64: Option<String>,
+    value: Option<String>,
+    value_base64: Option<String>,
+}
+
+fn bytes(field: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>, String> {
+    match (text, base64) {
+        (text, None) => Ok(text.map(String::into_bytes)),
+        (None, Some(base64)) => {
+            BASE64_STANDARD.decode(base64).map(Some).map_err(|_| format!("{field}_base64 is not base64"))
+        }
+        (Some(_), Some(_)) => Err(format!("give {field} or {field}_base64, and not both")),
+    }
+}
+
+impl TryFrom<Fields> for EntryInput {
+    type Error = String;
+
+    fn try_from(fields: Fields) -> Result<Self, String> {
+        let Fields { headers, raw_headers, timestamp_ms, is_null, .. } = fields;
+        let key = bytes("key", fields.key, fields.key_base64)?;
+        let data = match (bytes("data", fields.data, fields.data_base64)?, is_null) {
+            (None, false) => return Err("an entry needs data or data_base64".into()),
+            (Some(data), true) if !data.is_empty() => return Err("an entry with is_null has no data".into()),
+            (data, _) => data.filter(|_| !is_null),
+        };
+        let headers = headers.into_iter().flatten();
+        let raw = |header: HeaderFields| {
+            let name = bytes("name", header.name, header.name_base64)?.ok_or("a raw header needs a name")?;
+            Ok::<_, String>((name, bytes("value", header.value, header.value_base64)?))
+        };
+        let (data, headers) = match (data, raw_headers, timestamp_ms) {
+            (Some(data), None, None) => return Ok(Self(Form::Plain(data, Metadata { key, headers: headers.collect() }))),
+            (data, None, _) => (data, headers.map(|(name, value)| (name.into(), Some(value.into()))).collect()),
+            (data, Some(all), _) => (data, all.into_iter().map(raw).collect::<Result<_, _>>()?),
+        };
+        Ok(Self(Form::Rich(RichEntry { key, data, timestamp_ms, headers })))
+    }
+}
+
+impl AsEntry for EntryInput {
+    fn data(&self) -> &[u8] {
+        match &self.0 {
+            Form::Plain(data, _) => data,
+            Form::Rich(rich) => rich.data(),
+        }
+    }
+
+    fn metadata(&self) -> Option<&Metadata> {
+        if let Form::Plain(_, metadata) = &self.0 { Some(metadata) } else { None }
+    }
+
+    fn routing_key(&self) -> Option<&[u8]> {
+        match &self.0 {
+            Form::Plain(_, metadata) => metadata.key.as_deref(),
+            Form::Rich(rich) => rich.routing_key(),
+        }
+    }
+
+    fn as_rich(&self) -> Option<RichEntry<&[u8]>> {
+        if let Form::Rich(rich) = &self.0 { rich.as_rich() } else { None }
+    }
+}
