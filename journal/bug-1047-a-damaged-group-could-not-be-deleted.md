@@ -6,7 +6,7 @@
 
 **What happens.** A group whose last commits were in an accepted loss must be deleted, and that works only in the region that wrote them. Elsewhere the deletion fails, and names that region.
 
-**How to avoid it.** Delete it there.
+**How to avoid it.** Delete it there, or delete the topic `_group.NAME` in any region.
 
 **How it showed.** [BUG-1043](bug-1043-an-old-loss-stopped-groups-and-snapshots.md) left such a group, and advised another name. But a trim behind a snapshot waits for every group that it cannot load, so none could be made again.
 
@@ -20,7 +20,7 @@
 
 **What is left.** The deletion must be made in the region that wrote the lost records, since later loads look there for a way past the loss. One that was made elsewhere reported success, though the group still failed as damaged.
 So such a deletion now loads the group again, and fails with `DamagedIn`, which names the region (`a_deletion_that_leaves_a_group_damaged_fails_and_says_where_to_make_it`, mutant 1742).
-Its record stays in the log, and counts if the lost records come back. It still does not work there (`open_bug_a_damaged_group_can_be_deleted_in_any_region`), so a retired region's lost records leave no way. `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
+Its record stays in the log, and counts if the lost records come back. It still does not work there (`open_bug_a_damaged_group_can_be_deleted_in_any_region`). Deleting the group's topic does (`a_damaged_groups_topic_can_be_deleted_in_any_region`), and needs the grant to trim that. `a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it` shows the way that works.
 
 **Review.** An independent review lost a random range of a group's records in each of 20 seeds, in one region. The group could always be deleted, and a snapshot then saved. Mutant 1247 is caught.
 

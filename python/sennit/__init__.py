@@ -3,7 +3,7 @@
 Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
-from ._base import GroupStatus
+from ._base import GroupStatus, TopicSize
 from ._native import Entry, Snapshot, Stamp, Topic, TopicKey, join_bookmarks, split_bookmark
 from .blocking import Client, Member, Pending, Reader, Session, SnapshotReader, SnapshotWriter, StateMachine, Writer, connect
 from .errors import (
@@ -56,6 +56,7 @@ __all__ = [
     "Topic",
     "TopicKey",
     "TopicError",
+    "TopicSize",
     "TrimError",
     "Trimmed",
     "UnknownTopic",

@@ -236,6 +236,20 @@ class StateMachine(Generic[State]):
 
 
 @dataclass(frozen=True)
+class TopicSize:
+    """A topic's size and rate in one region."""
+
+    entries: int
+    """How many are left."""
+    bytes: int
+    """Their size, as estimated from a sample."""
+    appended: int
+    """How many it has ever had."""
+    entries_per_s: float
+    """Over the last minute."""
+
+
+@dataclass(frozen=True)
 class GroupStatus:
     """A consumer group as one region sees it."""
 

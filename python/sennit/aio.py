@@ -13,7 +13,7 @@ from typing import Any, Literal, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags, TopicSize
 from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
 from .errors import SennitError
 
@@ -74,6 +74,14 @@ class Client(_base.Client):
     async def topics(self) -> list[Topic]:
         """Every topic that this region knows of, by name."""
         return await _finish(self._native.topics())
+
+    async def delete_topic(self, name: str) -> None:
+        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
+        await _finish(self._native.delete_topic(name))
+
+    async def topic_size(self, topic: Topic) -> TopicSize:
+        """How large and how busy a topic is in this region."""
+        return TopicSize(*await _finish(self._native.topic_size(topic)))
 
     async def groups(self) -> list[str]:
         """The name of every consumer group that this region knows of."""

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Literal
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags, TopicSize
 from ._native import Entry, Snapshot, Stamp, Topic
 from .errors import SennitError
 
@@ -58,6 +58,14 @@ class Client(_base.Client):
     def topics(self) -> list[Topic]:
         """Every topic that this region knows of, by name."""
         return self._native.topics().wait()
+
+    def delete_topic(self, name: str) -> None:
+        """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
+        self._native.delete_topic(name).wait()
+
+    def topic_size(self, topic: Topic) -> TopicSize:
+        """How large and how busy a topic is in this region."""
+        return TopicSize(*self._native.topic_size(topic).wait())
 
     def groups(self) -> list[str]:
         """The name of every consumer group that this region knows of."""

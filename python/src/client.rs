@@ -93,6 +93,24 @@ impl Client {
         })
     }
 
+    fn delete_topic(&self, name: String) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.delete_topic(&name).await.map_err(error::from_topic) })
+    }
+
+    fn topic_size(&self, topic: &Topic) -> PyResult<Task> {
+        let (client, topic) = (self.0.clone(), topic.0.clone());
+        self.1.task(async move {
+            let size = client.topic_size(&topic).await.map_err(error::from_read)?;
+            Ok((
+                size.entries,
+                size.bytes,
+                size.appended,
+                client.topic_rate(&topic).await.map_err(error::from_read)?,
+            ))
+        })
+    }
+
     fn groups(&self) -> PyResult<Task> {
         let client = self.0.clone();
         self.1.task(async move { client.groups().await.map_err(error::from_group) })

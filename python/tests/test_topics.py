@@ -109,3 +109,17 @@ def test_asyncio_has_the_same_calls(cluster, shard):
         return [entry.key async for entry in await session.read(await client.topic(topic.name), last=5)]
 
     assert asyncio.run(main()) == [b"k"]
+
+
+def test_a_deleted_topic_takes_no_appends_and_its_name_is_free(cluster, shard):
+    client, name = cluster.connect(), f"mistyped-{shard}"
+    session, old = client.session(), client.create_topic(name, 2)
+    session.append(old, "old")
+    assert client.topic_size(old) == sennit.TopicSize(entries=1, bytes=3, appended=1, entries_per_s=1 / 60)
+    client.delete_topic(name)
+    with pytest.raises(sennit.UnknownTopic):
+        client.topic(name)
+    new = client.create_topic(name, 3)
+    with pytest.raises(sennit.Refused, match="deleted"):
+        session.append(old, "late")
+    assert list(session.read(new)) == []

@@ -18,8 +18,8 @@ use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use sennit::json::EntryInput;
 use sennit::{
-    AppendError, AppendKey, AsEntry, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet, Stamp,
-    WithMetadata, Writer,
+    AppendError, AppendKey, AsEntry, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet,
+    Stamp, WithMetadata, Writer,
 };
 use sennit_wire::MAX_ATOMIC_SHARDS;
 use tokio::sync::mpsc;
@@ -98,7 +98,8 @@ const MAX_JSON_EXPANSION: u64 = 16;
 
 fn parse_json(line: &[u8]) -> anyhow::Result<EntryInput> {
     // The error counts lines from this one.
-    serde_json::from_slice(line).map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))
+    serde_json::from_slice(line)
+        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))
 }
 
 fn parse_header(text: &str) -> Result<(String, String), &'static str> {
@@ -190,7 +191,8 @@ impl Append {
         let append = async {
             let conditions = self.conditions()?;
             let data = self.data.expect("a key requires DATA").into_vec();
-            let parsed = (self.input == Input::Json).then(|| parse_json(&data)).transpose().map_err(Exit::usage)?;
+            let parsed =
+                (self.input == Input::Json).then(|| parse_json(&data)).transpose().map_err(Exit::usage)?;
             let session = target.connect().await?.session();
             let seen = Seen::follow(self.context, self.no_create, &session).await?;
             let source = || session.context();
@@ -198,7 +200,9 @@ impl Append {
             let shards = self.shards.resolve(session.client()).await?;
             let stamp = match parsed {
                 Some(entry) => session.append_keyed_if(&key, shards, entry, &conditions).await?,
-                None => session.append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions).await?,
+                None => {
+                    session.append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions).await?
+                }
             };
             receipts.note(1, Ok(stamp));
             receipts.finish(Ok(()))
@@ -243,7 +247,9 @@ async fn submit(
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
             let pending = match metadata {
                 Some(metadata) => to.submit(number, WithMetadata(&data, metadata)).await,
-                None => to.submit(number, parse_json(&data).with_context(|| format!("line {line_number}"))?).await,
+                None => {
+                    to.submit(number, parse_json(&data).with_context(|| format!("line {line_number}"))?).await
+                }
             };
             room.send((line_number, pending));
         }

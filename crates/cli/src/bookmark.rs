@@ -26,7 +26,10 @@ pub enum Bookmark {
 impl Bookmark {
     pub fn run(self) -> anyhow::Result<()> {
         let bookmark = match self {
-            Self::Split { file, shards } => load(file)?.split_ranges(&shards.ranges())?,
+            Self::Split { file, shards } => {
+                let whole = load(file)?;
+                whole.split_ranges(&sennit_wire::ShardRanges(shards.ranges()).for_bookmark(&whole))?
+            }
             Self::Join { files } => {
                 sennit::Bookmark::join(&files.into_iter().map(load).collect::<anyhow::Result<Vec<_>>>()?)?
             }

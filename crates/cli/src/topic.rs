@@ -1,11 +1,11 @@
-//! `sennit topic`: creates, lists and describes named sets of shards, and sets their retention.
+//! `sennit topic`: creates, lists, describes and deletes named sets of shards, and sets their retention.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
 use clap::{Subcommand, value_parser};
-use sennit::Retain;
 use sennit::json::TopicJson;
+use sennit::{Retain, TopicSize};
 use sennit_wire::MAX_TOPIC_SHARDS;
 use serde_json::json;
 
@@ -39,13 +39,21 @@ pub enum Topic {
         #[arg(long)]
         json: bool,
     },
+    /// Delete a topic and all of its entries, in every region. Its name is free once they have all heard
+    Delete {
+        #[arg(value_parser = topic_name)]
+        name: String,
+        /// Confirm it. It cannot be undone
+        #[arg(long, required = true)]
+        yes: bool,
+    },
     /// Show each topic that the region knows of, and its count of shards
     List {
         /// Print a JSON object for each
         #[arg(long)]
         json: bool,
     },
-    /// Show a topic's shards and their lanes
+    /// Show a topic's size, its rate, and its shards' lanes
     Describe {
         #[arg(value_parser = topic_name)]
         name: String,
@@ -68,6 +76,7 @@ impl Topic {
             Self::SetRetention { name, retain, json } => {
                 print(&client.set_retention(&name, retain).await?, json)
             }
+            Self::Delete { name, .. } => client.delete_topic(&name).await?,
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {
                 let (topic, layout) =
@@ -77,8 +86,9 @@ impl Topic {
                 let key_shard = location.as_ref().map(|it| client.shard_name(it.here));
                 let key_shards = location
                     .map(|it| Vec::from_iter(it.anywhere.into_iter().map(|it| client.shard_name(it))));
+                let measured = TopicJson::measured(&client, &topic).await;
                 if json {
-                    let mut described = json!(TopicJson::from(&topic));
+                    let mut described = json!(measured);
                     (described["lanes"], described["key_shard"]) = (json!(lanes), json!(key_shard));
                     described["key_shards"] = json!(key_shards);
                     described["key_hash"] = json!(topic.key_hash().to_string());
@@ -88,6 +98,16 @@ impl Topic {
                     return Ok(());
                 }
                 println!("{name} has {} shards", topic.shard_count());
+                match measured.size.zip(measured.entries_per_s) {
+                    Some((TopicSize { entries, bytes, .. }, rate)) => {
+                        println!(
+                            "it has {entries} entries, of about {bytes} bytes, and got {rate:.1} a second in the last minute"
+                        )
+                    }
+                    None => {
+                        println!("its size is unknown: the token may not read it, or a lane did not answer")
+                    }
+                }
                 match topic.retain() {
                     Retain::Default => {}
                     Retain::Forever => println!("it keeps entries until they are trimmed"),

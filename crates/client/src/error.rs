@@ -320,6 +320,8 @@ impl ContextError {
 /// A read could not begin or go on. The entries that it gave before are good, and so is its bookmark.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum ReadError {
+    #[error("the topic {0} has been deleted")]
+    Deleted(String),
     #[error("a read must name at least one shard")]
     NoShards,
     #[error("offsets and counts are of shards, and a key has none; name the topic, or shards of it")]
@@ -514,6 +516,8 @@ impl Undecided {
 /// A topic could not be created or found, or a list of shards is mistaken.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum TopicError {
+    #[error("the topic {0} has been deleted, and its name is not free until every region has heard that")]
+    BeingDeleted(String),
     #[error(transparent)]
     Bad(#[from] BadTopic),
     #[error("{}", .0.0)]
@@ -605,6 +609,8 @@ pub enum GroupError {
     NoSuchEntry(Stamp),
     #[error("the group has yet to pass 1,000 skipped entries; let it run, or reset it")]
     TooManySkips,
+    #[error("the group's topic {0} has been deleted; to read a new one of that name, delete the group")]
+    TopicDeleted(String),
     #[error("the group has been deleted")]
     Deleted,
     #[error(
@@ -627,6 +633,8 @@ impl From<ReadError> for GroupError {
         match error {
             ReadError::Forbidden => Self::Forbidden,
             ReadError::Trimmed { region } => Self::Trimmed { region },
+            ReadError::Deleted(name) if name.starts_with(sennit_wire::GROUP_PREFIX) => Self::Deleted,
+            ReadError::Deleted(name) => Self::TopicDeleted(name),
             other => Self::Read(other),
         }
     }

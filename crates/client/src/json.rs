@@ -8,7 +8,7 @@ use sennit_wire::Shard;
 use serde::Serialize;
 
 pub use crate::json_input::EntryInput;
-use crate::{Client, Entry, Snapshot, Topic};
+use crate::{Client, Entry, Snapshot, Topic, TopicSize};
 
 /// Bytes are given as text if they are UTF-8, and otherwise in the field that ends in `_base64`.
 #[derive(Debug, Serialize)]
@@ -63,7 +63,7 @@ pub enum ShardJson {
     OfTopic(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct TopicJson {
     pub name: String,
     pub shards: u32,
@@ -78,6 +78,11 @@ pub struct TopicJson {
     /// A key's shards in all regions are a multiple of this apart. See [`Topic::shards_for`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_stride: Option<u32>,
+    #[serde(flatten)]
+    pub size: Option<TopicSize>,
+    /// Over the last minute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entries_per_s: Option<f64>,
 }
 
 /// The fields are as in [`Snapshot`].
@@ -164,6 +169,16 @@ impl fmt::Display for ShardJson {
     }
 }
 
+impl TopicJson {
+    /// With the topic's size and rate, if the token may read it and its lanes answer within two seconds.
+    pub async fn measured(client: &Client, topic: &Topic) -> Self {
+        let measure = futures::future::try_join(client.topic_size(topic), client.topic_rate(topic));
+        let measured = tokio::time::timeout(std::time::Duration::from_secs(2), measure).await;
+        let (size, entries_per_s) = measured.ok().and_then(Result::ok).unzip();
+        Self { size, entries_per_s, ..topic.into() }
+    }
+}
+
 impl From<&Topic> for TopicJson {
     fn from(topic: &Topic) -> Self {
         let has_several_counts = topic.key_stride() < topic.shard_count();
@@ -174,6 +189,8 @@ impl From<&Topic> for TopicJson {
             retain: topic.retain().to_string(),
             key_modulus: has_several_counts.then(|| topic.key_modulus()),
             key_stride: has_several_counts.then(|| topic.key_stride()),
+            size: None,
+            entries_per_s: None,
         }
     }
 }

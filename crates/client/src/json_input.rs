@@ -77,8 +77,12 @@ impl TryFrom<Fields> for EntryInput {
             Ok::<_, String>((name, bytes("value", header.value, header.value_base64)?))
         };
         let (data, headers) = match (data, raw_headers, timestamp_ms) {
-            (Some(data), None, None) => return Ok(Self(Form::Plain(data, Metadata { key, headers: headers.collect() }))),
-            (data, None, _) => (data, headers.map(|(name, value)| (name.into(), Some(value.into()))).collect()),
+            (Some(data), None, None) => {
+                return Ok(Self(Form::Plain(data, Metadata { key, headers: headers.collect() })));
+            }
+            (data, None, _) => {
+                (data, headers.map(|(name, value)| (name.into(), Some(value.into()))).collect())
+            }
             (data, Some(all), _) => (data, all.into_iter().map(raw).collect::<Result<_, _>>()?),
         };
         Ok(Self(Form::Rich(RichEntry { key, data, timestamp_ms, headers })))

@@ -81,6 +81,7 @@ pub use recipes::group::{
 };
 pub use recipes::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use recipes::state_machine::{Functions, SharedStateMachine, StateMachine, StateOptions, UPDATE_HEADER};
+pub use recipes::topic_size::TopicSize;
 #[doc(inline)]
 pub use retirement::{Loss, Retired, retire};
 pub use rich_entry::RichEntry;

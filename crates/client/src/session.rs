@@ -283,8 +283,9 @@ impl Session {
             start => start,
         };
         self.note_wall_clock(&start);
+        let watch = machine::DeletionWatch::new(&shards);
         let open = OpenReader::new(&self.seen, shards, start, until);
-        Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
+        Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?).watching(watch))
     }
 
     pub(crate) fn note_wall_clock(&self, start: &Start) {

@@ -7,7 +7,7 @@ use sennit_wire::{
     Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId, after_own_prefix,
 };
 
-use crate::machine::{AlterConfigs, AwaitTopic, Chooser, CreateTopic, FindTopics, SetRetention};
+use crate::machine::{AlterConfigs, AwaitTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, SetRetention};
 use crate::{AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError};
 
 impl Client {
@@ -48,7 +48,19 @@ impl Client {
         self.shared().run(SetRetention::new(name, retain)).await
     }
 
-    /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it and asks no node.
+    /// Deletes a topic and all of its entries, here at once and in the other regions as they hear of it. Whatever those
+    /// append to it meanwhile is deleted too. It needs the grant to trim the topic.
+    ///
+    /// The name is free once every region has heard. A [`Topic`], bookmark or group of the old topic never stands for the new one.
+    pub async fn delete_topic(&self, name: &str) -> Result<(), TopicError> {
+        if name == sennit_wire::KAFKA_GROUPS_TOPIC {
+            return Err(crate::BadTopic::Permanent.into());
+        }
+        let topic = self.describe_topic(name).await?;
+        self.shared().run(DeleteTopic::new(topic.id())).await
+    }
+
+    /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until some topic is deleted.
     pub async fn topic(&self, name: &str) -> Result<Topic, TopicError> {
         self.find_topic(name, FindTopics::one).await
     }
@@ -59,8 +71,8 @@ impl Client {
     }
 
     async fn find_topic(&self, name: &str, find: fn(TopicId) -> FindTopics) -> Result<Topic, TopicError> {
-        let found = self.shared().run(find(TopicId::of(name)?)).await?.pop();
-        found.filter(|topic| topic.name() == name).ok_or_else(|| TopicError::Unknown(name.into()))
+        let found = self.shared().run(find(TopicId::of(name)?).by_name(name)).await?.pop();
+        found.ok_or_else(|| TopicError::Unknown(name.into()))
     }
 
     /// Every topic that this region knows of, by name, but for those that hold [groups](Self::groups) and
@@ -103,7 +115,9 @@ impl Client {
                 None if last.number() >= count => {
                     return Err(TopicError::Refused(Refusal::UnknownShard(last)));
                 }
-                _ => parts.push((None, first.0..last.0 + 1)),
+                Some(topic) => parts
+                    .push((None, topic.id().shard(first.number()).0..topic.id().shard(last.number()).0 + 1)),
+                None => parts.push((None, first.0..last.0 + 1)),
             }
         }
         let spell =

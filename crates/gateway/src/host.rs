@@ -8,8 +8,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::pool::Pool;
 
-/// Holds the commits of every Kafka group.
-pub const KAFKA_GROUPS_TOPIC: &str = "_kafka.groups";
+pub use sennit_wire::KAFKA_GROUPS_TOPIC;
 
 /// The node that a gateway runs in.
 pub trait Host: Send + Sync {

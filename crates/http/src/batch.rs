@@ -72,7 +72,8 @@ pub async fn append(
 }
 
 fn too_large() -> Problem {
-    let message = format!("a batch may have {MAX_ENTRIES} entries and {} MiB; split it", MAX_BODY_BYTES >> 20);
+    let message =
+        format!("a batch may have {MAX_ENTRIES} entries and {} MiB; split it", MAX_BODY_BYTES >> 20);
     Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
 }
 

@@ -377,7 +377,7 @@ impl From<GroupError> for Problem {
             GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),
             GroupError::DamagedIn { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
-            GroupError::Deleted => (StatusCode::GONE, "deleted"),
+            GroupError::Deleted | GroupError::TopicDeleted(_) => (StatusCode::GONE, "deleted"),
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::OtherOrder(_) => (StatusCode::CONFLICT, "other_order"),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use futures::future::BoxFuture;
-use sennit::{GroupError, GroupStatus, Report};
+use sennit::{GroupError, GroupStatus, Report, TopicSize};
 use sennit_gateway::Host;
 
 pub trait HttpHost: Host {
@@ -14,8 +14,15 @@ pub trait HttpHost: Host {
     fn is_leaving(&self) -> bool;
 
     /// The page that Prometheus scrapes.
-    fn render_metrics(&self, report: Report, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String;
+    fn render_metrics(&self, report: Report, survey: &Survey) -> String;
 
     /// Under `sennit dev`, the socket that takes requests for faults.
     fn dev_socket(&self) -> Option<&Path>;
+}
+
+/// The groups and topics, as a scraper's token sees them.
+#[derive(Default)]
+pub struct Survey {
+    pub groups: Vec<(String, Result<GroupStatus, GroupError>)>,
+    pub topics: Vec<(String, TopicSize)>,
 }

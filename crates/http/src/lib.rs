@@ -46,7 +46,7 @@ use self::console::RegionClients;
 use self::cross_site::CrossSiteFilter;
 use self::group_metrics::GroupMetrics;
 use self::health::HealthCache;
-pub use self::host::HttpHost;
+pub use self::host::{HttpHost, Survey};
 use self::isolation::isolate;
 use self::problem::Problem;
 use crate::timeouts::{
@@ -130,7 +130,7 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/read", get(read::read))
         .route("/v1/follow", get(read::follow))
         .route("/v1/topics", get(topics::list))
-        .route("/v1/topics/{name}", get(topics::describe).put(topics::create))
+        .route("/v1/topics/{name}", get(topics::describe).put(topics::create).delete(topics::delete))
         .route("/v1/topics/{name}/retention", put(topics::set_retention))
         .route("/v1/trim", post(topics::trim))
         .route("/v1/groups", get(groups::list))

@@ -8,8 +8,8 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use sennit::{
-    AppendError, BatchError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused,
-    TopicError, TrimError, Unknown,
+    AppendError, BatchError, ConnectError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal,
+    Refused, TopicError, TrimError, Unknown,
 };
 use sennit_wire::Malformed;
 use serde::Serialize;
@@ -44,7 +44,15 @@ enum ProblemOutcome {
 impl Problem {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
         let retryable = matches!(status.as_u16(), 408 | 429 | 503 | 504 | 507);
-        Self { status, error, message: message.to_string(), outcome: None, conflict: None, stamps: None, retryable }
+        Self {
+            status,
+            error,
+            message: message.to_string(),
+            outcome: None,
+            conflict: None,
+            stamps: None,
+            retryable,
+        }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -130,6 +138,7 @@ impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, error) = match refusal {
             Refusal::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
+            Refusal::TopicDeleted => (StatusCode::NOT_FOUND, "unknown_topic"),
             Refusal::UnknownContext => (StatusCode::BAD_REQUEST, "bad_context"),
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
@@ -213,6 +222,7 @@ impl From<ReadError> for Problem {
             | ReadError::LaxKeys
             | ReadError::Uncounted(_)
             | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            ReadError::Deleted(_) => (StatusCode::GONE, "deleted"),
             ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
             ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             ReadError::Corrupt(_) | ReadError::OutOfOrder(_) => (StatusCode::BAD_GATEWAY, "corrupt"),
@@ -238,9 +248,10 @@ impl From<TopicError> for Problem {
             TopicError::Bad(_) | TopicError::BadList(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             TopicError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_topic"),
             TopicError::NoSuchShard { .. } => (StatusCode::BAD_REQUEST, "unknown_shard"),
-            TopicError::Exists { .. } | TopicError::OtherRetention { .. } | TopicError::Collision(_) => {
-                (StatusCode::CONFLICT, "topic_exists")
-            }
+            TopicError::Exists { .. }
+            | TopicError::OtherRetention { .. }
+            | TopicError::Collision(_)
+            | TopicError::BeingDeleted(_) => (StatusCode::CONFLICT, "topic_exists"),
             TopicError::Unavailable | TopicError::Outage(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }

@@ -95,7 +95,8 @@ pub async fn read(
                 reading.session.client().learn_names(entry.shards()).await.ok();
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
-                serde_json::to_writer(&mut json, &EntryJson::new(reading.session.client(), &entry)).expect("a value is valid JSON");
+                serde_json::to_writer(&mut json, &EntryJson::new(reading.session.client(), &entry))
+                    .expect("a value is valid JSON");
                 (entries, bytes) = (entries + 1, bytes + entry.bytes());
                 drop(reserved);
                 has_room = memory.grow(json.len() - before);
@@ -203,7 +204,8 @@ impl Reading {
         }
         Ok(next.map(|entry| {
             let entry = EntryJson::new(self.session.client(), &entry);
-            let json = serde_json::to_string(&EventJson { entry, context: self.session.context().to_string() });
+            let json =
+                serde_json::to_string(&EventJson { entry, context: self.session.context().to_string() });
             Event::default().id(self.reader.bookmark().to_string()).data(json.expect("a value is valid JSON"))
         }))
     }

@@ -57,7 +57,14 @@ pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
 
 pub async fn describe(caller: HttpCaller, name: TopicPath) -> Result<Json<TopicJson>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    Ok(Json((&caller.client().await?.describe_topic(&name).await?).into()))
+    let (_permit, client) = (caller.reader_permit()?, caller.client().await?);
+    Ok(Json(TopicJson::measured(&client, &client.describe_topic(&name).await?).await))
+}
+
+pub async fn delete(caller: HttpCaller, name: TopicPath) -> Result<Json<Value>, Problem> {
+    let Path(name) = name.map_err(Problem::bad_request)?;
+    caller.client().await?.delete_topic(&name).await?;
+    Ok(Json(json!({})))
 }
 
 pub async fn create(
@@ -94,7 +101,8 @@ pub async fn split_bookmark(
     parameters: TopicQuery<SplitRequest>,
 ) -> Result<Json<Value>, Problem> {
     let Query(SplitRequest { bookmark, shards }) = parameters?;
-    answer(bookmark.parse::<Bookmark>()?.split_ranges(&shards.parse::<ShardRanges>()?.0))
+    let bookmark: Bookmark = bookmark.parse()?;
+    answer(bookmark.split_ranges(&shards.parse::<ShardRanges>()?.for_bookmark(&bookmark)))
 }
 
 pub async fn join_bookmarks(

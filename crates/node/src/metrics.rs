@@ -16,7 +16,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use sennit::{GroupError, GroupStatus};
+use sennit::{GroupError, GroupStatus, TopicSize};
 use sennit_gateway::PoolMetrics;
 use sennit_protocol::{Channel, QueueSize};
 use sennit_transport::StripedStream;
@@ -144,6 +144,21 @@ fn register_groups(registry: &mut Registry, groups: &[(String, Result<GroupStatu
     add("idle_seconds", "Time since the last heartbeat or commit, in any region", |it| it?.idle_seconds);
 }
 
+fn register_topics(registry: &mut Registry, topics: &[(String, TopicSize)]) {
+    let registry = registry.sub_registry_with_prefix("topic");
+    let [entries, bytes] = [(); 2].map(|()| Family::<[(&str, String); 1], Gauge>::default());
+    let appended = Family::<[(&str, String); 1], Counter>::default();
+    for (name, size) in topics {
+        let label = [("topic", name.clone())];
+        entries.get_or_create(&label).set(size.entries as i64);
+        bytes.get_or_create(&label).set(size.bytes as i64);
+        appended.get_or_create(&label).inc_by(size.appended);
+    }
+    registry.register("entries", "Entries of the topic that the region has left", entries);
+    registry.register("bytes", "Size of one copy of those entries, estimated from a sample", bytes);
+    registry.register("appended", "Entries that the topic has had, from all regions", appended);
+}
+
 impl Default for Metrics {
     fn default() -> Self {
         Self {
@@ -186,12 +201,13 @@ impl Metrics {
         cluster: &Cluster,
         origin: Origin,
         report: Report,
-        groups: &[(String, Result<GroupStatus, GroupError>)],
+        survey: &sennit_http::Survey,
     ) -> String {
         let scrape = Scrape { cluster: cluster.clone(), origin, report };
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
-        register_groups(&mut registry, groups);
+        register_groups(&mut registry, &survey.groups);
+        register_topics(&mut registry, &survey.topics);
         let unsent = QueueSize::bytes("responses", self.client_unsent_bytes.get() as u64);
         register_queues(&mut registry, &[&self.queues.lock()[..], &[unsent]].concat());
         registry.register("clients", "Clients connected", self.clients.clone());

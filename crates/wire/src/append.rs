@@ -229,6 +229,9 @@ pub enum Refusal {
     )]
     #[wire(tag = 33)]
     TooManyProducers,
+    #[error("the topic has been deleted")]
+    #[wire(tag = 40)]
+    TopicDeleted,
 }
 
 impl Refusal {

@@ -116,6 +116,11 @@ pub enum Request {
     MarkBucket {
         id: u64,
     },
+    /// To the epoch lane's head. It is told to retry until every lane of the region refuses the topic's appends.
+    DeleteTopic {
+        id: u64,
+        topic: TopicId,
+    },
     /// To the head of the stream's lane: asks how many entries each shard has there, stamped at or below `at`.
     Count {
         id: u64,
@@ -252,6 +257,8 @@ pub enum Response {
         /// In order of lane.
         lanes: Vec<LaneClock>,
     },
+    /// How many shards of deleted topics the node knows of. It is sent on connecting, and whenever it rises.
+    DeletedShards(u64),
     /// The trim is committed.
     Trimmed {
         id: u64,

@@ -11,7 +11,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 
-use crate::{MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire};
+use crate::{Bookmark, MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire, has_shard};
 
 #[derive(Clone, Wire)]
 pub struct Token {
@@ -41,7 +41,7 @@ pub struct Grants {
 }
 
 /// Inclusive ranges of shards, written as `3,10-19,orders,ledger/0-3`, `all` or `none`. A topic's name alone
-/// stands for every shard that it could have.
+/// stands for every shard that it could have. A name also stands for each later topic that takes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct ShardRanges(pub Vec<(Shard, Shard)>);
 
@@ -105,13 +105,32 @@ impl ShardRanges {
     }
 
     pub fn contains_topic(&self, topic: TopicId) -> bool {
-        self.is_all() || self.0.contains(&topic.shard_range())
+        self.is_all() || self.0.iter().any(|range| in_topic(*range, topic) == topic.shard_range())
     }
 
     #[inline]
     pub fn contains(&self, shard: Shard) -> bool {
-        self.0.iter().any(|range| (range.0..=range.1).contains(&shard))
+        let has = |(first, last)| (first..=last).contains(&shard);
+        self.0.iter().any(|range| has(*range))
+            || shard.topic().is_some_and(|topic| self.0.iter().any(|range| has(in_topic(*range, topic))))
     }
+
+    /// The ranges, with each name standing for the topic of that name which the bookmark has.
+    pub fn for_bookmark(&self, bookmark: &Bookmark) -> Vec<(Shard, Shard)> {
+        let place = |range: &(Shard, Shard)| {
+            let first = range.0.topic()?.family().start().shard(0);
+            let held = bookmark.shards.get(bookmark.shards.partition_point(|(_, last)| *last < first))?;
+            Some(in_topic(*range, held.0.topic()?)).filter(|_| !has_shard(&bookmark.shards, range.0))
+        };
+        self.0.iter().map(|range| place(range).unwrap_or(*range)).collect()
+    }
+}
+
+/// Moves a range to this topic, if it is of another that had the same name.
+fn in_topic(range @ (first, last): (Shard, Shard), topic: TopicId) -> (Shard, Shard) {
+    let has_its_name =
+        first.topic() == last.topic() && first.topic().is_some_and(|it| topic.family().contains(&it));
+    if has_its_name { (topic.shard(first.number()), topic.shard(last.number())) } else { range }
 }
 
 impl FromStr for ShardRanges {

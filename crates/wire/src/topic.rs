@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -17,6 +18,12 @@ pub const MAX_TOPICS: usize = 10_000;
 
 /// How many topics a token without `admin` may create in one region, so that it cannot take every name.
 pub const MAX_TOPICS_PER_TOKEN: u32 = 1000;
+
+/// A region remembers each deleted topic. With this many topics in all, it counts as full.
+pub const MAX_TOPICS_WITH_DELETED: usize = 50_000;
+
+/// How many topics may have one name, one after another.
+pub const MAX_INCARNATIONS: u32 = 1024;
 
 pub const MAX_TOPIC_NAME_BYTES: usize = 249;
 
@@ -37,6 +44,9 @@ pub const GROUP_SHARDS: u32 = 2;
 
 /// The shortest retention of such a topic. So a group keeps its place through a pause of this long.
 pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
+
+/// Holds the commits of every Kafka group. Brokers know it by its first id, so it cannot be deleted.
+pub const KAFKA_GROUPS_TOPIC: &str = "_kafka.groups";
 
 /// Snapshots are kept in the topic of this prefix and their name.
 pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
@@ -82,6 +92,9 @@ pub struct TopicOptions {
     /// How often the configs have been changed.
     pub configs_revision: u64,
     pub configs: Configs,
+    /// How many topics had the name before this one, and were deleted. Each has [an id of its own](TopicId::incarnation).
+    pub incarnation: u32,
+    pub is_deleted: bool,
 }
 
 /// How long a topic keeps its entries.
@@ -149,6 +162,10 @@ pub enum BadTopic {
     SnapshotRetention,
     #[error("a topic's configs may take {MAX_CONFIGS_BYTES} bytes in all")]
     ConfigsTooLarge,
+    #[error("{MAX_INCARNATIONS} topics of this name have been deleted, and no more can have it")]
+    NameSpent,
+    #[error("{KAFKA_GROUPS_TOPIC} holds every Kafka group, and cannot be deleted")]
+    Permanent,
 }
 
 impl TopicRetention {
@@ -308,7 +325,8 @@ impl TopicOptions {
         let (configs_revision, configs) =
             (self.configs_revision, &self.configs).max((other.configs_revision, &other.configs));
         let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
-        Self { key_hash: self.key_hash, is_lax, configs_revision, configs: configs.clone() }
+        let is_deleted = self.is_deleted || other.is_deleted;
+        Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, ..*self }
     }
 }
 
@@ -327,6 +345,18 @@ impl TopicId {
         let kind = if name.starts_with(SNAPSHOT_PREFIX) { Self::SNAPSHOT_BIT } else { 0 };
         let id = (word >> (u64::BITS - Self::BITS)) & !Self::SNAPSHOT_BIT | kind;
         if is_valid { Ok(Self(id)) } else { Err(BadTopic::Name) }
+    }
+
+    /// The id of a later topic of the name that has this id. The two differ only in their low ten bits.
+    pub fn incarnation(self, number: u32) -> Self {
+        Self(self.family().start().0 + (self.0 + u64::from(number)) % u64::from(MAX_INCARNATIONS))
+    }
+
+    /// The ids of all the topics that can have this one's name.
+    #[inline]
+    pub fn family(self) -> RangeInclusive<Self> {
+        let low_bits = u64::from(MAX_INCARNATIONS) - 1;
+        Self(self.0 & !low_bits)..=Self(self.0 | low_bits)
     }
 
     /// The first and last shards that the topic could ever have.
@@ -459,10 +489,14 @@ impl TopicDefinition {
 
     /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
     pub fn merged(&self, other: &Self) -> Self {
-        let (shards, name) = (self.shards, &self.name).max((other.shards, &other.name));
+        let (shards, name, incarnation) = (self.shards, &self.name, self.options.incarnation).max((
+            other.shards,
+            &other.name,
+            other.options.incarnation,
+        ));
         let is_same_hash = self.options.key_hash == other.options.key_hash;
         let key_stride = if is_same_hash { gcd(self.key_stride, other.key_stride) } else { 1 };
-        let options = self.options.merged(&other.options);
+        let options = TopicOptions { incarnation, ..self.options.merged(&other.options) };
         Self {
             name: name.clone(),
             shards,
@@ -480,7 +514,10 @@ impl TopicDefinition {
 
     /// Checks the name and the count of shards, and returns the topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
-        let id = TopicId::of(&self.name)?;
+        let id = TopicId::of(&self.name)?.incarnation(self.options.incarnation);
+        if self.options.incarnation >= MAX_INCARNATIONS {
+            return Err(BadTopic::NameSpent);
+        }
         validate_configs(&self.options.configs)?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards > GROUP_SHARDS {
             return Err(BadTopic::GroupShardCount);

@@ -183,3 +183,32 @@ async fn json_input_takes_what_a_read_prints_and_stops_at_a_bad_line() {
     feed("{\"data\":\"a\"}\n{\"data\":5}\n{\"data\":\"c\"}\n").await.fails(3, "with 1 appended: line 2");
     rig.shell.run("append --topic copy --input json --key k {}").await.fails(2, "cannot be used with");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_topic_is_measured_deleted_and_created_again_with_nothing_of_the_old_one() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    run("topic create orders --shards 4 --retain forever").await.succeeds();
+    rig.shell.feed("append --topic orders", "0123456789\n".repeat(3000).as_bytes()).await.succeeds();
+    let described = run("topic describe orders --json").await.json().remove(0);
+    assert_eq!(
+        json!([described["entries"], described["bytes"], described["entries_per_s"]]),
+        json!([3000, 30_000, 50.0])
+    );
+    let mut follower = rig.shell.spawn("read --topic orders --last 1 --follow");
+    follower.line().await.unwrap();
+
+    run("topic delete orders").await.fails(2, "--yes");
+    run("topic delete orders --yes").await.succeeds();
+    assert_eq!(follower.status().await, Some(1));
+    run("append --topic orders late").await.fails(1, "no topic");
+    run("topic delete orders --yes").await.fails(1, "no topic");
+    assert_eq!(run("topic list").await.succeeds(), "");
+    run("topic create orders --shards 2").await.succeeds();
+    run("append --shard orders/1 new").await.succeeds();
+    assert_eq!(data(&rig, "--topic orders --bookmark all").await, "new");
+    run("bookmark split all --shard orders/1").await.succeeds();
+    run("topic set-retention orders forever").await.succeeds();
+    let listed = async || run("topic list --region central").await.succeeds();
+    until("central to have the new topic", async || listed().await == "orders\t2\tforever\n").await;
+}

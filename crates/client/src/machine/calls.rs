@@ -316,7 +316,8 @@ impl Calls {
                     Request::Topics { .. }
                     | Request::CreateTopic { .. }
                     | Request::SetRetention { .. }
-                    | Request::SetConfigs { .. },
+                    | Request::SetConfigs { .. }
+                    | Request::DeleteTopic { .. },
                 ),
                 Response::Topics { clock, .. },
             ) => view.see(*clock),

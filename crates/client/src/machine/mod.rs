@@ -19,6 +19,7 @@ mod framed;
 mod group;
 mod history;
 mod ids;
+mod known_topics;
 mod operation;
 mod read;
 mod read_stream;
@@ -59,6 +60,7 @@ pub use self::group::{
     MAX_GROUP_TOPICS, MemberCore, MemberId, Standby, Subscription, planned_topics,
 };
 pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
+pub(crate) use self::known_topics::DeletionWatch;
 pub use self::operation::{OpContext, Operation, PendingOp};
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
@@ -67,7 +69,7 @@ use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
 pub use self::topic_key::{KeyLocation, ShardOrKey, TopicKey};
-pub use self::topics::{AlterConfigs, AwaitTopic, CreateTopic, FindTopics, SetRetention, Topic};
+pub use self::topics::{AlterConfigs, AwaitTopic, CreateTopic, DeleteTopic, FindTopics, SetRetention, Topic};
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;
@@ -184,6 +186,7 @@ impl ClientCore {
             Response::Verified { id, .. } | Response::End { id, .. } | Response::Clocks { id, .. } => {
                 self.calls.answer_all(now, id, response, view);
                 self.handle_verified(now);
+                self.check_topics(now);
                 self.advance_barriers(now);
             }
             Response::Retry { lane } if view.head(lane) == Some(from) => {
@@ -193,6 +196,11 @@ impl ClientCore {
             }
             Response::Retry { .. } | Response::PagePart { .. } => {}
             Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
+            Response::DeletedShards(shards) => self.handle_deleted_shards(now, shards),
+            Response::Topics { id, .. } => {
+                self.calls.answer(id, response, view);
+                self.check_topics(now);
+            }
             Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)
@@ -217,7 +225,6 @@ impl ClientCore {
             | Response::NameClaimed { id, .. }
             | Response::Report { id, .. }
             | Response::AdminAck { id }
-            | Response::Topics { id, .. }
             | Response::Trimmed { id }
             | Response::Settings { id, .. }
             | Response::Cutoffs { id, .. }
@@ -293,6 +300,7 @@ impl ClientCore {
         self.view.ping(now);
         self.appends.advance(now, &mut self.view);
         self.verify_guards(now);
+        self.check_topics(now);
         self.calls.advance(now, &mut self.view);
         self.advance_barriers(now);
     }

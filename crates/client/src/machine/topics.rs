@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, Configs, KeyHash, KeyHashes, NewTopic, Origin, PlacedKey, Request, Response, Retain, Selection,
-    Shard, ShardSet, Stamp, TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing, after_own_prefix,
-    gcd, validate_configs,
+    BadTopic, Configs, KeyHash, KeyHashes, MAX_INCARNATIONS, NewTopic, Origin, PlacedKey, Request, Response,
+    Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, Time, TopicDefinition, TopicId, TopicListing,
+    after_own_prefix, gcd, validate_configs,
 };
 
 use super::calls::{CallId, Target};
@@ -30,8 +30,19 @@ impl Topic {
         &self.listing.definition.name
     }
 
+    /// A topic that takes the name of a deleted one has another id.
     pub fn id(&self) -> TopicId {
         self.id
+    }
+
+    pub(crate) fn incarnation(&self) -> u32 {
+        self.listing.definition.options.incarnation
+    }
+
+    /// Only a lookup by id gives such a topic.
+    #[doc(hidden)]
+    pub fn is_deleted(&self) -> bool {
+        self.listing.definition.options.is_deleted
     }
 
     pub fn shard_count(&self) -> u32 {
@@ -185,7 +196,7 @@ impl ClientCore {
     }
 
     pub(crate) fn known_topic_named(&self, name: &str) -> Option<&Topic> {
-        self.known_topic(TopicId::of(name).ok()?)
+        self.view.topics.live(TopicId::of(name).ok()?, |topic| topic.name() == name)
     }
 
     /// The first of these that is a topic's shard, and that this client has not heard of. A topic never loses one.
@@ -197,8 +208,13 @@ impl ClientCore {
     }
 }
 
-/// Takes a call's topics and the clock that they are as of, and remembers them.
-fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
+/// Takes a call's topics and the clock that they are as of, and remembers them. `deleted_shards` is the client's
+/// count of those when it asked, or lower.
+fn take_topics(
+    ctx: &mut OpContext,
+    call: CallId,
+    deleted_shards: u64,
+) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
     match ctx.calls.take(call) {
         None => Ok(None),
         Some(Response::Topics { clock, topics, .. }) => {
@@ -206,7 +222,7 @@ fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<T
                 .into_iter()
                 .map(|it| Topic::new(it, ctx.view.origin))
                 .collect::<Result<Vec<_>, _>>()?;
-            ctx.view.topics.extend(topics.iter().map(|topic| (topic.id, topic.clone())));
+            topics.iter().for_each(|topic| ctx.view.topics.remember(topic, deleted_shards));
             Ok(Some((clock, topics)))
         }
         Some(Response::Refused { refusal, .. }) => Err(TopicError::Refused(refusal)),
@@ -218,9 +234,14 @@ fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<T
 pub struct FindTopics {
     /// None asks for all of them.
     only: Option<TopicId>,
+    /// If given, the last topic of this name is wanted, unless it is deleted. `only` is the first one's id.
+    name: Option<String>,
+    deleted_shards: u64,
     /// Whether a settled topic that the client remembers will do. Its retention may have changed since.
     may_be_remembered: bool,
     stage: LookupStage,
+    /// Where the next page begins.
+    next: TopicId,
     found: Vec<Topic>,
 }
 
@@ -234,7 +255,15 @@ enum LookupStage {
 
 impl FindTopics {
     pub fn all() -> Self {
-        Self { only: None, may_be_remembered: false, stage: LookupStage::New, found: Vec::new() }
+        Self {
+            only: None,
+            name: None,
+            deleted_shards: 0,
+            may_be_remembered: false,
+            stage: LookupStage::New,
+            next: TopicId(0),
+            found: Vec::new(),
+        }
     }
 
     pub fn one(id: TopicId) -> Self {
@@ -246,9 +275,20 @@ impl FindTopics {
         Self { only: Some(id), ..Self::all() }
     }
 
+    /// Turns a lookup of a name's first id into one of the topic that has the name now.
+    pub fn by_name(self, name: &str) -> Self {
+        Self { name: Some(name.into()), ..self }
+    }
+
+    fn is_wanted(&self, topic: &Topic) -> bool {
+        match (&self.name, self.only) {
+            (None, Some(id)) => topic.id == id,
+            (name, _) => !topic.is_deleted() && name.as_ref().is_none_or(|name| name == topic.name()),
+        }
+    }
+
     fn ask(&mut self, ctx: &mut OpContext, end: Stamp) {
-        let next = self.found.last().map_or(TopicId(0), |last| TopicId(last.id.0 + 1));
-        let (from, limit) = self.only.map_or((next, TOPICS_PER_PAGE), |id| (id, 1));
+        let (from, limit) = self.only.map_or((self.next, TOPICS_PER_PAGE), |id| (id, 1));
         let call =
             ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), |id| Request::Topics { id, from, limit });
         self.stage = LookupStage::Listing(call, end);
@@ -261,7 +301,10 @@ impl FindTopics {
 
     /// Returns whether all are found.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TopicError> {
-        let known = self.only.filter(|_| self.may_be_remembered).and_then(|id| ctx.view.topics.get(&id));
+        let known = self
+            .only
+            .filter(|_| self.may_be_remembered)
+            .and_then(|id| ctx.view.topics.live(id, |it| self.is_wanted(it)));
         if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= ctx.view.origins) {
             self.found = vec![topic.clone()];
             return Ok(true);
@@ -269,18 +312,23 @@ impl FindTopics {
             return Err(TopicError::Outage(outage));
         }
         match self.stage {
-            LookupStage::New => self.ask_end(ctx),
+            LookupStage::New => {
+                self.deleted_shards = ctx.view.topics.deleted_shards;
+                self.ask_end(ctx)
+            }
             LookupStage::AskingEnd(call) => {
                 if let Some(end) = ctx.take_end(call).transpose().map_err(TopicError::Refused)? {
                     self.ask(ctx, end.clock);
                 }
             }
-            LookupStage::Listing(call, end) => match take_topics(ctx, call)? {
+            LookupStage::Listing(call, end) => match take_topics(ctx, call, self.deleted_shards)? {
                 None => {}
                 Some((clock, _)) if clock < end => self.ask_end(ctx),
-                Some((_, topics)) => {
+                Some((_, mut topics)) => {
                     let is_last = topics.len() < TOPICS_PER_PAGE as usize;
-                    self.found.extend(topics.into_iter().filter(|it| self.only.is_none_or(|id| id == it.id)));
+                    self.next = topics.last().map_or(self.next, |last| TopicId(last.id.0 + 1));
+                    topics.retain(|it| self.is_wanted(it));
+                    self.found.extend(topics);
                     if is_last {
                         return Ok(true);
                     }
@@ -338,8 +386,12 @@ impl Operation for AwaitTopic {
 }
 
 /// Creates a topic, or finds that it exists with this many shards. Repeating it is safe.
+///
+/// If the last topic of that name is deleted, it waits until every region has heard that.
 pub struct CreateTopic {
     wanted: NewTopic,
+    /// When to ask again whether the name is free.
+    ask_at: Option<Time>,
     call: Option<CallId>,
 }
 
@@ -351,7 +403,7 @@ impl CreateTopic {
     /// A topic that exists keeps its own configs and strictness.
     pub fn of(wanted: NewTopic) -> Self {
         let retain = wanted.retain;
-        Self { wanted, call: None }.retaining(retain)
+        Self { wanted, ask_at: None, call: None }.retaining(retain)
     }
 
     /// A topic that exists must then have this retention too, unless this is the default.
@@ -366,13 +418,21 @@ impl CreateTopic {
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
+        if self.ask_at.is_some_and(|at| !ctx.has_come(at)) {
+            return Ok(None);
+        }
         let request = |id| Request::CreateTopic { id, topic: wanted.clone() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
+        let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
         if name != wanted.name {
             Err(TopicError::Collision(name))
+        } else if topic.is_deleted() && topic.incarnation() + 1 == MAX_INCARNATIONS {
+            Err(BadTopic::NameSpent.into())
+        } else if topic.is_deleted() {
+            (self.ask_at, self.call) = (Some(ctx.now + ARRIVAL_POLL_INTERVAL), None);
+            self.step(ctx)
         } else if shards != wanted.shards && !topic.has_fixed_count() {
             Err(TopicError::Exists { name, shards })
         } else if ![Retain::Default, retain].contains(&wanted.retain) {
@@ -391,6 +451,37 @@ impl Operation for CreateTopic {
     }
 
     fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(self
+            .ask_at
+            .map_or(TopicError::Unavailable, |_| TopicError::BeingDeleted(self.wanted.name.clone())))
+    }
+}
+
+/// Deletes a topic, and waits until every lane of the region refuses it. Repeating it is safe.
+pub struct DeleteTopic {
+    topic: TopicId,
+    call: Option<CallId>,
+}
+
+impl DeleteTopic {
+    pub fn new(topic: TopicId) -> Self {
+        Self { topic, call: None }
+    }
+}
+
+impl Operation for DeleteTopic {
+    type Output = Result<(), TopicError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.outage {
+            return Some(Err(TopicError::Outage(outage)));
+        }
+        let (topic, head) = (self.topic, Target::Head(ctx.view.layout.epoch_lane()));
+        let call = *self.call.get_or_insert_with(|| ctx.ask(head, |id| Request::DeleteTopic { id, topic }));
+        take_topics(ctx, call, 0).map(|answer| answer.map(drop)).transpose()
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(TopicError::Unavailable)
     }
 }
@@ -398,6 +489,8 @@ impl Operation for CreateTopic {
 /// Changes a topic's retention, here at once and in the other regions as they hear of it. Repeating it is safe.
 pub struct SetRetention {
     name: String,
+    /// Known once it has asked.
+    topic: Option<TopicId>,
     retain: Retain,
     /// Zero at first, which only asks what the present one is.
     revision: u64,
@@ -406,11 +499,11 @@ pub struct SetRetention {
 
 impl SetRetention {
     pub fn new(name: &str, retain: Retain) -> Self {
-        Self { name: name.into(), retain, revision: 0, call: None }
+        Self { name: name.into(), topic: None, retain, revision: 0, call: None }
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
-        let (topic, lane) = (TopicId::of(&self.name)?, ctx.view.layout.epoch_lane());
+        let (topic, lane) = (self.topic.unwrap_or(TopicId::of(&self.name)?), ctx.view.layout.epoch_lane());
         self.retain = self.retain.validate_for(&self.name)?;
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
@@ -419,12 +512,15 @@ impl SetRetention {
             let request =
                 |id| Request::SetRetention { id, topic, revision: self.revision, retain: self.retain };
             let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-            let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
-            let found = topics.pop().filter(|found| found.name() == self.name);
+            let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
+            let found = topics.pop().filter(|found| {
+                found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
+            });
             let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
             if found.retain() == self.retain {
                 return Ok(Some(found));
             }
+            self.topic = Some(found.id);
             (self.revision, self.call) = (found.listing.definition.retention.revision() + 1, None);
         }
     }
@@ -445,25 +541,30 @@ impl Operation for SetRetention {
 /// Sets or removes some of a topic's configs, by compare-and-swap on their revision. Repeating it is safe.
 pub struct AlterConfigs {
     name: String,
+    /// Known once it has asked.
+    topic: Option<TopicId>,
     changes: BTreeMap<String, Option<String>>,
     call: Option<CallId>,
 }
 
 impl AlterConfigs {
     pub fn new(name: &str, changes: BTreeMap<String, Option<String>>) -> Self {
-        Self { name: name.into(), changes, call: None }
+        Self { name: name.into(), topic: None, changes, call: None }
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
-        let (topic, head) = (TopicId::of(&self.name)?, Target::Head(ctx.view.layout.epoch_lane()));
+        let (topic, head) =
+            (self.topic.unwrap_or(TopicId::of(&self.name)?), Target::Head(ctx.view.layout.epoch_lane()));
         if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
         // Revision 0 only asks what they are.
         let question = |id| Request::SetConfigs { id, topic, revision: 0, configs: Configs::new() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(head, question));
-        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
-        let found = topics.pop().filter(|found| found.name() == self.name);
+        let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
+        let found = topics.pop().filter(|found| {
+            found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
+        });
         let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
         let mut configs = found.configs().clone();
         configs.retain(|name, _| !self.changes.contains_key(name));
@@ -472,6 +573,7 @@ impl AlterConfigs {
             return Ok(Some(found));
         }
         validate_configs(&configs)?;
+        let topic = *self.topic.insert(found.id);
         let revision = found.listing.definition.options.configs_revision + 1;
         self.call = Some(ctx.ask(head, |id| Request::SetConfigs { id, topic, revision, configs }));
         Ok(None)

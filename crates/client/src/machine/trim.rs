@@ -10,7 +10,7 @@ use sennit_wire::{
 use super::calls::{CallId, Target};
 use super::read::{EndSearch, Scope, place_of};
 use super::view::View;
-use super::{Follow, OpContext, Operation, SessionState};
+use super::{FindTopics, Follow, OpContext, Operation, SessionState};
 use crate::{ReadError, TrimError};
 
 const MAX_SHARDS_TO_FIND: usize = 1 << 20;
@@ -31,6 +31,8 @@ pub struct TrimShards {
 enum TrimStage {
     /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
     Following(Box<Follow>),
+    /// Looking up a topic that the client has not heard of. A lane that lacks one could only say to retry.
+    FindingTopic(Shard, Box<FindTopics>),
     /// Bringing every lane up to the region's end.
     FindingEnd(Box<EndSearch>),
     Trimming(Vec<(Lane, CallId)>),
@@ -63,6 +65,15 @@ impl TrimShards {
         origins.chain([view.origin]).map(|origin| view.layout.stream_of(lane, origin).lane).collect()
     }
 
+    fn next_check(&self, view: &View, lanes: &[(Lane, Selection)]) -> TrimStage {
+        let unknown =
+            |shard: &Shard| Some((*shard, shard.topic().filter(|id| view.topics.get(id).is_none())?));
+        match self.shards.iter().flatten().find_map(unknown) {
+            Some((shard, topic)) => TrimStage::FindingTopic(shard, Box::new(FindTopics::fresh(topic))),
+            None => TrimStage::FindingEnd(Box::new(EndSearch::new(lanes, self.before.context().seen, true))),
+        }
+    }
+
     /// Returns whether every lane has committed it.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TrimError> {
         if self.lanes.is_empty() {
@@ -79,8 +90,15 @@ impl TrimShards {
             && follow.poll(ctx).transpose().map_err(TrimError::Bookmark)?.is_some()
         {
             ctx.cancel_all();
-            self.stage =
-                TrimStage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
+            self.stage = self.next_check(ctx.view, &lanes);
+        }
+        while let TrimStage::FindingTopic(shard, find) = &mut self.stage
+            && let Some(found) = find.poll(ctx)
+        {
+            if found.map_err(|_| TrimError::Unavailable(ctx.view.layout.epoch_lane()))?.is_empty() {
+                return Err(Refusal::UnknownShard(*shard).into());
+            }
+            self.stage = self.next_check(ctx.view, &lanes);
         }
         if let TrimStage::FindingEnd(search) = &mut self.stage
             && search.poll(ctx, &lanes)?
@@ -140,6 +158,7 @@ impl Operation for TrimShards {
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         Err(TrimError::Unavailable(match &mut self.stage {
             TrimStage::Following(follow) => return follow.timeout_error(ctx).map_err(TrimError::Bookmark),
+            TrimStage::FindingTopic(..) => ctx.view.layout.epoch_lane(),
             TrimStage::FindingEnd(search) => search.awaited(ctx),
             TrimStage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
         }))

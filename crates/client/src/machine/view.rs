@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Cluster, EpochVector, Lane, Layout, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, RegionUuid,
-    Request, Routes, ShardRanges, Stamp, Stream, StreamState, Time, TopicId,
+    Request, Routes, ShardRanges, Stamp, Stream, StreamState, Time,
 };
 
+use super::Tuning;
 use super::append::Cadence;
 use super::history::HistoryCheck;
+use super::known_topics::KnownTopics;
 use super::signed_commits::SignedCommits;
-use super::{Topic, Tuning};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 
@@ -85,7 +86,7 @@ pub struct View {
     /// How many calls, reads and appends have failed for a reason that passes, such as a timeout.
     pub passing_failures: u64,
     /// Every topic that a node has shown us.
-    pub topics: BTreeMap<TopicId, Topic>,
+    pub topics: KnownTopics,
     /// What the token may trim.
     pub trimmable: ShardRanges,
     /// How many pings each node has answered with no history, while all have said that their folders are empty.
@@ -124,7 +125,7 @@ impl View {
             outage: None,
             has_panicked: false,
             passing_failures: 0,
-            topics: BTreeMap::new(),
+            topics: KnownTopics::default(),
             trimmable: ShardRanges::all(),
             empty_pongs: BTreeMap::new(),
             pinged: BTreeSet::new(),

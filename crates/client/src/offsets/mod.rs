@@ -212,6 +212,20 @@ impl Session {
         Ok(Totals { shards, end, at_end })
     }
 
+    /// How many of a topic's entries are left, and how many it has had.
+    pub(crate) async fn count_kept(&self, topic: &Topic) -> Result<(u64, u64), ReadError> {
+        let shards = &listed([topic])?;
+        despite_trims(|| async move {
+            let Search { at_end, .. } = Search::new(self, shards).await?;
+            if at_end.iter().all(|it| it.floor == Place::default()) {
+                return Ok((sum(&at_end), sum(&at_end)));
+            }
+            let left = backlogs(self.client(), shards, &at_end, |_| Place::default()).await?;
+            Ok((left.iter().map(|it| it.entries).sum(), sum(&at_end)))
+        })
+        .await
+    }
+
     /// Like [`Self::count_after`], with the next entry from each origin that has one. None if the totals cannot tell, since
     /// some history after the bookmark may be gone, or was stored before release 0.5. Calls for the same topics can share `totals`.
     pub(crate) async fn survey_after(

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use sennit_wire::{Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Shards, Stamp, put_batch_entry};
+use sennit_wire::{
+    Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Shards, Stamp, put_batch_entry,
+};
 
 use crate::{Addressed, AppendError, AppendKey, AsEntry, BatchError, Refused, Session};
 
@@ -59,17 +61,21 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         entries: &[impl AsEntry],
     ) -> Result<Vec<Stamp>, BatchError> {
-        let Parts { lanes, atomic } = self.cut(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
+        let Parts { lanes, atomic } =
+            self.cut(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
         let mut submitted = Vec::new();
         for (index, shards, payload) in &atomic {
             let key = key.map(|key| key.for_part([ATOMIC, *index as u64]));
             let pending = self.client().shared().submit(|machine, now| match &key {
-                Some(key) => machine.submit_keyed(now, self.state(), key, shards, payload).map(|keyed| keyed.0),
+                Some(key) => {
+                    machine.submit_keyed(now, self.state(), key, shards, payload).map(|keyed| keyed.0)
+                }
                 None => machine.submit_atomic(now, self.state(), shards, payload),
             });
             submitted.push((vec![*index], pending.await));
         }
-        let lanes = Vec::from_iter(lanes.into_iter().map(|(lane, parts)| self.append_parts(key, lane, parts)));
+        let lanes =
+            Vec::from_iter(lanes.into_iter().map(|(lane, parts)| self.append_parts(key, lane, parts)));
         let mut outcomes = join_all(lanes).await.concat();
         for (indexes, pending) in submitted {
             outcomes.push((indexes, pending.await));
@@ -91,7 +97,8 @@ impl Session {
     async fn cut(&self, mut sets: Vec<ShardSet>, entries: &[impl AsEntry]) -> Result<Parts, BatchError> {
         let refuse = |index, cause| BatchError { index, cause, stamps: vec![None; entries.len()] };
         let (client, mut parts) = (self.client(), Parts::default());
-        let by_id = sets.iter().filter_map(|set| if let ShardSet::One(shard) = set { Some(*shard) } else { None });
+        let by_id =
+            sets.iter().filter_map(|set| if let ShardSet::One(shard) = set { Some(*shard) } else { None });
         client.expect_shards(&Vec::from_iter(by_id)).await.map_err(|cause| refuse(0, cause))?;
         client.localize(&mut sets).await.map_err(|cause| refuse(0, cause))?;
         let layout = client.cluster().layout().of(client.origin());
@@ -99,7 +106,11 @@ impl Session {
             let mut add = || -> Result<(), AppendError> {
                 let addressed = Addressed::new(sets.iter().copied(), entry)?;
                 client.shared().state.lock().machine.check_batched(&addressed.shards, &addressed.payload)?;
-                parts.push(index, layout.lane_of(*addressed.shards.first().ok_or(Refusal::Malformed)?), addressed);
+                parts.push(
+                    index,
+                    layout.lane_of(*addressed.shards.first().ok_or(Refusal::Malformed)?),
+                    addressed,
+                );
                 Ok(())
             };
             add().map_err(|cause| refuse(index, cause))?;
@@ -122,7 +133,10 @@ impl Session {
             }
             let key = key.map(|key| key.for_part([lane.0.into(), number]));
             let part = (indexes.len() as u32, &Bytes::from(encoded));
-            let submit = self.client().shared().submit(|machine, now| machine.submit_part(now, self.state(), key, lane, part));
+            let submit = self
+                .client()
+                .shared()
+                .submit(|machine, now| machine.submit_part(now, self.state(), key, lane, part));
             let outcome = submit.await.await.or_else(|error| match error.refusal() {
                 Some(Refusal::Repeated(Some(first))) => Ok(first),
                 _ => Err(error),

@@ -1,6 +1,7 @@
 //! Libraries over appends and reads: consumer groups, snapshots and state machines.
 
+mod batch;
 pub(crate) mod group;
 pub(crate) mod snapshot;
 pub(crate) mod state_machine;
-mod batch;
+pub mod topic_size;

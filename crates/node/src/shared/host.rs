@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use sennit::{ClientOptions, GroupError, GroupStatus};
+use sennit::ClientOptions;
 use sennit_gateway::{Credentials, Fingerprint, Host, Pool};
 use sennit_http::HttpHost;
 use sennit_wire::{Cluster, NodeInfo, Origin, Report};
@@ -74,8 +74,8 @@ impl HttpHost for Shared {
         *self.leaving.borrow()
     }
 
-    fn render_metrics(&self, report: Report, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String {
-        self.metrics.render(&self.cluster, self.origin, report, groups)
+    fn render_metrics(&self, report: Report, survey: &sennit_http::Survey) -> String {
+        self.metrics.render(&self.cluster, self.origin, report, survey)
     }
 
     fn dev_socket(&self) -> Option<&Path> {

@@ -567,6 +567,11 @@ async fn every_path_that_is_described_is_served() {
                     let query = match path.rsplit('/').next() {
                         Some("members") => "?topic=orders",
                         Some("commit") => "?batch=0",
+                        Some("reset") => "?to=end",
+                        Some("skip") => &format!(
+                            "?stamp={}",
+                            text(&success(port.append("topic=orders", "")).await["stamp"])
+                        ),
                         _ => "",
                     };
                     path.replace("{name}", "billing").replace("{member}", text(&joined["member"])) + query
@@ -576,6 +581,10 @@ async fn every_path_that_is_described_is_served() {
                     success(port.request(Method::PUT, &saved)).await;
                     let query = if path.ends_with("/trim") { "?shards=0" } else { "" };
                     if method == "put" { saved } else { path.replace("{name}", "books") + query }
+                }
+                "/v1/topics/{name}" if method == "delete" => {
+                    success(port.request(Method::PUT, "/v1/topics/odrers?shards=1")).await;
+                    "/v1/topics/odrers".into()
                 }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
                 "/v1/topics/{name}/retention" => "/v1/topics/orders/retention?retain=1h".into(),
@@ -986,12 +995,18 @@ async fn a_batch_is_appended_once_under_its_key_and_a_mistake_in_it_appends_noth
     let fixture = Fixture::secure(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
     success(port.request(Method::PUT, "/v1/topics/orders?shards=4")).await;
-    let post = |to: &str, body: &str| port.request(Method::POST, &format!("/v1/append/batch?{to}")).body(body.to_owned());
-    let entries = Vec::from_iter((0..20).map(|it| json!({ "key": it.to_string(), "headers": { "a": "b" }, "data": "é" })));
+    let post = |to: &str, body: &str| {
+        port.request(Method::POST, &format!("/v1/append/batch?{to}")).body(body.to_owned())
+    };
+    let entries = Vec::from_iter(
+        (0..20).map(|it| json!({ "key": it.to_string(), "headers": { "a": "b" }, "data": "é" })),
+    );
     let lines = String::from_iter(entries.iter().map(|entry| format!("{entry}\r\n")));
     for to in ["topic=orders", "topic=orders&shards=3"] {
         let key = success(port.request(Method::POST, "/v1/keys")).await["key"].clone();
-        let send = async |body: &str| success(post(to, body).header("idempotency-key", text(&key))).await["stamps"].clone();
+        let send = async |body: &str| {
+            success(post(to, body).header("idempotency-key", text(&key))).await["stamps"].clone()
+        };
         assert_eq!(send(&json!(entries).to_string()).await, send(&format!("\u{feff}{lines}")).await);
     }
     let long_key = json!({ "key": "k".repeat(2000), "data": "" }).to_string();
@@ -1004,9 +1019,37 @@ async fn a_batch_is_appended_once_under_its_key_and_a_mistake_in_it_appends_noth
         (&r#"{"data":""}"#.repeat(50_000), "a batch may have 50000 entries"),
     ] {
         let (_, problem) = answer(post("topic=orders", &format!("{lines}{last}"))).await;
-        assert!(text(&problem["message"]).starts_with(complaint) && problem["outcome"] == "refused", "{problem}");
+        assert!(
+            text(&problem["message"]).starts_with(complaint) && problem["outcome"] == "refused",
+            "{problem}"
+        );
     }
     assert_eq!(success(post("topic=orders", "[]")).await["stamps"], json!([]));
     let page = success(port.get("/v1/read?topic=orders")).await;
-    assert_eq!((page["entries"].as_array().unwrap().len(), &page["entries"][39]["headers"]), (40, &json!({ "a": "b" })));
+    assert_eq!(
+        (page["entries"].as_array().unwrap().len(), &page["entries"][39]["headers"]),
+        (40, &json!({ "a": "b" }))
+    );
+}
+
+#[tokio::test]
+async fn deleting_a_topic_needs_the_grant_to_trim_and_grants_hold_for_the_next_of_its_name() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let user = fixture.add_token("user", "orders", "orders");
+    let fixture = fixture.started();
+    let (admin, user) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &user));
+    for shards in 1..4 {
+        success(user.request(Method::PUT, &format!("/v1/topics/orders?shards={shards}"))).await;
+        success(user.append("topic=orders", "order")).await;
+        assert_eq!(success(user.get("/v1/read?topic=orders")).await["entries"].as_array().unwrap().len(), 1);
+        assert_eq!(success(user.get("/v1/topics/orders")).await["bytes"], 5);
+        let scrape = async || user.get("/metrics").send().await.unwrap().text().await.unwrap();
+        eventually(async || {
+            scrape().await.contains(r#"sennit_topic_entries{region="east",topic="orders"} 1"#)
+        })
+        .await;
+        assert_eq!(answer(user.request(Method::DELETE, "/v1/topics/orders")).await.1["error"], "forbidden");
+        success(admin.request(Method::DELETE, "/v1/topics/orders")).await;
+        assert_eq!(answer(user.append("topic=orders", "late")).await.1["error"], "unknown_topic");
+    }
 }

@@ -12,11 +12,19 @@ use crate::state::{Admission, ControllerEpoch, RegionUuids, Tally};
 #[derive(Clone, Debug, Wire)]
 pub enum HeadMessage {
     /// Asks for a clock update from a lane that has `admissions` so far.
-    ClockQuery { from: Lane, admissions: u64, unknown: Stamp },
+    ClockQuery {
+        from: Lane,
+        admissions: u64,
+        unknown: Stamp,
+    },
     /// The lane that the stamp names never issued it.
     StampUnknown(Stamp),
     /// The sender's clock, and any steps of atomic agreement.
-    ClockUpdate { from: Lane, clock_update: ClockUpdate, steps: AtomicMessages },
+    ClockUpdate {
+        from: Lane,
+        clock_update: ClockUpdate,
+        steps: AtomicMessages,
+    },
     /// The lane has a new head, which has missed whatever was sent before it opened.
     Opened(Lane),
     /// To the epoch lane.
@@ -29,20 +37,44 @@ pub enum HeadMessage {
     TopicQuery(Lane, TopicId),
     /// From the epoch lane: topics that it has committed, with their counts of shards.
     ShardCounts(Vec<(TopicId, u32)>),
+    /// From the epoch lane: how many shards of deleted topics has this lane committed?
+    DeletedQuery,
+    Deleted(Lane, u64),
     /// To the epoch lane, from that of a region whose retention waits to read this one's log.
     CatalogueQuery(Origin, HeadTime),
     /// The answer: the newest epoch in which the region has logged a topic.
-    Catalogued { region: Origin, asked: HeadTime, newest_definition: Epoch },
+    Catalogued {
+        region: Origin,
+        asked: HeadTime,
+        newest_definition: Epoch,
+    },
     /// From an epoch lane that has yet to read so far, perhaps because its disks are full.
     RetentionsQuery(Origin, HeadTime),
     /// The answer: every topic of the region.
-    Retentions { region: Origin, asked: HeadTime, topics: Vec<(TopicId, TopicRetention)> },
+    Retentions {
+        region: Origin,
+        asked: HeadTime,
+        topics: Vec<(TopicId, TopicRetention)>,
+    },
     /// To every region's epoch lane, from a head that still does not know a shard that a client has named.
-    ShardQuery { region: Origin, lane: Lane, shard: Shard, asked: HeadTime },
+    ShardQuery {
+        region: Origin,
+        lane: Lane,
+        shard: Shard,
+        asked: HeadTime,
+    },
     /// The answer, from a region in which no topic has that shard.
-    ShardUnknown { region: Origin, shard: Shard, asked: HeadTime },
+    ShardUnknown {
+        region: Origin,
+        shard: Shard,
+        asked: HeadTime,
+    },
     /// To the same lane of every other region, from a head that has missed records of `origin`.
-    TotalsQuery { region: Origin, origin: Origin, from: Shard },
+    TotalsQuery {
+        region: Origin,
+        origin: Origin,
+        from: Shard,
+    },
     /// The answer.
     Totals(Box<TotalsPage>),
 }

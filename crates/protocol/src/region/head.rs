@@ -15,11 +15,15 @@ use crate::lane::head::{Head, send_to_region};
 use crate::lane::log::{Log, RegionAction, suspend_retention};
 use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ConnectionId, HeadMessage};
+use crate::region::deletions::{DeletionFence, DeletionNotice};
+use crate::region::epoch::delete_topic;
 use crate::region::epoch::{
     EpochAdvancer, OldLeases, claim_name, create_topic, send_catalogued, send_retentions, set_configs,
     set_retention,
 };
 use crate::region::settings::{mark_bucket, set_settings};
+use crate::state::ShardCount;
+use crate::timeouts::TRIM_INTERVAL;
 
 /// Every node has one, which works while that node heads the epoch lane. `lane` is always its replica of that lane.
 #[derive(Default)]
@@ -27,11 +31,13 @@ pub(crate) struct Region {
     head: WhileHead<RegionHead>,
     /// A change of some topic's retention has been committed, and the lanes have yet to be told.
     are_horizons_due: bool,
+    pub notice: DeletionNotice,
 }
 
 struct RegionHead {
     epochs: EpochAdvancer,
     old_leases: OldLeases,
+    deletions: DeletionFence,
     /// The newest committed epoch that it has told the lanes of, or that it inherited.
     announced: Epoch,
     /// It opened at a fork, and has not suspended retention for that.
@@ -47,6 +53,7 @@ impl Region {
         self.head.get(lane, |head| RegionHead {
             epochs: EpochAdvancer::new(ctx),
             old_leases: OldLeases::new(&head.draft().state),
+            deletions: DeletionFence::default(),
             announced: ctx.tip(ctx.layout.epoch_lane()).clock.epoch(),
             may_have_lost_policy: head.opening().is_fork && !head.opening().is_overruled,
         })
@@ -62,6 +69,15 @@ impl Region {
         request: Request,
     ) {
         let retry = Response::Retry { lane: ctx.layout.epoch_lane() };
+        if let Request::DeleteTopic { topic, .. } = request
+            && let Some((region, head, log)) = self.head(ctx, lane)
+            && let catalogue = &head.draft().state.catalogue
+            && catalogue.topics.get(&topic).is_some_and(|it| it.is_deleted())
+            && !region.deletions.lanes_behind(ctx, catalogue).is_empty()
+        {
+            region.deletions.query(ctx, &log.state.catalogue);
+            return ctx.respond(from, retry);
+        }
         // A region that has lost entries can promise nothing.
         let Some((head, _)) = lane.head().filter(|(head, _)| !ctx.is_rolled_back() && head.has_room(ctx))
         else {
@@ -87,6 +103,9 @@ impl Region {
         let Some((region, head, log)) = self.head(ctx, lane) else { return };
         match *message {
             HeadMessage::Opened(lane) => send_shard_counts(ctx, log, lane, ..),
+            HeadMessage::Deleted(lane, shards) => {
+                region.deletions.handle_answer(ctx, &log.state.catalogue, lane, shards)
+            }
             HeadMessage::TopicQuery(lane, topic) => send_shard_counts(ctx, log, lane, topic..=topic),
             HeadMessage::ShardQuery { region, lane, shard, asked } => {
                 let listing = shard.topic().and_then(|topic| head.draft().state.catalogue.topics.get(&topic));
@@ -156,10 +175,13 @@ impl Region {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, lane: &mut Replica) {
-        if let Some((region, head, _)) = self.head(ctx, lane)
+        if let Some((region, head, log)) = self.head(ctx, lane)
             && head.is_active(ctx)
         {
             region.old_leases.tick(ctx);
+            if ctx.is_period_start(TRIM_INTERVAL) {
+                region.deletions.query(ctx, &log.state.catalogue);
+            }
         }
     }
 
@@ -255,6 +277,9 @@ fn carry_out(
         Request::SetConfigs { id, topic, revision, configs } => {
             respond(id, set_configs(ctx, builder, id, topic, revision, configs))
         }
+        Request::DeleteTopic { id, topic } => {
+            RegionAction::Respond(from, delete_topic(ctx, builder, id, topic))
+        }
         Request::SetSettings { id, settings, is_bucket_copied } => {
             // Revision 0 only asks what they are.
             let revision = settings.revision;
@@ -275,7 +300,7 @@ fn carry_out(
 
 fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl RangeBounds<TopicId>) {
     let topics = log.state.catalogue.topics.range(topics);
-    let counts: Vec<_> = topics.map(|(topic, it)| (*topic, it.definition.shards)).collect();
+    let counts: Vec<_> = topics.map(|(topic, it)| (*topic, ShardCount::of(&it.definition).0)).collect();
     if !counts.is_empty() {
         ctx.send_to_head(to, HeadMessage::ShardCounts(counts));
     }

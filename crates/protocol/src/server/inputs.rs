@@ -50,6 +50,7 @@ impl Server {
                 self.ctx.links.handle_connected(now.time, client);
                 self.send_routes(client);
                 self.send_pong(client);
+                self.region.notice.send(&mut self.ctx, client);
             }
             Input::Request { from, principal, request } => {
                 self.ctx.links.handle_request(now.time, from);
@@ -190,7 +191,10 @@ impl Server {
             Request::Append(Append { lane, .. }) if RemoteRegions::is_home_closed(ctx) => {
                 ctx.respond(from, Response::Retry { lane })
             }
-            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::SetConfigs { .. }
+            Request::CreateTopic { .. }
+            | Request::SetRetention { .. }
+            | Request::SetConfigs { .. }
+            | Request::DeleteTopic { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() })
@@ -288,6 +292,7 @@ impl Server {
             | Request::ClaimName { .. }
             | Request::SetRetention { .. }
             | Request::SetConfigs { .. }
+            | Request::DeleteTopic { .. }
             | Request::SetSettings { .. }
             | Request::MarkBucket { .. } => {
                 self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)

@@ -193,6 +193,7 @@ impl Server {
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
         self.replicas.iter_mut().for_each(|replica| replica.tick(ctx));
         self.region.tick(ctx, epoch_lane_mut(&mut self.replicas));
+        self.region.notice.tick(ctx, &self.replicas, &self.clients);
         self.counter.tick(ctx, &mut self.replicas);
         self.retention.tick(ctx, &mut self.replicas, &mut self.region);
         self.archiver.tick(ctx, &mut self.replicas);

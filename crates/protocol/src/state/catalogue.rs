@@ -24,6 +24,7 @@ impl Catalogue {
                 let topic = self.topics.entry(id).or_insert(CatalogueEntry {
                     definition: definition.clone(),
                     logged_by: 0,
+                    deleted_by: 0,
                     first_shards: definition.shards,
                     retain_since: Epoch(0),
                     key_moduli: BTreeMap::new(),
@@ -34,6 +35,9 @@ impl Catalogue {
                 }
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
+                if definition.options.is_deleted {
+                    topic.deleted_by |= bit(origin);
+                }
             }
             CatalogueChange::KeyModuli(id, moduli) => {
                 if let Some(topic) = self.topics.get_mut(&id) {
@@ -59,7 +63,22 @@ impl Catalogue {
     /// The topics that do not have the cluster's retention.
     pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, &CatalogueEntry, Retain)> {
         let topics = self.topics.iter().map(|(id, it)| (*id, it, it.definition.retain()));
-        topics.filter(|(.., retain)| *retain != Retain::Default)
+        topics.filter(|(_, it, retain)| *retain != Retain::Default && !it.is_deleted())
+    }
+
+    /// The last topic that has had this one's name.
+    pub fn latest(&self, id: TopicId) -> Option<(TopicId, &CatalogueEntry)> {
+        let name = &self.topics.get(&id)?.definition.name;
+        let all = self.topics.range(id.family()).filter(|(_, it)| it.definition.name == *name);
+        all.max_by_key(|(_, it)| it.definition.options.incarnation).map(|(id, it)| (*id, it))
+    }
+
+    /// What lanes must know of the deleted topics.
+    pub fn deleted(&self) -> impl Iterator<Item = (TopicId, ShardCount)> {
+        self.topics
+            .iter()
+            .filter(|(_, it)| it.is_deleted())
+            .map(|(id, it)| (*id, ShardCount::of(&it.definition)))
     }
 
     /// For a restored cluster, whose regions all begin with the same topics.
@@ -72,7 +91,8 @@ impl Catalogue {
                 None if topic.key_moduli.is_empty() => topic.first_shards,
                 None => topic.definition.shards,
             };
-            CatalogueEntry { logged_by, first_shards, retain_since: Epoch(0), ..topic.clone() }
+            let deleted_by = if topic.is_deleted() { logged_by } else { 0 };
+            CatalogueEntry { logged_by, deleted_by, first_shards, retain_since: Epoch(0), ..topic.clone() }
         };
         let topics = self.topics.iter().map(|(id, topic)| (*id, restored(topic)));
         Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
@@ -84,6 +104,8 @@ pub(crate) struct CatalogueEntry {
     pub definition: TopicDefinition,
     /// One bit for each origin that has logged it.
     pub logged_by: u16,
+    /// The same for its deletion.
+    pub deleted_by: u16,
     /// Its count of shards when this region first logged it. Another region may have raised that since.
     pub first_shards: u32,
     /// The epoch in which its retention last changed here. An age counts from then. Only committed state has it.
@@ -108,6 +130,8 @@ mod encoded {
         pub retain_since: Epoch,
         #[wire(since = 5)]
         pub has_logged_moduli: bool,
+        #[wire(since = 6)]
+        pub deleted_by: u16,
     }
 
     pub struct WithModuli(pub TopicDefinition, pub BTreeMap<Origin, u32>);
@@ -133,22 +157,54 @@ impl Wire for CatalogueEntry {
     }
 
     fn encode(&self, out: &mut Encoder) {
-        let Self { definition, logged_by, first_shards, retain_since, key_moduli, has_logged_moduli } =
-            self.clone();
+        let Self {
+            definition,
+            logged_by,
+            first_shards,
+            retain_since,
+            key_moduli,
+            has_logged_moduli,
+            deleted_by,
+        } = self.clone();
         let definition = encoded::WithModuli(definition, key_moduli);
-        encoded::CatalogueEntry { definition, logged_by, first_shards, retain_since, has_logged_moduli }
-            .encode(out);
+        encoded::CatalogueEntry {
+            definition,
+            logged_by,
+            first_shards,
+            retain_since,
+            has_logged_moduli,
+            deleted_by,
+        }
+        .encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let encoded::CatalogueEntry { definition, logged_by, first_shards, retain_since, has_logged_moduli } =
-            Wire::decode(input)?;
+        let encoded::CatalogueEntry {
+            definition,
+            logged_by,
+            first_shards,
+            retain_since,
+            has_logged_moduli,
+            deleted_by,
+        } = Wire::decode(input)?;
         let encoded::WithModuli(definition, key_moduli) = definition;
-        Ok(Self { definition, logged_by, first_shards, retain_since, key_moduli, has_logged_moduli })
+        Ok(Self {
+            definition,
+            logged_by,
+            first_shards,
+            retain_since,
+            key_moduli,
+            has_logged_moduli,
+            deleted_by,
+        })
     }
 }
 
 impl CatalogueEntry {
+    pub fn is_deleted(&self) -> bool {
+        self.definition.options.is_deleted
+    }
+
     /// Each region keeps the count that it has now. `origin` has `shards`, if this is the first that it has logged.
     fn fix_key_moduli(&mut self, origin: Origin, shards: u32) {
         for known in (0..MAX_ORIGINS as u8).map(Origin).filter(|it| self.logged_by & bit(*it) != 0) {
@@ -170,28 +226,66 @@ pub(crate) enum CatalogueChange {
     KeyModuli(TopicId, BTreeMap<Origin, u32>),
 }
 
-/// The topics that one lane has heard of. It may be behind the catalogue, so it can only prove that a shard exists.
+/// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ShardCount(pub u32);
+
+impl ShardCount {
+    const DELETED: u32 = 1 << 31;
+
+    pub fn of(topic: &TopicDefinition) -> Self {
+        Self(topic.shards | if topic.options.is_deleted { Self::DELETED } else { 0 })
+    }
+
+    pub fn shards(self) -> u32 {
+        self.0 & !Self::DELETED
+    }
+
+    /// Zero unless it is deleted.
+    pub fn deleted_shards(self) -> u32 {
+        self.0.saturating_sub(Self::DELETED)
+    }
+}
+
+/// The topics that one lane has heard of. It may be behind the catalogue, so it can only prove that a shard exists, or
+/// is deleted.
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct ShardCounts(BTreeMap<TopicId, u32>);
 
 impl ShardCounts {
     /// Zero for a topic that the lane has not heard of.
-    pub fn of(&self, topic: TopicId) -> u32 {
-        self.0.get(&topic).copied().unwrap_or(0)
+    #[inline]
+    pub fn of(&self, topic: TopicId) -> ShardCount {
+        ShardCount(self.0.get(&topic).copied().unwrap_or(0))
     }
 
-    /// Whether the shard is a topic's by its id, and that topic is not known to have it.
+    /// Whether the shard is a topic's by its id, and that topic is deleted or is not known to have it.
     #[inline]
     pub fn lacks(&self, shard: Shard) -> bool {
-        shard.topic().is_some_and(|topic| shard.number() >= self.of(topic))
+        shard
+            .topic()
+            .map(|topic| self.of(topic))
+            .is_some_and(|it| shard.number() >= it.shards() - it.deleted_shards())
+    }
+
+    pub fn is_deleted(&self, shard: Shard) -> bool {
+        shard.topic().is_some_and(|topic| self.of(topic).deleted_shards() > 0)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
-        self.0.iter().flat_map(|(topic, count)| (0..*count).map(|number| topic.shard(number)))
+        self.from(TopicId(0))
+            .flat_map(|(topic, count)| (0..count.shards()).map(move |number| topic.shard(number)))
     }
 
-    pub fn raise(&mut self, topic: TopicId, shards: u32) {
-        self.0.insert(topic, shards.max(self.of(topic)));
+    pub fn from(&self, first: TopicId) -> impl Iterator<Item = (TopicId, ShardCount)> {
+        self.0.range(first..).map(|(topic, count)| (*topic, ShardCount(*count)))
+    }
+
+    /// Returns how many more shards are deleted.
+    pub fn raise(&mut self, topic: TopicId, count: ShardCount) -> u64 {
+        let before = self.of(topic);
+        self.0.insert(topic, count.max(before).0);
+        (self.of(topic).deleted_shards() - before.deleted_shards()).into()
     }
 }
 

@@ -11,7 +11,7 @@ use sennit_wire::{
 
 use super::admissions::{Admission, Admissions};
 use super::agreements::{AgreementBatch, AgreementLog};
-use super::catalogue::{Catalogue, CatalogueChange, ShardCounts};
+use super::catalogue::{Catalogue, CatalogueChange, ShardCount, ShardCounts};
 use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::generation_history::GenerationHistory;
@@ -49,6 +49,9 @@ pub(crate) struct LaneState {
     /// Only the epoch lane's are ever set.
     pub settings: RegionSettings,
     pub shard_counts: ShardCounts,
+    /// The sum over those that are deleted.
+    #[wire(since = 6)]
+    pub deleted_shards: u64,
     /// Nothing uses this, and it is kept so that stored states decode.
     #[wire(since = 5)]
     pub rival_topics: BTreeSet<TopicId>,
@@ -234,8 +237,10 @@ impl LaneState {
                 self.settings = *settings;
             }
             Change::RivalTopic(_) | Change::OutlineSum(_) => {}
-            Change::ShardCount(topic, shards) => self.shard_counts.raise(topic, shards),
             Change::Swept(swept) => self.swept = *swept,
+            Change::ShardCount(topic, shards) => {
+                self.deleted_shards += self.shard_counts.raise(topic, ShardCount(shards))
+            }
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {
                 self.archives.entry(origin).or_default().set_accepted(records)

@@ -1863,6 +1863,18 @@ fn delete_a_damaged_group_in(region: Origin, may_move: bool) {
         deleted = work.run_in(EAST, async |session| session.client().delete_group("billing").await);
     }
     deleted.unwrap();
+    assert_the_group_can_be_joined_anew(work);
+}
+
+/// BUG-1047.
+#[test]
+fn a_damaged_groups_topic_can_be_deleted_in_any_region() {
+    let (mut work, _) = lose_a_groups_plan_in(&[3, 3], false);
+    work.run_in(CENTRAL, async |session| session.client().delete_topic("_group.billing").await.unwrap());
+    assert_the_group_can_be_joined_anew(work);
+}
+
+fn assert_the_group_can_be_joined_anew(mut work: Restores) {
     for other in work.world.regions() {
         work.world.run_for(SECOND);
         let given = work.run_in(other, async |session| {

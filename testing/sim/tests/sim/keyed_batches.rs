@@ -10,8 +10,10 @@ const EAST: Origin = Origin(0);
 const ENTRIES: usize = 40;
 
 async fn send(client: Client, key: AppendKey, batch: usize, bytes: usize) -> Result<Vec<Stamp>, BatchError> {
-    let entry = |number| NewEntry::new(format!("{batch} {number:2}{}", " ".repeat(bytes))).key([number as u8 % 7]);
-    let (topic, entries) = (client.create_topic("orders", 6).await.unwrap(), Vec::from_iter((0..ENTRIES).map(entry)));
+    let entry =
+        |number| NewEntry::new(format!("{batch} {number:2}{}", " ".repeat(bytes))).key([number as u8 % 7]);
+    let (topic, entries) =
+        (client.create_topic("orders", 6).await.unwrap(), Vec::from_iter((0..ENTRIES).map(entry)));
     client.session().append_batch(Some(&key), [&topic], &entries).await
 }
 
@@ -34,7 +36,8 @@ fn racing_repeats_of_a_batch_append_each_entry_once_while_heads_and_clients_die(
         let (client, bytes) = (clerk.client(), if batch == 5 { 90_000 } else { 0 });
         let key = world.block_on(&clerk, async move { client.new_key() });
         let senders = [(); 3].map(|()| world.new_process(EAST));
-        let sent = senders.each_ref().map(|sender| world.spawn(sender, send(sender.client(), key, batch, bytes)));
+        let sent =
+            senders.each_ref().map(|sender| world.spawn(sender, send(sender.client(), key, batch, bytes)));
         let appends = world.count_messages(|message| format!("{:?}", message.request()).contains("Keyed"));
         world.run_until("a part to be sent", |_| appends.count() > batch);
         let head = world.replicas(EAST, Lane(batch as u16 % 2))[0];
@@ -44,7 +47,10 @@ fn racing_repeats_of_a_batch_append_each_entry_once_while_heads_and_clients_die(
         let stamps = sent[1].take().unwrap().unwrap();
         assert_eq!(sent[2].take(), Some(Ok(stamps.clone())));
         assert_eq!(world.block_on(&clerk, send(clerk.client(), key, batch, bytes)), Ok(stamps.clone()));
-        assert!((7..ENTRIES).all(|number| stamps[number - 7] < stamps[number]), "a key's entries changed order");
+        assert!(
+            (7..ENTRIES).all(|number| stamps[number - 7] < stamps[number]),
+            "a key's entries changed order"
+        );
         expected.extend((0..ENTRIES).map(|number| format!("{batch} {number:2}")).zip(stamps));
         world.start(head);
         world.run_for(Duration::from_secs(1));

@@ -1054,6 +1054,18 @@ fn open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
     assert!(matches!(trimmed, Ok(Some(_))), "nothing is trimmed: {trimmed:?}");
 }
 
+/// BUG-1083.
+#[test]
+fn deleting_the_topic_of_a_snapshot_name_cures_a_forged_floor() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        save_around_a_forged_floor(&session).await;
+        session.client().delete_topic("_snapshot.count").await.unwrap();
+        save(&session, "third").await;
+        assert!(trim(&session).await.unwrap().is_some());
+    });
+}
+
 /// BUG-1760.
 #[test]
 fn an_update_has_the_limits_of_an_append_and_its_entry_can_be_appended_again() {

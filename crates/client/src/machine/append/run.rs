@@ -6,14 +6,14 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence, Shard,
-    Stamp, Time, put_batch_entry_prefix,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, RecordSequence, Refusal, RunHeader, RunOffset, Sequence,
+    Shard, Stamp, Time, put_batch_entry_prefix,
 };
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
 use super::{Batch, NoRoom, Pending};
 use crate::machine::{ClientCore, SessionState};
-use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry, Refused};
+use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry};
 
 /// The room that a run takes beyond its entries.
 const RUN_OVERHEAD_BYTES: usize = 256;
@@ -158,7 +158,10 @@ impl ClientCore {
             return Ok(PendingRun::failed(header, refusal));
         }
         let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
-        Ok(PendingRun { header, pending: self.queue_whole(now, session, lane, body, (header.entries, encoded.len()))? })
+        Ok(PendingRun {
+            header,
+            pending: self.queue_whole(now, session, lane, body, (header.entries, encoded.len()))?,
+        })
     }
 
     /// Whether a batch may have this entry.

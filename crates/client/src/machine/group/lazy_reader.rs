@@ -5,7 +5,9 @@ use std::task::{Poll, Waker, ready};
 use sennit_wire::{Bookmark, ShardSet, Time};
 
 use crate::ReadError;
-use crate::machine::{ClientCore, Entry, OpenReader, PendingOp, ReaderCore, SessionState, Start, Until};
+use crate::machine::{
+    ClientCore, DeletionWatch, Entry, OpenReader, PendingOp, ReaderCore, SessionState, Start, Until,
+};
 
 /// One that is dropped must be [closed](Self::close).
 pub struct LazyReader {
@@ -14,6 +16,7 @@ pub struct LazyReader {
     start: Start,
     until: Until,
     stage: ReaderStage,
+    watch: DeletionWatch,
 }
 
 enum ReaderStage {
@@ -24,7 +27,14 @@ enum ReaderStage {
 
 impl LazyReader {
     pub fn new(session: &SessionState, shards: Vec<ShardSet>, start: Start, until: Until) -> Self {
-        Self { session: session.clone(), shards, start, until, stage: ReaderStage::New }
+        Self {
+            session: session.clone(),
+            watch: DeletionWatch::new(&shards),
+            shards,
+            start,
+            until,
+            stage: ReaderStage::New,
+        }
     }
 
     /// Waits until the reader has an entry or an ending to take. After an error it can be polled again.
@@ -34,6 +44,7 @@ impl LazyReader {
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<&mut ReaderCore, ReadError>> {
+        self.watch.check(client)?;
         while !matches!(self.stage, ReaderStage::Open(_)) {
             let ReaderStage::Opening(running) = &mut self.stage else {
                 let open =

@@ -41,7 +41,7 @@ use super::PLAN_TAG;
 use super::home::Claim;
 use super::lazy_reader::LazyReader;
 use super::places::Places;
-use super::subscription::{parse_topics, possible_shards};
+use super::subscription::{parse_topics, plain_names, possible_shards};
 use super::terms::Terms;
 use crate::machine::{ClientCore, Conditions, Entry, Framed, MAX_STORED_PLACES, SessionState, Start, Until};
 use crate::{GroupError, ReadError, metadata};
@@ -245,6 +245,11 @@ impl GroupState {
 
     fn of(plan: &Assignment, stamp: Stamp) -> Self {
         Self { notes: plan.notes.0.clone(), ..Self::new(&plan.topics, &plan.places.0, plan.terms(stamp)) }
+    }
+
+    /// The names of its topics, with their ids. A topic that has such a name now may be another.
+    pub fn topic_ids(&self) -> Vec<(&str, TopicId)> {
+        plain_names(&self.topics).zip(parse_topics(&self.topics).expect("the names are sound")).collect()
     }
 
     /// The skipped entries that the places have yet to pass, with their home shards.

@@ -4,6 +4,7 @@
 //! equal modulo the greatest common divisor of all the counts. That is the **stride**, and the shards whose numbers leave
 //! one remainder are a **class**.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
@@ -61,7 +62,17 @@ impl<T: AsTopics + ?Sized> AsTopics for Arc<T> {
 pub fn parse_topics(names: &str) -> Option<Vec<TopicId>> {
     let names = Vec::from_iter(names.split(',').take(MAX_GROUP_TOPICS + 1));
     let is_sound = names.len() <= MAX_GROUP_TOPICS && names.is_sorted_by(|one, next| one < next);
-    names.into_iter().map(|name| TopicId::of(name).ok().filter(|_| is_sound)).collect()
+    let id = |text: &str| {
+        let (name, incarnation) = text.split_once('@').unwrap_or((text, "0"));
+        Some(TopicId::of(name).ok()?.incarnation(incarnation.parse().ok()?))
+    };
+    let ids = names.into_iter().map(id).collect::<Option<Vec<_>>>().filter(|_| is_sound)?;
+    (BTreeSet::from_iter(&ids).len() == ids.len()).then_some(ids)
+}
+
+/// The same list, as people write it.
+pub fn plain_names(names: &str) -> impl Iterator<Item = &str> {
+    names.split(',').map(|text| text.split_once('@').map_or(text, |(name, _)| name))
 }
 
 /// Every shard that the topics could have.
@@ -73,7 +84,7 @@ pub fn possible_shards(topics: &[TopicId]) -> Ranges {
 pub struct Subscription {
     /// By id, so their shards ascend.
     topics: Vec<Followed>,
-    /// As a plan has them: ascending, with commas between.
+    /// As a plan has them: ascending, with commas between. `orders@1` is the second topic of that name.
     names: String,
     /// Why the last lookup failed. None begins before [`Self::allow_lookups`].
     failure: Option<TopicError>,
@@ -105,7 +116,11 @@ impl Subscription {
         {
             return Err(GroupError::BadTopics);
         }
-        let mut names = Vec::from_iter(topics.iter().map(Topic::name));
+        let spell = |topic: &Topic| match topic.incarnation() {
+            0 => topic.name().to_owned(),
+            incarnation => format!("{}@{incarnation}", topic.name()),
+        };
+        let mut names = Vec::from_iter(topics.iter().map(spell));
         names.sort_unstable();
         let names = names.join(",");
         let follow = |topic| Followed { topic, as_of: EpochVector::default(), lookup: None };

@@ -254,6 +254,10 @@ impl ReaderCore {
             .try_for_each(|entry| entry.map(|entry| entries.push(entry)))
     }
 
+    pub(crate) fn end_with(&mut self, error: ReadError) {
+        self.ending = Some(Err(error));
+    }
+
     fn take_error(&mut self) -> Option<ReadError> {
         let error = std::mem::replace(self.ending.as_mut()?, Ok(())).err()?;
         if error.is_retryable() {

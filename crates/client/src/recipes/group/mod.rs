@@ -11,7 +11,6 @@ use std::task::{Poll, Wake, Waker};
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sennit_wire::{Bookmark, GROUP_PREFIX, MIN_GROUP_AGE, Shard, ShardSet, Stamp, Time, TopicId};
@@ -331,8 +330,17 @@ impl Client {
     }
 
     /// By name.
-    async fn topics_of(&self, state: &GroupState) -> Result<Vec<Topic>, TopicError> {
-        try_join_all(Vec::from_iter(state.topics.split(',').map(|name| self.topic(name)))).await
+    async fn topics_of(&self, state: &GroupState) -> Result<Vec<Topic>, GroupError> {
+        let mut topics = Vec::new();
+        for (name, id) in state.topic_ids() {
+            match self.topic(name).await {
+                Ok(topic) if topic.id() == id => topics.push(topic),
+                Ok(_) | Err(TopicError::Unknown(_)) => return Err(GroupError::TopicDeleted(name.into())),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        topics.sort_by(|one, other| one.name().cmp(other.name()));
+        Ok(topics)
     }
 
     /// To the millisecond, as an entry's time is.

@@ -205,7 +205,7 @@ impl Client {
         });
         let mut status = GroupStatus {
             name: name.into(),
-            topic: state.topics.clone(),
+            topic: Vec::from_iter(topics.iter().map(Topic::name)).join(","),
             region: self.region_name(self.origin()),
             order: state.terms.order,
             home: match state.terms.claim.home {

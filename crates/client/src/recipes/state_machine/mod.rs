@@ -436,7 +436,8 @@ async fn finish_recent_trim(session: &Session, name: &str, topic: &Topic) -> Res
 
 /// Another region may have given the topic more shards since it was looked up.
 async fn shards_now(session: &Session, topic: &Topic) -> Result<Vec<Shard>, SnapshotError> {
-    Ok(session.client().topic(topic.name()).await?.shards().collect())
+    let count = session.client().topic(topic.name()).await?.shard_count();
+    Ok((0..count).map(|number| topic.id().shard(number)).collect())
 }
 
 impl<S: fmt::Debug> fmt::Debug for StateMachine<S> {

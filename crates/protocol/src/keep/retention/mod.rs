@@ -11,6 +11,7 @@
 //! Single shards, and topics with a retention of their own, are trimmed by [cutoffs]. [policy] says when any of it may be done.
 
 mod cutoffs;
+mod deleted;
 mod policy;
 mod service;
 mod size;
@@ -27,6 +28,7 @@ use sennit_wire::{
 
 pub(crate) use self::cutoffs::cutoffs_of;
 use self::cutoffs::{drop_unused_ages, raise_shards, topic_ages, trim_shards};
+use self::deleted::DeletedSweep;
 use self::policy::{Policy, is_in_doubt};
 pub(crate) use self::service::Retention;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
@@ -83,6 +85,7 @@ pub(crate) struct Trimmer {
     /// At the epoch lane: an epoch by which every topic had been logged for every region. It may be uncommitted.
     topics_logged_by: Option<Epoch>,
     elsewhere: SizesElsewhere,
+    deleted: DeletedSweep,
 }
 
 impl Trimmer {
@@ -104,6 +107,7 @@ impl Trimmer {
             size_horizon: SizeHorizon::new(ctx.origin),
             topics_logged_by: None,
             elsewhere: SizesElsewhere::default(),
+            deleted: DeletedSweep::default(),
         }
     }
 
@@ -123,6 +127,9 @@ impl Trimmer {
             self.topic_ages = topic_ages(&log.state);
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
             drop_unused_ages(ctx, builder, &self.topic_ages);
+        }
+        if !is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
+            self.deleted.take_turn(ctx, builder);
         }
         if !has_retention && self.topic_ages.is_empty() && !self.policy.has_topics() {
             return;

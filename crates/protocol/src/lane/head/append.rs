@@ -174,9 +174,10 @@ impl Head {
                 self.query_shard(ctx, shard);
                 return Err((BlockedOn::Lane, pending));
             }
-            (Ok(Validated { count, .. }), Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch)) => {
-                self.write_batch(ctx, &pending, count, batch)
-            }
+            (
+                Ok(Validated { count, .. }),
+                Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch),
+            ) => self.write_batch(ctx, &pending, count, batch),
             (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
                 return Err((BlockedOn::Lane, pending));
             }
@@ -243,6 +244,9 @@ impl Head {
         require(
             append.numbering.as_ref().is_none_or(|it| it.is_sound() && append.id.writer.incarnation > 0),
         )?;
+        if unknown_shard.is_some_and(|shard| known.is_deleted(shard)) {
+            return Err(Refusal::TopicDeleted);
+        }
         pending.check_rights(ctx, &self.builder)?;
         let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
             && bytes as u64 <= ctx.store.max_append_bytes();
@@ -254,7 +258,6 @@ impl Head {
     fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
         let place = pending.append.body.run().and_then(|run| self.builder.place_of_run(run.shard));
         let first = self.builder.stamp(ctx.now, pending.append.after, count);
-        assert!(pending.claim.is_none(), "D5: a key went past its coordinator");
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         if let Some(run) = pending.produced_run() {

@@ -240,6 +240,10 @@ impl Head {
             HeadMessage::ShardUnknown { region, shard, asked } => {
                 self.handle_shard_unknown(region, shard, asked)
             }
+            HeadMessage::DeletedQuery => ctx.send_to_head(
+                ctx.layout.epoch_lane(),
+                HeadMessage::Deleted(self.lane, log.state.deleted_shards),
+            ),
             HeadMessage::ShardCounts(counts) => self.handle_shard_counts(ctx, counts),
             // The server gives the rest to the region's head, or to retention.
             _ => {}

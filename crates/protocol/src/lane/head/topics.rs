@@ -91,7 +91,7 @@ impl Head {
     /// Logs those that are news. There are no more of them than the catalogue has, even if the head cannot commit.
     pub(super) fn handle_shard_counts(&mut self, ctx: &NodeContext, counts: Vec<(TopicId, u32)>) {
         for (topic, shards) in counts {
-            if shards > self.builder.state.shard_counts.of(topic) {
+            if shards > self.builder.state.shard_counts.of(topic).0 {
                 self.builder.change(ctx, Change::ShardCount(topic, shards));
                 self.wait_queue.wake(BlockedOn::Lane);
             }

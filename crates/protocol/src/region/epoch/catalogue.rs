@@ -12,16 +12,18 @@
 //!
 //! A larger count adds shards, but moves no key (K1). Guards see only their own region's entries, so they meet as long
 //! as the region goes on placing keys as it began to.
+//!
+//! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Configs, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, NewTopic, Origin, Principal, Refusal,
-    Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing, TopicRetention,
-    validate_configs,
+    Cluster, Configs, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED, NewTopic,
+    Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    TopicListing, TopicRetention, validate_configs,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{RecordBuilder, RegionAction};
-use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit, legacy};
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, ShardCount, bit, legacy};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -32,12 +34,24 @@ pub(crate) fn create_topic(
     new: &NewTopic,
     is_disk_full: bool,
 ) -> Result<Response, Refusal> {
-    let (topic, definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
-    let known = &builder.state.catalogue.topics;
+    let (first, mut definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
+    let (catalogue, known) = (&builder.state.catalogue, &builder.state.catalogue.topics);
+    let topic = match catalogue.latest(first) {
+        // A grant covers a whole family of ids, so no two names may share one.
+        None => known.range(first.family()).next().map_or(first, |(other, _)| *other),
+        Some((last, entry)) if entry.is_deleted() && is_settled(ctx, entry) => {
+            definition.options.incarnation = entry.definition.options.incarnation + 1;
+            definition.validate().unwrap_or(last)
+        }
+        Some((last, _)) => last,
+    };
     if !known.contains_key(&topic) {
         let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
         // Other tokens may have filled it, here or in any region. Only then does an administrator use up a quota.
-        let (is_full, is_admin) = (known.len() >= MAX_TOPICS, principal == Principal::ADMINISTRATOR);
+        let live = || known.values().filter(|it| !it.is_deleted()).count();
+        let is_full =
+            known.len() >= MAX_TOPICS_WITH_DELETED || known.len() >= MAX_TOPICS && live() >= MAX_TOPICS;
+        let is_admin = principal == Principal::ADMINISTRATOR;
         let is_counted = if is_admin { is_full } else { principal != Principal::UNLIMITED };
         if is_full && !is_admin || is_counted && created >= MAX_TOPICS_PER_TOKEN {
             return Err(Refusal::TooManyTopics);
@@ -61,6 +75,24 @@ pub(crate) fn create_topic(
         }
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+}
+
+/// Deletes a topic, and has the client ask again to learn that the lanes know. A full disk does not stop it.
+/// The answer must wait for the draft's commit.
+pub(crate) fn delete_topic(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    topic: TopicId,
+) -> Response {
+    let Some(known) = builder.state.catalogue.topics.get(&topic).filter(|it| !it.is_deleted()) else {
+        return builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1);
+    };
+    let mut definition = known.definition.clone();
+    tracing::info!(name = definition.name, "deleting a topic");
+    definition.options.is_deleted = true;
+    log(ctx, builder, definition);
+    Response::Retry { lane: builder.stream.lane }
 }
 
 /// Changes a topic's retention, if this is its next revision. A full disk does not stop it, since it may be the cure.
@@ -112,7 +144,10 @@ pub(super) fn merge(
 ) {
     let id = definition.validate().expect("only valid definitions are logged");
     let known = builder.state.catalogue.topics.get(&id);
-    let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
+    let is_confirmed = known.is_some_and(|topic| {
+        let logged_by = if definition.options.is_deleted { topic.deleted_by } else { topic.logged_by };
+        logged_by & bit(origin) != 0
+    });
     let mut merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
     if let Some(topic) = known {
         merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
@@ -178,7 +213,7 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
     }
     let topic = definition.validate().expect("only valid definitions are logged");
-    builder.on_commit_for_region(RegionAction::SendShardCount(topic, definition.shards));
+    builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit_for_region(RegionAction::SendHorizons);
@@ -200,21 +235,34 @@ fn regions(cluster: &Cluster) -> u8 {
     cluster.regions.len() as u8
 }
 
+/// Whether every region has logged the topic, or if it is deleted, its deletion.
+fn is_settled(ctx: &NodeContext, topic: &CatalogueEntry) -> bool {
+    // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
+    let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
+    let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
+    everyone & if topic.is_deleted() { topic.deleted_by } else { topic.logged_by } == everyone
+}
+
 impl Catalogue {
     /// `clock` is the lane's as of this state.
     pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
-        // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
-        let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
-        let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
-        let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
+        let listing = |topic: &CatalogueEntry| TopicListing {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
             key_modulus: topic.key_moduli.get(&ctx.origin).copied().unwrap_or(0),
-            settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
+            settled_among: if is_settled(ctx, topic) { regions(&ctx.cluster) } else { 0 },
         };
-        // A lookup is given no other topic, which might not suit its client.
-        let page = self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize);
-        let topics = page.filter(|(id, _)| limit != 1 || **id == from).map(listing).collect();
+        let topics = if limit == 1 {
+            // A lookup is given its topic, and the last of that name.
+            let latest = self.latest(from).filter(|(latest, _)| *latest != from).map(|(_, topic)| topic);
+            self.topics.get(&from).into_iter().chain(latest).map(listing).collect()
+        } else {
+            self.topics
+                .range(from..)
+                .take(limit.min(TOPICS_PER_PAGE) as usize)
+                .map(|it| listing(it.1))
+                .collect()
+        };
         Response::Topics { id, clock, topics }
     }
 }

@@ -67,12 +67,15 @@ impl KeyClaim {
     /// None for an append without a key.
     pub fn of(principal: Principal, append: &Append) -> Option<Self> {
         let (key, tagging) = (append.body.key()?, append.body.tagging());
-        // A batch has its shards inside it, and no single entry has an empty list.
-        let (shards, data) = match &append.body {
-            Body::Atomic { shards, data, .. } => (shards, data),
-            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => (&Shards::new(), batch),
+        // D5. A batch does not pass the coordinator, so its key must never be that of an atomic append under way.
+        let (kind, shards, data) = match &append.body {
+            Body::Atomic { shards, data, .. } => ("", shards, data),
+            Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
+                ("batch", &Shards::new(), batch)
+            }
         };
-        let id = Digest::of([[principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes).as_flattened()]);
+        let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
+        let id = Digest::of([words.as_flattened(), kind.as_bytes()]);
         // The list's encoding begins with its length, so no shard can pass for data.
         let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
         // Tags are part of the entry. Guards are not: a repeat may well have read further.

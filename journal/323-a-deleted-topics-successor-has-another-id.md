@@ -1,0 +1,33 @@
+# 323: The next topic of a deleted one's name has another id
+
+2027-01-08. Status: in use. Code: `crates/protocol/src/region/deletions.rs`, `crates/protocol/src/keep/retention/deleted.rs`, `crates/client/src/machine/known_topics.rs`.
+
+## The problem
+
+A mistyped topic stayed for ever. Deleting is easy, and using the name again is not: clients, bookmarks, groups, tags, producers and totals all name shards, and a region in a split goes on appending.
+
+## Options
+
+Both were designed, and the second was built.
+
+| | The same id, and a fence at an epoch | **Another id** |
+|---|---|---|
+| A client that has not heard | Each append and page must carry a count of changes, or keys land by the old count | Its appends go to shards that are refused for good |
+| Starts, bookmarks, groups, guards, producers, snapshots | Each needs a floor for each region | Nothing to do |
+| Offsets | Go on from the old topic's | Begin at 0, as Kafka's clients expect |
+| Late entries from a split | Must be told from the new topic's by stamp | Are trimmed whenever they come |
+| Grants, which are ranges of ids inside tokens | Unchanged | Must cover the new id |
+
+For grants, a later topic's id differs from the first only in its low ten bits, and a grant covers all 1,024. A region refuses a second name in that family.
+That leaves 41 bits to tell names apart, where there were 51. So one cluster in 44,000 that has 10,000 names will see one refused.
+Someone who can choose the name that an administrator grants could search for one in another's family. That took about 2^51 hashes, and now takes 2^41.
+Ids that are hashed whole would keep the 51, but a node would need the catalogue, or a proof from the client, to judge a request.
+
+## What raising a count can share
+
+The lanes' confirmation and the notice to clients carry any change of a topic. But the notice is only prompt, and a raise needs more: a reader must not pass an entry on a shard that it has not heard of.
+So a raise still needs the count of changes in each page, or readers that select a topic and not its shards.
+
+## Size
+
+Entries come from the totals. Bytes are estimated from a sample, since an exact figure after a trim needs a running total of bytes in every chunk's header.

@@ -1,0 +1,213 @@
+//! Deleting a topic, and giving its name to another (promise 12).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sennit::{Client, GroupError, ReadError, Refusal, Start, Topic, TopicError, TrimError, Until};
+use sennit_protocol::messages::HeadMessage;
+use sennit_sim::{Process, Shape, World};
+use sennit_wire::{Lane, Origin, TopicId};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+
+fn run<T: 'static>(world: &mut World, process: &Process, task: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+    let client = process.client();
+    world.block_on(process, async move { task(client).await })
+}
+
+async fn fill(client: Client, shards: u32, data: &'static str) -> Topic {
+    let topic = client.create_topic("orders", shards).await.unwrap();
+    for shard in topic.shards() {
+        client.session().append(shard, data).await.unwrap();
+    }
+    topic
+}
+
+async fn read(client: &Client, topic: &Topic, start: Start) -> Result<String, ReadError> {
+    let (mut reader, mut all) = (client.session().read([topic], start, Until::End).await?, String::new());
+    while let Some(entry) = reader.next().await.transpose()? {
+        all += str::from_utf8(&entry.data).unwrap();
+    }
+    Ok(all)
+}
+
+async fn assert_is_refused(client: &Client, topic: &Topic) {
+    for shard in topic.shards() {
+        assert_eq!(
+            client.session().append(shard, "late").await.unwrap_err().refusal(),
+            Some(Refusal::TopicDeleted)
+        );
+    }
+}
+
+#[test]
+fn a_deletion_in_a_split_takes_both_sides_entries_and_frees_the_name_at_the_heal() {
+    let mut world = World::healthy(Shape::plain(2));
+    let [east, west] = [EAST, WEST].map(|region| world.new_process(region));
+    let old = run(&mut world, &east, async |client| fill(client, 4, "e").await);
+    world.run_for(Duration::from_secs(1));
+    world.isolate(WEST);
+    let topic = old.clone();
+    run(&mut world, &east, async move |client| {
+        client.delete_topic("orders").await.unwrap();
+        assert_is_refused(&client, &topic).await;
+        assert_eq!(client.topics().await.unwrap(), []);
+        assert_eq!(client.delete_topic("orders").await, Err(TopicError::Unknown("orders".into())));
+        assert_eq!(client.create_topic("orders", 3).await, Err(TopicError::BeingDeleted("orders".into())));
+    });
+    run(&mut world, &west, async |client| fill(client, 4, "w").await);
+    world.mend_all();
+    let new = run(&mut world, &east, async |client| fill(client, 3, "n").await);
+    world.run_for(Duration::from_secs(5));
+    for (region, process) in [(EAST, &east), (WEST, &west)] {
+        let (topic, id) = (old.clone(), new.id());
+        run(&mut world, process, async move |client| {
+            let found = client.topic("orders").await.unwrap();
+            assert_eq!((found.id(), read(&client, &found, Start::Beginning).await), (id, Ok("nnn".into())));
+            assert_eq!(client.session().end_offset([&found]).await, Ok(3));
+            assert_is_refused(&client, &topic).await;
+        });
+        // A client that has looked nothing up sees what the lanes have left.
+        let (stranger, topic) = (world.new_process(region), old.clone());
+        let left = run(&mut world, &stranger, async move |client| read(&client, &topic, Start::Oldest).await);
+        assert_eq!(left, Ok(String::new()));
+    }
+    world.finish();
+}
+
+#[test]
+fn a_deletion_waits_for_a_lane_that_missed_it_and_outlives_that_lanes_head() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    let (old, client) =
+        (run(&mut world, &process, async |client| fill(client, 4, "a").await), process.client());
+    world.drop_messages(|it| matches!(it.to_head(), Some((_, HeadMessage::ShardCounts(_)))));
+    let deleted = world.spawn(&process, async move { client.delete_topic("orders").await });
+    world.run_for(Duration::from_secs(2));
+    assert!(!deleted.is_ready());
+    world.clear_filter();
+    world.run_until("the deletion to end", |_| deleted.is_ready());
+    assert_eq!(deleted.take(), Some(Ok(())));
+    world.crash(world.replicas(EAST, Lane(0))[0]);
+    run(&mut world, &process, async move |client| {
+        assert_is_refused(&client, &old).await;
+        let atomic = client.session().append_atomic([sennit::ShardSet::from(0), (&old).into()], "late").await;
+        assert_eq!(atomic.unwrap_err().refusal(), Some(Refusal::TopicDeleted));
+    });
+}
+
+#[test]
+fn followers_groups_bookmarks_and_snapshots_of_a_deleted_topic_fail_and_never_get_the_new_one() {
+    let mut world = World::healthy(Shape::plain(1));
+    let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
+    let count = |count: &mut u32, _: &sennit::Entry| *count += 1;
+    let (mut follower, mut member) = run(&mut world, &application, async move |client| {
+        let (session, topic) = (client.session(), fill(client, 1, "a").await);
+        let mut machine = session.state_machine("count", &topic, 0, count, Default::default()).await.unwrap();
+        machine.save_snapshot().await.unwrap();
+        let mut member = session.join_group("pay", &topic, Default::default()).await.unwrap();
+        member.next().await.unwrap().unwrap();
+        (session.read([&topic], Start::End, Until::Forever).await.unwrap(), member)
+    });
+    let bookmark = follower.bookmark();
+    let ended = world.spawn(&application, async move {
+        (follower.next().await.unwrap().unwrap_err(), member.next().await.unwrap().unwrap_err())
+    });
+    run(&mut world, &operator, async |client| {
+        client.delete_topic("orders").await.unwrap();
+        fill(client, 2, "b").await
+    });
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(
+        ended.take(),
+        Some((ReadError::Deleted("orders".into()), GroupError::TopicDeleted("orders".into())))
+    );
+    run(&mut world, &application, async move |client| {
+        let (session, topic) = (client.session(), client.topic("orders").await.unwrap());
+        let join = async || session.join_group("pay", &topic, Default::default()).await;
+        let open = async || session.state_machine("count", &topic, 0, count, Default::default()).await;
+        assert_eq!(read(&client, &topic, Start::Bookmark(bookmark)).await, Err(ReadError::OtherShards));
+        assert_eq!(join().await.unwrap_err(), GroupError::TopicDeleted("orders".into()));
+        open().await.unwrap_err();
+
+        for own in ["_group.pay", "_snapshot.count"] {
+            client.delete_topic(own).await.unwrap();
+        }
+        assert_eq!((client.groups().await.unwrap().len(), client.snapshots().await.unwrap().len()), (0, 0));
+        assert_eq!(join().await.unwrap().next().await.unwrap().unwrap().data, "b");
+        let mut machine = open().await.unwrap();
+        machine.save_snapshot().await.unwrap();
+        assert_eq!(*machine.state(), 2);
+        assert_eq!(client.describe_group("pay").await.unwrap().topic, "orders");
+    });
+}
+
+/// BUG-1082.
+#[test]
+fn a_trim_that_names_an_unknown_topic_is_refused_and_trims_nothing() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    run(&mut world, &process, async |client| {
+        let (topic, unknown) = (fill(client.clone(), 1, "a").await, TopicId::of("other").unwrap().shard(0));
+        let (session, shards) = (client.session(), [topic.id().shard(0), unknown]);
+        let end = session.read(shards, Start::End, Until::End).await.unwrap().bookmark();
+        assert_eq!(session.trim(shards, &end).await, Err(TrimError::from(Refusal::UnknownShard(unknown))));
+        assert_eq!(read(&client, &topic, Start::Beginning).await, Ok("a".into()));
+    });
+}
+
+/// Three regions create, fill, read and delete one name at random, with counts of their own. Each entry says which topic it was for.
+#[test]
+fn a_topic_has_only_its_own_entries_through_racing_deletions_splits_and_crashes() {
+    for seed in 0..3 {
+        let (mut world, mut random) = (World::new(Shape::plain(3), seed), fastrand::Rng::with_seed(seed));
+        world.allow_unfired_faults();
+        world.await_health();
+        let processes = Vec::from_iter(world.regions().into_iter().map(|region| world.new_process(region)));
+        let tasks =
+            Vec::from_iter(processes.iter().map(|it| world.spawn(it, churn(it.client(), random.fork()))));
+        while !tasks.iter().all(|task| task.is_ready()) {
+            let node = random.choice(Vec::from_iter(world.all_nodes())).unwrap();
+            world.isolate(Origin(random.u8(..3)));
+            world.crash(node);
+            world.run_for(Duration::from_millis(random.u64(..1500)));
+            world.mend_all();
+            world.start(node);
+            world.await_health();
+            world.run_for(Duration::from_millis(random.u64(..700)));
+        }
+        world.run_for(Duration::from_secs(3));
+        let acknowledged = Vec::from_iter(tasks.iter().flat_map(|task| task.take().unwrap()));
+        assert!(BTreeSet::from_iter(acknowledged.iter().map(|(id, _)| id)).len() > 2);
+        let ends = processes.iter().map(|process| {
+            run(&mut world, process, async |client| {
+                let topic = client.topic("orders").await.ok()?;
+                Some((topic.id(), read(&client, &topic, Start::Beginning).await.unwrap()))
+            })
+        });
+        let ends = Vec::from_iter(ends);
+        let own = |id| String::from_iter(acknowledged.iter().filter(|it| it.0 == id).map(|it| &*it.1));
+        assert!(ends.iter().all(|end| *end == ends[0].as_ref().map(|(id, _)| (*id, own(*id)))), "{ends:?}");
+        world.finish();
+    }
+}
+
+async fn churn(client: Client, mut random: fastrand::Rng) -> Vec<(TopicId, String)> {
+    let mut acknowledged = Vec::new();
+    for round in 0..12 {
+        client.create_topic("orders", random.u32(1..5)).await.ok();
+        let Ok(topic) = client.topic("orders").await else { continue };
+        let data = format!("{} ", topic.id());
+        match client.session().append(&topic, &data).await {
+            Ok(_) => acknowledged.push((topic.id(), data.clone())),
+            Err(error) => assert_eq!(error.refusal(), Some(Refusal::TopicDeleted)),
+        }
+        let all = read(&client, &topic, Start::Beginning).await.unwrap_or_default();
+        assert_eq!(all.replace(&data, ""), "", "the topic has another's entries");
+        if round % 3 == 0 {
+            client.delete_topic("orders").await.ok();
+        }
+    }
+    acknowledged
+}
