@@ -150,6 +150,26 @@ impl<'a> EntryJson<'a> {
     }
 }
 
+impl EntryJson<'_> {
+    /// Appends what `serde_json` would. That looks at each byte of a string by itself, which is most of a large entry's cost.
+    pub fn write_to(mut self, out: &mut Vec<u8>) {
+        let needs_escape =
+            |block: &[u8]| block.iter().fold(false, |any, it| any | matches!(it, ..b' ' | b'"' | b'\\'));
+        let plain = self.data.take_if(|text| !text.as_bytes().chunks(256).any(needs_escape));
+        let base64 = self.data_base64.take();
+        serde_json::to_writer(&mut *out, &self).expect("an entry is valid JSON");
+        if let Some((name, text)) =
+            plain.map(|it| ("data", it)).or(base64.as_deref().map(|it| ("data_base64", it)))
+        {
+            out.pop();
+            out.reserve(name.len() + text.len() + 8);
+            [",\"", name, "\":\"", text, "\"}"]
+                .iter()
+                .for_each(|part| out.extend_from_slice(part.as_bytes()));
+        }
+    }
+}
+
 impl ShardJson {
     pub fn new(client: &Client, shard: Shard) -> Self {
         if shard.is_numbered() {

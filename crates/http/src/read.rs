@@ -1,10 +1,10 @@
 //! `GET /v1/read`, a page at a time, and `GET /v1/follow`, as server-sent events.
 
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
@@ -27,6 +27,9 @@ const MAX_LAST_ENTRIES: u64 = 100_000;
 
 /// A page ends with the entry that takes it to this size.
 const PAGE_BYTES: usize = 4 << 20;
+
+/// A page is built in pieces, since one buffer would be copied as it grew, and into fresh memory.
+const PIECE_BYTES: usize = 64 << 10;
 
 /// JSON spells a control byte with six.
 const MAX_JSON_EXPANSION: usize = 6;
@@ -83,7 +86,7 @@ pub async fn read(
     }
     let mut reading = Reading::open(caller, parameters, Until::End).await?;
     let mut memory = reading.caller.state.bodies.acquire_nothing(&reading.caller.holder);
-    let mut json = br#"{"entries":["#.to_vec();
+    let (mut pieces, mut json) = (Vec::new(), br#"{"entries":["#.to_vec());
     let (mut entries, mut bytes, mut at_end, mut has_room) = (0, 0, false, true);
     // When memory is short a page ends early, and the caller goes on from its bookmark.
     while !at_end && entries < limit && bytes < PAGE_BYTES && has_room {
@@ -95,11 +98,14 @@ pub async fn read(
                 reading.session.client().learn_names(entry.shards()).await.ok();
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
-                serde_json::to_writer(&mut json, &EntryJson::new(reading.session.client(), &entry))
-                    .expect("a value is valid JSON");
+                EntryJson::new(reading.session.client(), &entry).write_to(&mut json);
                 (entries, bytes) = (entries + 1, bytes + entry.bytes());
                 drop(reserved);
                 has_room = memory.grow(json.len() - before);
+                if json.len() >= PIECE_BYTES {
+                    json.shrink_to_fit();
+                    pieces.push(Bytes::from(std::mem::take(&mut json)));
+                }
             }
             None => at_end = true,
         }
@@ -108,7 +114,10 @@ pub async fn read(
     // Both are made of letters, digits and punctuation that JSON does not escape.
     json.extend(format!(r#"],"bookmark":"{bookmark}","context":"{context}","at_end":{at_end}}}"#).bytes());
     json.shrink_to_fit();
-    Ok(([(CONTENT_TYPE, "application/json")], page_body(json, [reading.permit, memory])))
+    pieces.push(page_body(json, [reading.permit, memory]));
+    let length = pieces.iter().map(Bytes::len).sum::<usize>().to_string();
+    let body = Body::from_stream(stream::iter(pieces).map(Ok::<_, std::convert::Infallible>));
+    Ok(([(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, length)], body))
 }
 
 pub fn page_body(json: Vec<u8>, permits: impl IntoIterator<Item = Permit>) -> Bytes {
