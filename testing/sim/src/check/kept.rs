@@ -35,8 +35,6 @@ pub struct Kept {
     /// Each retention that some client has asked for.
     wanted: BTreeSet<(TopicId, Retain)>,
     pub trims: Vec<Trim>,
-    /// The topics that each region's true log has deleted.
-    deleted: BTreeSet<(Origin, TopicId)>,
     /// The entries that some node's cutoff has passed, and that have been judged for that.
     cut: BTreeSet<(Origin, Shard, Stamp)>,
 }
@@ -107,22 +105,9 @@ impl Committed {
 
 impl Kept {
     pub fn new(layout: Layout) -> Self {
-        let (settings, streams, admissions, leaps, retentions, wanted, trims, deleted, cut) =
-            Default::default();
+        let (settings, streams, admissions, leaps, retentions, wanted, trims, cut) = Default::default();
         let wanted_settings = Vec::new();
-        Self {
-            layout,
-            settings,
-            wanted_settings,
-            streams,
-            admissions,
-            leaps,
-            retentions,
-            wanted,
-            trims,
-            deleted,
-            cut,
-        }
+        Self { layout, settings, wanted_settings, streams, admissions, leaps, retentions, wanted, trims, cut }
     }
 
     pub fn record_committed(&mut self, at: Time, record: &Record) {
@@ -160,10 +145,6 @@ impl Kept {
                 choices().all(is_wanted) && choices().reduce(Retain::longer) == Some(retain),
                 "nobody asked for a retention: {definition:?}"
             );
-            if definition.options.is_deleted {
-                assert!(is_untold, "nobody asked to delete {definition:?}");
-                self.deleted.insert((stream.origin, topic));
-            }
             self.retentions.entry((stream.origin, topic)).or_default().push((at, retain));
         }
     }
@@ -206,7 +187,6 @@ impl Kept {
 
     pub fn may_go(&self, now: Time, region: Origin, entry: &Entry) -> bool {
         self.trims.iter().any(|trim| trim.region == region && trim.covers(entry))
-            || entry.shard.topic().is_some_and(|topic| self.deleted.contains(&(region, topic)))
             || self.may_expire(now, region, entry)
     }
 

@@ -54,7 +54,7 @@ fn racing_repeats_of_a_batch_append_each_entry_once_while_heads_and_clients_die(
         expected.extend((0..ENTRIES).map(|number| format!("{batch} {number:2}")).zip(stamps));
         world.start(head);
         world.run_for(Duration::from_secs(1));
-        world.await_health();
+        world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
     }
     assert_eq!(world.block_on(&clerk, read_all(clerk.client())), expected);
     world.finish();

@@ -174,7 +174,7 @@ fn a_topic_has_only_its_own_entries_through_racing_deletions_splits_and_crashes(
             world.run_for(Duration::from_millis(random.u64(..1500)));
             world.mend_all();
             world.start(node);
-            world.await_health();
+            world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
             world.run_for(Duration::from_millis(random.u64(..700)));
         }
         world.run_for(Duration::from_secs(3));
