@@ -61,6 +61,9 @@ pub(super) struct Leadership {
     /// When it last sent or read a digest.
     digest_at: Time,
     is_digest_due: bool,
+    /// It has written a plan, and must say so even if that plan ends its lead.
+    pub owes_digest: bool,
+    has_second_shard: bool,
     /// Gives the topic its second shard.
     growth: Option<PendingOp<CreateTopic>>,
     /// Finds the places that were committed in the stretches which it passed over.
@@ -80,6 +83,8 @@ impl Leadership {
             digests: None,
             digest_at: now,
             is_digest_due: false,
+            owes_digest: false,
+            has_second_shard: topic.shard_count() == GROUP_SHARDS,
             growth: None,
             reload: None,
             wants_places: false,
@@ -178,6 +183,7 @@ impl MemberCore {
     }
 
     fn handle_digest(&mut self, client: &mut ClientCore, now: Time, digest: Digest) {
+        self.leadership.has_second_shard = true;
         let Leadership { quiet_since: (_, news_at), wish, wants_places, digest_at, .. } =
             &mut self.leadership;
         *digest_at = now;
@@ -222,32 +228,42 @@ impl MemberCore {
         Ok(())
     }
 
-    /// What the leader does besides writing plans.
-    pub(super) fn lead(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
+    pub(super) fn review_when_due(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
         if self.leadership.review_at.is_some_and(|at| client.ctx(self.mailbox, now).has_come(at)) {
             (self.leadership.review_at, self.needs_review) = (None, true);
             waker.wake_by_ref();
         }
-        if !self.is_large() || self.has_other_leader() || now - self.used_at >= self.options.max_idle {
+    }
+
+    pub(super) fn send_digest_if_due(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
+        let owes_digest = std::mem::take(&mut self.leadership.owes_digest);
+        let is_leader =
+            self.is_large() && !self.has_other_leader() && now - self.used_at < self.options.max_idle;
+        if !is_leader && !owes_digest {
             return;
         }
-        let Leadership { topic, growth, digest_at, is_digest_due, quiet_since, .. } = &mut self.leadership;
+        let Leadership { topic, growth, has_second_shard, digest_at, is_digest_due, quiet_since, .. } =
+            &mut self.leadership;
         if let Some(creating) = growth {
             let Some(grown) = client.in_background(|client| creating.poll(client, now)) else {
                 return client.wake_on_mail(creating.mailbox(), waker);
             };
-            (*topic, *growth) = (grown.unwrap_or(topic.clone()), None);
+            (*has_second_shard, *growth) = (grown.is_ok(), None);
         }
-        if !*is_digest_due && !client.ctx(self.mailbox, now).has_come(*digest_at + HEARTBEAT_INTERVAL) {
+        if !*is_digest_due
+            && !owes_digest
+            && !client.ctx(self.mailbox, now).has_come(*digest_at + HEARTBEAT_INTERVAL)
+        {
             return;
         }
         (*digest_at, *is_digest_due) = (now, false);
-        let Some(shard) = topic.shard(GROUP_SHARDS - 1) else {
+        if !*has_second_shard {
             *growth = Some(
                 client.begin(now, CreateTopic::new(topic.name(), GROUP_SHARDS).retaining(topic.retain())),
             );
             return waker.wake_by_ref();
-        };
+        }
+        let shard = topic.id().shard(GROUP_SHARDS - 1);
         let unheard = self.heard_at.iter().filter(|(_, at)| now - **at >= DIGEST_TIMEOUT).map(|(id, _)| *id);
         let digest = Digest {
             quiet_since: quiet_since.0,
