@@ -130,6 +130,9 @@ impl NodeContext {
     }
 
     pub fn respond(&mut self, to: ConnectionId, response: Response) {
+        if matches!(response, Response::Receipt { .. }) {
+            self.interval.record_receipt(to);
+        }
         self.outputs.push_back(Output::Response { to, response });
     }
 }

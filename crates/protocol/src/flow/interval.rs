@@ -20,6 +20,7 @@
 //!
 //! The gauge is `sennit_batch_delay_seconds`, and journal/270 has the measurements.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_wire::{BatchTiming, NodeId, Time};
@@ -33,6 +34,9 @@ const APPENDS_LINGER: u32 = 3;
 /// The same for being busy. Each of those intervals takes two wake-ups, and at a trickle copies come in short bursts.
 const BACKGROUND_LINGER: u32 = 1;
 
+/// So many clients that wait for each answer cost little, and would each be held to one append in an interval.
+const SYNCHRONOUS_CLIENTS: usize = 4;
+
 pub(crate) struct Interval {
     /// Intervals fall on multiples of their length by the wall clock, as it was at this moment.
     origin: Now,
@@ -41,9 +45,15 @@ pub(crate) struct Interval {
     has_had_turn: bool,
     appends: Demand,
     background: Demand,
-    last_client: Option<ConnectionId>,
+    /// The last few that have appended, the newest first.
+    clients: VecDeque<RecentClient>,
     round: Round,
     shared_sync: SharedSync,
+}
+
+struct RecentClient {
+    connection: ConnectionId,
+    is_answered: bool,
 }
 
 /// What the present round is.
@@ -94,20 +104,27 @@ impl Interval {
             has_had_turn: true,
             appends: Demand::new(APPENDS_LINGER),
             background: Demand::new(BACKGROUND_LINGER),
-            last_client: None,
+            clients: VecDeque::new(),
             shared_sync: SharedSync::default(),
             round: Round { is_start: true, is_turn: true, makes_records: true },
         }
     }
 
-    /// Counts a request to append. A lone client that waits for each answer has nobody to share a record with, so it
-    /// is never held up, however fast it is.
-    pub fn record_request(&mut self, now: Time, from: ConnectionId, has_uncommitted: bool) {
+    /// Counts a request to append, unless it is from one of a few clients that wait for each answer.
+    pub fn record_request(&mut self, now: Time, from: ConnectionId) {
         self.forget_if_quiet(now);
-        let is_alone = self.last_client == Some(from) && !has_uncommitted;
-        self.last_client = Some(from);
-        if !is_alone {
+        let place = self.clients.iter().position(|client| client.connection == from);
+        let known = place.and_then(|place| self.clients.remove(place));
+        if !known.is_some_and(|client| client.is_answered) {
             self.appends.add();
+        }
+        self.clients.truncate(SYNCHRONOUS_CLIENTS - 1);
+        self.clients.push_front(RecentClient { connection: from, is_answered: false });
+    }
+
+    pub fn record_receipt(&mut self, to: ConnectionId) {
+        if let Some(client) = self.clients.iter_mut().find(|client| client.connection == to) {
+            client.is_answered = true;
         }
     }
 
@@ -212,7 +229,7 @@ impl Interval {
     }
 
     /// When the drafts next become records, if they wait for that.
-    pub fn batch_due_at(&self) -> Option<Time> {
+    fn batch_due_at(&self) -> Option<Time> {
         self.is_batching().then_some(self.ends)
     }
 
@@ -246,6 +263,7 @@ impl Interval {
     pub fn record_batch(&mut self, entries: u64) {
         if entries > 1 && self.is_batching() {
             self.appends.add();
+            self.appends.add();
         }
     }
 
@@ -277,7 +295,7 @@ mod tests {
     }
 
     fn from_many(interval: &mut Interval, now: Time, number: u64) {
-        interval.record_request(now, ConnectionId(number), false);
+        interval.record_request(now, ConnectionId(number));
     }
 
     #[test]
@@ -287,7 +305,11 @@ mod tests {
 
     #[test]
     fn a_lone_client_that_waits_for_each_answer_is_never_held_up() {
-        assert_eq!(offer(5000, |it, now, _| it.record_request(now, ConnectionId(1), false)), (5000, 5000));
+        let from_one = |interval: &mut Interval, now, _| {
+            interval.record_request(now, ConnectionId(1));
+            interval.record_receipt(ConnectionId(1));
+        };
+        assert_eq!(offer(5000, from_one), (5000, 5000));
     }
 
     #[test]

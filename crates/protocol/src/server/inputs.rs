@@ -177,7 +177,7 @@ impl Server {
             ctx.hear_from_client(std::mem::take(seen));
         }
         if matches!(request, Request::Append(_)) {
-            ctx.interval.record_request(ctx.now, from, ctx.scheduler.uncommitted_bytes > 0);
+            ctx.interval.record_request(ctx.now, from);
         }
         match request {
             Request::Ping => self.send_pong(from),

@@ -232,15 +232,9 @@ impl Server {
         self.ctx.outputs.pop_front()
     }
 
-    /// Whether the heads are gathering appends for their next batch interval. The driver should then let its
-    /// inputs gather a little too.
+    /// Whether the heads are gathering appends for the next interval.
     pub fn is_batching(&self) -> bool {
-        self.batch_due_at().is_some()
-    }
-
-    /// When that batch interval is. The driver should be punctual, since clients aim for it.
-    pub fn batch_due_at(&self) -> Option<Time> {
-        self.ctx.interval.batch_due_at()
+        self.ctx.interval.is_batching()
     }
 
     /// The least [urgency](crate::Input::urgency) of an input that needs a round before [`Self::wake_at`].

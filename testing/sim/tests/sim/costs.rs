@@ -85,3 +85,24 @@ fn a_steady_load_costs_no_more_than_it_did() {
 fn a_large_region_costs_no_more_than_it_did() {
     judge(&[12], 25_000, 12_000, [140, 105, 104, 14, 18]);
 }
+
+#[test]
+fn a_few_clients_that_wait_for_each_answer_are_not_held_to_the_interval() {
+    for clients in [1, 3] {
+        let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(&[3, 3], LANES, SHARDS) };
+        let mut world = World::healthy(shape);
+        let began = world.now();
+        let writers = Vec::from_iter((0..clients).map(|_| {
+            let process = world.new_process(world.regions()[0]);
+            let session = process.client().session();
+            world.spawn(&process, async move {
+                for _ in 0..500 {
+                    session.append(0, "entry").await.unwrap();
+                }
+            })
+        }));
+        world.run_until("the appends", |_| writers.iter().all(|it| it.is_ready()));
+        let each = (world.now() - began) / 500;
+        assert!(each < world.shape().tuning.round / 3, "{clients} clients waited {each:?} for each");
+    }
+}
