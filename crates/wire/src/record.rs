@@ -151,12 +151,16 @@ impl Header {
 
     /// Reads and verifies the header at the front of `input`, which need not be a whole record.
     pub fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Self::take_with(input, Bytes::copy_from_slice)
+    }
+
+    fn take_with(input: &mut &[u8], to_bytes: impl FnOnce(&[u8]) -> Bytes) -> Result<Self, Malformed> {
         let (sum, length) = (take_u32(input)?, take_u32(input)?);
         let encoded = take_slice(input, length as usize)?;
         if checksum(encoded) != sum {
             return Err(Malformed("a record's header fails its checksum"));
         }
-        let header = Self::from_bytes(Bytes::copy_from_slice(encoded))?;
+        let header = Self::from_bytes(to_bytes(encoded))?;
         if header.absorbed.0 >= header.stream_state.position.index.clamp(1, MAX_BUNDLED_RECORDS as u64) {
             return Err(Malformed("a bundle stands for too many records"));
         }
@@ -294,7 +298,7 @@ impl Record {
 
     fn parse_with(bytes: Bytes, may_have_tombstones: bool) -> Result<Self, Malformed> {
         let mut input = &bytes[..];
-        let header = Header::take(&mut input)?;
+        let header = Header::take_with(&mut input, |encoded| bytes.slice_ref(encoded))?;
         let length = take_u32(&mut input)? as usize;
         take_slice(&mut input, length)?;
         let chunks_at = bytes.len() - input.len();
