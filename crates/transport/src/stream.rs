@@ -1,8 +1,10 @@
 //! An ordered, two-way stream of frames over as many connections as it needs.
 //!
-//! It starts as one connection. When either end finds a connection congested, the callee sends an
-//! invitation with a secret ticket, and the caller opens more and presents the ticket on each. Either
-//! end closes an added connection that has fallen idle. [`sennit_link::stripe`] has the format.
+//! It starts as one connection. To widen it, the callee sends an invitation with a secret ticket, and the caller opens
+//! more and presents the ticket on each. [`sennit_link::stripe`] has the format.
+//!
+//! A link between nodes has a [fixed width](StripedStream::fix_width). A node may have thousands of clients, so their
+//! streams widen only when either end finds a connection congested, and narrow when they fall idle.
 //!
 //! One task must read the stream and poll [`StripedStream::poll_as_caller`] or [`StripedStream::poll_as_callee`].
 //! Those finish the writes that a socket did not take at once.
@@ -32,6 +34,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a connection could not be added, invitations are ignored for this long.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A stream of fixed width is invited to widen once it has brought this much, so that an unused one costs one socket.
+const USED_BYTES: u32 = 32 << 10;
+
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_BUFFERED_BYTES]);
 }
@@ -55,6 +60,8 @@ pub struct StripedStream {
     ending: Option<io::Result<()>>,
     task: Option<Waker>,
     has_large_windows: bool,
+    fixed_width: Option<usize>,
+    has_invited: bool,
 }
 
 struct Stripe {
@@ -105,6 +112,8 @@ impl StripedStream {
             ending: None,
             task: None,
             has_large_windows: false,
+            fixed_width: None,
+            has_invited: false,
         }
     }
 
@@ -113,6 +122,15 @@ impl StripedStream {
     pub fn enlarge_windows(&mut self) {
         self.has_large_windows = true;
         self.connections.iter_mut().for_each(|connection| connection.socket.enlarge_window());
+    }
+
+    /// Has the stream keep so many connections from when it is first used. Both ends must be told the same.
+    pub fn fix_width(&mut self, connections: usize) {
+        self.fixed_width = Some(connections);
+    }
+
+    fn max_connections(&self) -> usize {
+        self.fixed_width.unwrap_or(MAX_CONNECTIONS)
     }
 
     pub fn connections(&self) -> usize {
@@ -126,7 +144,7 @@ impl StripedStream {
 
     /// Adds a connection whose ticket has been accepted. It is dropped if the stream has enough.
     pub fn add(&mut self, mut socket: Socket, permit: Option<Box<dyn Send>>) {
-        if self.connections.len() < MAX_CONNECTIONS {
+        if self.connections.len() < self.max_connections() {
             socket.shorten_queue();
             if self.has_large_windows {
                 socket.enlarge_window();
@@ -153,7 +171,7 @@ impl StripedStream {
         if let Some(ticket) = self.invitation.take()
             && self.dials.is_none()
         {
-            let dials = (self.connections.len()..MAX_CONNECTIONS).map(|_| back_off(dial(ticket)));
+            let dials = (self.connections.len()..self.max_connections()).map(|_| back_off(dial(ticket)));
             self.dials = Some(dials.map(|dial| Box::pin(dial) as Dial).collect());
         }
         while let Some(dials) = &mut self.dials
@@ -175,7 +193,12 @@ impl StripedStream {
         cx: &mut Context,
         ticket: impl FnOnce() -> JoinTicket,
     ) -> Poll<io::Error> {
-        if std::mem::take(&mut self.is_congested) && self.connections.len() < MAX_CONNECTIONS {
+        let is_congested = std::mem::take(&mut self.is_congested);
+        let is_due = self.fixed_width.is_some()
+            && !self.has_invited
+            && self.connections[0].socket.read_bytes >= USED_BYTES;
+        if (is_congested || is_due) && self.connections.len() < self.max_connections() {
+            self.has_invited = true;
             self.striper.send_signal(Signal::Invitation(ticket()));
         }
         self.poll_maintain(cx)
@@ -198,7 +221,7 @@ impl StripedStream {
     }
 
     fn close_idle(&mut self, cx: &mut Context) {
-        if self.connections.len() == 1 {
+        if self.connections.len() == 1 || self.fixed_width.is_some() {
             self.idle_timer = None;
             return;
         }
@@ -294,20 +317,22 @@ impl StripedStream {
         Poll::Ready(if bytes == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
     }
 
-    /// Reads the only connection straight into the reader's buffer.
+    /// Reads the first connection straight into the reader's buffer.
     fn poll_direct(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
-        ready!(self.poll_socket(cx, 0, into))?;
+        if self.poll_socket(cx, 0, into)?.is_pending() {
+            return self.poll_striped(cx, 1);
+        }
         let end = before + self.reassembler.skip_direct(&into.filled()[before..]);
         let handled = self.handle_bytes(0, &into.filled()[end..]);
         into.set_filled(end);
         Poll::Ready(handled)
     }
 
-    /// Reads each connection that has room into the reassembler. It is pending if all of them are.
-    fn poll_striped(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+    /// Reads each connection from `first` on that has room into the reassembler. It is pending if all of them are.
+    fn poll_striped(&mut self, cx: &mut Context, first: usize) -> Poll<io::Result<()>> {
         let mut polled = Poll::Pending;
-        for index in (0..self.connections.len()).rev() {
+        for index in (first..self.connections.len()).rev() {
             let room @ 1.. = self.reassembler.room(index) else { continue };
             let read = READ_BUFFER.with_borrow_mut(|buffer| {
                 let mut buffer = ReadBuf::new(&mut buffer[..room]);
@@ -383,7 +408,7 @@ impl AsyncRead for StripedStream {
             stream.ending = match ready!(if is_direct {
                 stream.poll_direct(cx, into)
             } else {
-                stream.poll_striped(cx)
+                stream.poll_striped(cx, 0)
             }) {
                 Ok(()) => None,
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => Some(Ok(())),

@@ -96,8 +96,10 @@ impl Reassembler {
     /// Whether the first connection may be read straight into the reader's buffer, which must then
     /// be given to [`Self::skip_direct`].
     pub fn is_direct(&self) -> bool {
-        let [only] = &self.connections[..] else { return false };
-        only.offset == self.offset && only.buffered.is_empty() && only.partial.is_empty()
+        let first = &self.connections[0];
+        first.offset == self.offset
+            && first.partial.is_empty()
+            && self.connections.iter().all(|it| it.buffered.is_empty())
     }
 
     /// Returns how many of these bytes, from the front, are the stream itself and count as

@@ -4,7 +4,8 @@
 //! congested. A chunk goes to the first connection that has tokens, so a stream uses no more
 //! connections than it needs, and a burst spills over to the others instead of queueing. When none
 //! has tokens they take turns. The rate doubles every [`DOUBLING_TIME`] until the next report, so a
-//! report that was wrong, or has ceased to be true, wears off.
+//! report that was wrong, or has ceased to be true, wears off. Until there is a report, the first connection
+//! carries everything, and nothing is copied.
 
 use std::io::IoSlice;
 use std::mem::discriminant;
@@ -17,6 +18,9 @@ use sennit_wire::{Time, Wire, checksum};
 use super::{CHUNK_TAG, FrameBoundaries, MAX_CHUNK_BYTES, SIGNAL_TAG, Signal, frame_bytes};
 
 const DOUBLING_TIME: Duration = Duration::from_secs(20);
+
+/// A rate that has grown to this limits nothing, and is forgotten.
+const MAX_BYTES_PER_S: f64 = 1e9;
 
 /// A bucket holds what it gains in this long, and a chunk is no larger than a bucket.
 const BURST: Duration = Duration::from_millis(2);
@@ -110,9 +114,14 @@ impl Striper {
 
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
     pub fn is_direct(&self) -> bool {
-        let [only] = &self.connections[..] else { return false };
+        let first = &self.connections[0];
+        let is_enough = self.connections.len() == 1 || self.pacing.is_none();
         let can_continue = self.is_in_direct_frame || self.frames.is_at_boundary();
-        can_continue && only.offset == self.offset && only.unsent.is_empty() && self.signals.is_empty()
+        is_enough
+            && can_continue
+            && first.offset == self.offset
+            && first.unsent.is_empty()
+            && self.signals.is_empty()
     }
 
     /// The first `bytes` of `slices` have gone straight to the first connection.
@@ -182,6 +191,7 @@ impl Striper {
             gain = pacing.bytes_per_s * elapsed.as_secs_f64();
             depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(MIN_CHUNK_BYTES, depth);
         }
+        self.pacing.take_if(|pacing| pacing.bytes_per_s > MAX_BYTES_PER_S);
         self.connections.iter_mut().for_each(|it| it.tokens = (it.tokens + gain).min(depth as f64));
         depth
     }

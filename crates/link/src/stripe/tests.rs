@@ -66,7 +66,11 @@ impl Pipe {
     fn receive(&mut self, connection: usize, max_bytes: usize) -> usize {
         let bytes = self.wires[connection].len().min(max_bytes).min(self.reassembler.room(connection));
         let read = Vec::from_iter(self.wires[connection].drain(..bytes));
-        let direct = if self.reassembler.is_direct() { self.reassembler.skip_direct(&read) } else { 0 };
+        let direct = if connection == 0 && self.reassembler.is_direct() {
+            self.reassembler.skip_direct(&read)
+        } else {
+            0
+        };
         self.received.extend(&read[..direct]);
         self.reassembler.push(connection, &read[direct..], &mut self.signals).unwrap();
         bytes
@@ -192,6 +196,7 @@ fn a_stalled_connection_is_passed_over_and_bounds_what_the_others_buffer() {
 #[test]
 fn a_receiver_that_takes_nothing_holds_little_of_the_senders_memory() {
     let (mut pipe, stream) = (Pipe::of(MAX_CONNECTIONS), frames([16 << 20]));
+    pipe.striper.handle_congestion(Time::default(), 100 << 20);
     assert!(pipe.write(Time::default(), &stream) <= MAX_CONNECTIONS * (128 << 10));
     assert_eq!(pipe.write(Time::default(), &stream), 0);
 }
