@@ -64,7 +64,7 @@ mod world;
 
 pub use campaign::{Campaign, run_seeds};
 pub use faults::Recipe;
-pub use limits::{CpuCost, Limits};
+pub use limits::{CpuCost, Limits, Noise};
 pub use restores::Restores;
 pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;

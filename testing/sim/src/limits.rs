@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use sennit_wire::{NodeId, Time};
 
 use crate::rng::RngExt;
 
@@ -19,6 +20,34 @@ pub struct Limits {
     /// What a disk may read and write, together.
     pub disk_bytes_per_s: Option<u64>,
     pub cpu: CpuCost,
+    pub noise: Noise,
+}
+
+/// How shared machines differ from each other, and from one second to the next, with no fault at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Noise {
+    /// In each second a quarter of the nodes are late, each by up to this, with every message to or from them.
+    pub delay: Duration,
+    /// Each region's second node has half the CPU.
+    pub has_weak_node: bool,
+    pub seed: u64,
+}
+
+impl Noise {
+    /// About what a busy host does to its virtual machines.
+    pub fn of(seed: u64) -> Self {
+        Self { delay: Duration::from_millis(8), has_weak_node: true, seed }
+    }
+
+    /// This draws on nothing that the rest of the seed does.
+    pub(crate) fn delay_of(&self, node: NodeId, now: Time) -> Duration {
+        if self.delay.is_zero() {
+            return Duration::ZERO;
+        }
+        let second = now.0 / 1_000_000_000;
+        let mut random = Rng::with_seed(self.seed << 40 ^ u64::from(node.0) << 24 ^ second).fork();
+        if random.one_in(4) { random.up_to(self.delay) } else { Duration::ZERO }
+    }
 }
 
 /// What a server's work costs its one CPU. It does not run again until that time has passed.
@@ -44,10 +73,11 @@ impl CpuCost {
 impl Limits {
     /// One seed in eight has limits. They make messages and disk jobs queue, but are far above a random
     /// workload's mean rate, so that every timed check applies unless there is a flood. This draws on
-    /// nothing that the rest of the seed does.
+    /// nothing that the rest of the seed does. One seed in eight is noisy, and half of those have limits.
     pub(crate) fn of(seed: u64) -> Self {
+        let noise = if matches!(seed % 16, 2 | 14) { Noise::of(seed) } else { Noise::default() };
         if seed % 8 != 6 {
-            return Self::default();
+            return Self { noise, ..Self::default() };
         }
         let mut random = Rng::with_seed(!seed);
         let mut bytes_per_s = |mb: &[u64]| Some(random.pick(mb) * 1_000_000);
@@ -56,6 +86,7 @@ impl Limits {
             connection_bytes_per_s: bytes_per_s(&[4, 40]),
             disk_bytes_per_s: bytes_per_s(&[50, 500]),
             cpu: CpuCost::SERVER,
+            noise,
         }
     }
 

@@ -190,6 +190,7 @@ impl Dialler {
         let call = async {
             let connection =
                 Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
+            connection.socket().fix_width(self.link.channel.connections(self.is_remote.get()));
             send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id, shared.boot_id)))
                 .await
                 .map(|()| connection)

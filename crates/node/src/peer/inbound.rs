@@ -60,8 +60,12 @@ impl Inbound {
         if socket.move_here().is_err() {
             return;
         }
+        let is_remote =
+            worker.shared.directory.find(from).is_none_or(|(origin, _)| origin != worker.shared.origin);
         let task = spawn_local(async move {
             let mut stream = StripedStream::new(socket);
+            stream.fix_width(channel.connections(is_remote));
+            worker.shared.inbox.send(Input::Link(from, LinkEvent::Reset(channel)));
             if channel == Channel::Bulk {
                 stream.enlarge_windows();
             }
@@ -136,10 +140,9 @@ async fn receive(
         // A message that is slow to arrive must not pass for silence.
         let parts = if channel == Channel::Control { 0 } else { receiver.arrived_bytes() / PART_BYTES };
         let has_new_part = std::mem::replace(&mut reported_parts, parts) < parts;
-        if has_new_part && channel == Channel::Bulk {
-            inputs.push(Input::Link(from, LinkEvent::Progress(Channel::Bulk)));
-        } else if has_new_part {
-            inputs.push(Input::Link(from, LinkEvent::Progress(Channel::Data)));
+        if has_new_part {
+            let arrived_bytes = receiver.arrived_bytes();
+            inputs.push(Input::Link(from, LinkEvent::Progress { channel, arrived_bytes }));
         }
         if !inputs.is_empty() {
             worker.shared.inbox.push_from_peer(inputs, byte_limit.take(held_bytes).await);

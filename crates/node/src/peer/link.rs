@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use sennit_protocol::{Channel, NODE_CREDIT_BYTES, PeerMessage};
+use sennit_protocol::{Channel, Input, LinkEvent, NODE_CREDIT_BYTES, PeerMessage};
 use sennit_transport::outbox::{Frame, Outbox, size};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
@@ -19,7 +19,7 @@ use crate::net::worker::Worker;
 use crate::shared::io_threads::LinkHeader;
 use crate::timeouts::{LINK_IDLE_TIMEOUT, QUEUED_MESSAGE_TIMEOUT, QUIET_LINK_DELAY};
 
-/// Messages beyond this are dropped. The protocol sends again what matters.
+/// A link whose queue grows beyond this is reset. The protocol sends again what matters.
 const QUEUE_BYTES: usize = 128 << 20;
 
 /// A connection is given no more while it has this much still to write.
@@ -120,8 +120,9 @@ impl Link {
         // A catch-up may have been granted that much more, and what is dropped of it must cross again.
         let credit_bytes = if state.compressor.is_some() { NODE_CREDIT_BYTES as usize } else { 0 };
         if state.queued_bytes >= QUEUE_BYTES + credit_bytes {
-            self.worker.shared.metrics.dropped.inc_by(messages.into_iter().count() as u64);
-            return;
+            self.worker.shared.metrics.dropped.inc_by(state.queue.len() as u64);
+            state.reset();
+            self.dial_wanted.notify_one();
         }
         let frame = self.worker.frames(messages.into_iter().map(|message| match &mut state.compressor {
             Some(compressor) => compressor.compress(message),
@@ -239,6 +240,7 @@ impl Link {
         self.drop_stale_messages();
         let (active, mut state) = (Rc::new(LinkConnection::default()), self.state.borrow_mut());
         state.openings += 1;
+        self.worker.shared.inbox.send(Input::Link(self.to, LinkEvent::Reset(self.channel)));
         let opening =
             LinkHeader { channel: self.channel, boot_id: self.worker.shared.boot_id, serial: state.openings };
         active.outbox.push(self.worker.frame(&opening));
@@ -252,6 +254,13 @@ impl Link {
 impl LinkState {
     fn connection_state(&self) -> Option<ConnectionState> {
         self.active.as_ref().map(|active| active.connection_state.get())
+    }
+
+    fn reset(&mut self) {
+        (self.queue, self.queued_bytes) = Default::default();
+        if let Some(active) = self.active.take() {
+            active.outbox.close("its queue was full");
+        }
     }
 
     fn close_overtaken(&mut self) {

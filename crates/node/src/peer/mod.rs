@@ -5,7 +5,7 @@
 //! caller ◀──     Greeting               LinkAck       LinkAck …
 //! ```
 //!
-//! A link is one [`StripedStream`](sennit_transport::StripedStream), which adds connections while one is too slow.
+//! A link is one [`StripedStream`](sennit_transport::StripedStream), with a fixed number of connections.
 //! The caller trusts the acks and not TCP, which can take minutes to notice either a cut or a heal.
 //!
 //! See journal/40.

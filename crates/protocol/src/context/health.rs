@@ -9,16 +9,22 @@
 //!    [`NodeHealth`](crate::messages::NodeHealth) in the newest. That holds for the controller's own node too.
 //! 3. **Health affects only speed.** A wrong or stale report may cost a needless move, and never an entry.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_storage::Store;
-use sennit_wire::{Lane, Layout, NodeId, Time};
+use sennit_wire::{Lane, Layout, Time};
 
-use super::commit_delays::CommitDelays;
+use super::NodeContext;
 use super::state_writes::StateWrites;
+use super::sync_times::SyncTimes;
+use crate::messages::{ReplicaStatus, Vitals, Work};
+use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, MIN_BACKLOG_AGE};
 
 pub(crate) struct HealthMonitor {
-    pub commit_delays: CommitDelays,
+    sync_times: SyncTimes,
+    /// All the work that it had done at each recent heartbeat.
+    work: VecDeque<(Time, Work)>,
     pub state_writes: StateWrites,
     /// When the disk was given the write that it has yet to finish.
     writing_since: Option<Time>,
@@ -29,7 +35,8 @@ pub(crate) struct HealthMonitor {
 impl HealthMonitor {
     pub fn new(layout: Layout) -> Self {
         Self {
-            commit_delays: CommitDelays::default(),
+            sync_times: SyncTimes::default(),
+            work: VecDeque::new(),
             state_writes: StateWrites::default(),
             writing_since: None,
             sent_bytes: layout.all_lanes().map(|_| 0).collect(),
@@ -49,24 +56,48 @@ impl HealthMonitor {
     }
 
     /// For each job that the disk finishes. Returns how long the write took, if this ended one.
-    pub fn handle_disk_job(
-        &mut self,
-        now: Time,
-        me: NodeId,
-        store: &Store,
-        has_synced: bool,
-    ) -> Option<Duration> {
+    pub fn handle_disk_job(&mut self, now: Time, store: &Store, has_synced: bool) -> Option<Duration> {
         self.state_writes.handle_synced(now, store.durable());
         if store.is_writing() && !has_synced {
             return None;
         }
         let took = now - self.writing_since.take()?;
-        self.commit_delays.record(now, me, took);
+        self.sync_times.record(now, took);
         Some(took)
+    }
+
+    /// What was measured before a node was set aside says nothing of it afterwards.
+    pub fn forget_syncs(&mut self) {
+        self.sync_times = SyncTimes::default();
     }
 
     /// How long the present write has taken so far.
     pub fn disk_busy_ms(&self, now: Time) -> u64 {
         self.writing_since.map_or(0, |since| (now - since).as_millis() as u64)
+    }
+}
+
+impl NodeContext {
+    /// For a heartbeat. Its work covers the same time as its syncs do, so that a burst does not look like a sickness.
+    pub fn measure_vitals(&mut self, lanes: &[ReplicaStatus]) -> Vitals {
+        let (now, links, health) = (self.now, &self.links, &mut self.health);
+        let total = Work {
+            received: links.received_bytes,
+            sent: lanes.iter().map(|lane| lane.sent_bytes).sum(),
+            written: self.store.given_bytes(),
+            messages: links.received_messages,
+        };
+        while health.work.pop_front_if(|(at, _)| now - *at > DELAY_FLOOR_WINDOW).is_some() {}
+        health.work.push_back((now, total));
+        let work_within = |window| {
+            let (since, before) = health.work[health.work.partition_point(|(at, _)| now - *at > window)];
+            total.rate_since(before, (now - since).max(DELAY_SAMPLE_PERIOD))
+        };
+        Vitals {
+            sync: health.sync_times.report(now),
+            work: work_within(DELAY_FLOOR_WINDOW),
+            latest_work: work_within(MIN_BACKLOG_AGE),
+            ..links.vitals(now, &self.map)
+        }
     }
 }

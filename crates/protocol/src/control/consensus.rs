@@ -25,7 +25,7 @@ const RANKS: usize = 16;
 const KEPT_ENTRIES: u64 = 32;
 
 /// The kinds of message that may come from the network, by their place in this list.
-const KINDS: [MessageType; 9] = [
+const KINDS: [MessageType; 10] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
     MessageType::MsgRequestVote,
@@ -35,6 +35,7 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgHeartbeat,
     MessageType::MsgHeartbeatResponse,
     MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
 ];
 
 /// The log, and the map that its applied part comes to.
@@ -50,6 +51,8 @@ struct RaftStorage {
 pub(super) struct Consensus {
     raft: RawNode<RaftStorage>,
     election_ticks: usize,
+    /// The last term in which it tried to give up the lead.
+    transferred_in: u64,
     /// Where to answer the member that was last heard, who may not be in the map yet.
     last_sender: Option<Member>,
     /// The index of the map that this member has proposed, while it waits.
@@ -91,7 +94,7 @@ impl Consensus {
         };
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, memory, &silence).expect("the configuration is valid");
-        Self { raft, election_ticks, last_sender: None, proposed: 0 }
+        Self { raft, election_ticks, last_sender: None, proposed: 0, transferred_in: 0 }
     }
 
     /// The newest map that is known to be agreed.
@@ -106,6 +109,7 @@ impl Consensus {
     /// Whether it leads, and its map is the last word.
     pub fn can_propose(&self) -> bool {
         self.is_leader()
+            && self.raft.raft.lead_transferee.is_none()
             && self.raft.store().applied >= self.raft.raft.raft_log.last_index().max(self.proposed)
     }
 
@@ -123,6 +127,20 @@ impl Consensus {
         if proposal.is_ok() {
             self.proposed = self.raft.raft.raft_log.last_index();
         }
+    }
+
+    /// Asks a member that is up to date, and not set aside, to take the lead. It tries once in each term, and returns
+    /// whether it did.
+    pub fn transfer_lead(&mut self) -> bool {
+        let raft = &self.raft.raft;
+        let is_level =
+            |id: &u64| raft.prs().get(*id).is_some_and(|it| it.matched == raft.raft_log.last_index());
+        let others = self.map().controllers.iter().filter(|it| !self.map().set_aside.contains(&it.node));
+        let heir = others.map(|it| it.boot_id.0).filter(|id| *id != raft.id).find(is_level);
+        let Some(heir) = heir.filter(|_| self.transferred_in < raft.term) else { return false };
+        self.transferred_in = raft.term;
+        self.raft.transfer_leader(heir);
+        true
     }
 
     pub fn tick(&mut self) {
@@ -308,6 +326,7 @@ impl RaftMessage {
             commit_term: message.commit_term,
             reject: message.reject,
             reject_hint: message.reject_hint,
+            context: message.context.clone(),
             entries: message.entries.iter().map(entry).collect(),
             snapshot,
         })
@@ -336,6 +355,7 @@ impl RaftMessage {
             commit_term: self.commit_term,
             reject: self.reject,
             reject_hint: self.reject_hint,
+            context: self.context,
             entries: self.entries.into_iter().map(entry).collect(),
             ..Default::default()
         };

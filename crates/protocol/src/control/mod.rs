@@ -22,7 +22,7 @@ use self::bootstrap::{Bootstrap, PendingCommands};
 use self::consensus::Consensus;
 use self::divergence::Divergence;
 use self::health::failure_detector::FailureDetector;
-use self::health::slow::{Prober, RecentWork};
+use self::health::probes::Prober;
 use self::placement::churn::Churn;
 use self::placement::planner::Planner;
 use crate::config::FolderId;
@@ -60,7 +60,6 @@ pub(crate) struct Controller {
     outbid_at: Option<Time>,
     pending: PendingCommands,
     prober: Prober,
-    recent_work: RecentWork,
     churn: Churn,
 }
 
@@ -85,7 +84,6 @@ impl Controller {
             outbid_at: None,
             pending: PendingCommands::default(),
             prober: Prober::default(),
-            recent_work: RecentWork::default(),
             churn: Churn::default(),
         }
     }
@@ -127,12 +125,23 @@ impl Controller {
         let quarter = ctx.tuning.failure_timeout / 4;
         self.heartbeat_at =
             ctx.now + if quarter < HEARTBEAT_INTERVAL { quarter } else { HEARTBEAT_INTERVAL + TICK };
+        if health.disk_busy_ms > 0
+            && let Some(left @ 1..) =
+                (ctx.tuning.failure_timeout.as_millis() as u64).checked_sub(health.disk_busy_ms)
+        {
+            self.send_heartbeat_by(ctx.now + Duration::from_millis(left));
+        }
         // A new controller waits for every node that it hears. Silence lets this one be named, and excluded.
         let is_disk_hung = Duration::from_millis(health.disk_busy_ms) >= ctx.tuning.scaled(HUNG_DISK_TIMEOUT);
         if is_disk_hung && ctx.store.durable() < self.promise_lsn {
             return;
         }
         let leader = self.leader(ctx);
+        let vitals = ctx.measure_vitals(&health.lanes);
+        // A disk shows that it hangs only if it has a write, and lanes that wait for a slow message give it none.
+        if health.is_transferring && !ctx.store.is_writing() {
+            ctx.remembered.is_stale = true;
+        }
         let heartbeat = Heartbeat {
             boot_id: ctx.me.boot_id,
             info: self.info.clone(),
@@ -141,8 +150,7 @@ impl Controller {
             promised: self.promised,
             leaderless: leader.is_none(),
             founded: ctx.knows_of_records(),
-            work_bytes_per_s: self.recent_work.bytes_per_s(ctx.now, &health.lanes),
-            health: NodeHealth { passing_ms: self.prober.passing_ms(), ..health },
+            health: NodeHealth { passing_ms: self.prober.passing_ms(), vitals, ..health },
             region_uuids: ctx.regions.region_uuids,
         };
         let members = ctx.map.controllers.iter().map(|member| member.node).chain(leader);
@@ -229,7 +237,7 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
-            ControlMessage::Receiving => ctx.links.transfers.record_progress(ctx.now, from),
+            ControlMessage::Receiving => ctx.links.handle_receiving(ctx.now, from),
             ControlMessage::Leading(..) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
     }
@@ -304,8 +312,9 @@ impl Controller {
             if map.controllers != ctx.map.controllers {
                 self.send_heartbeat_by(ctx.now);
             }
-            let is_aside = |node| map.set_aside.contains(&node) || ctx.map.set_aside.contains(&node);
-            ctx.health.commit_delays.forget(|node| is_aside(node) || is_aside(ctx.me.node));
+            if ctx.map.set_aside.contains(&ctx.me.node) {
+                ctx.health.forget_syncs();
+            }
             self.churn.record(ctx.now, &ctx.map, &map);
             ctx.map = Arc::new(map);
         }
@@ -414,7 +423,11 @@ impl Controller {
                 &map,
                 health::view::min_members(&ctx.tuning, &map).min(ctx.tuning.replicas.into()),
             );
-            consensus.propose(&map, ctx.store.version());
+            // A slow node is as slow to agree on a map, so it leaves its own ejection to the next leader.
+            let has_stepped_down = map.set_aside.contains(&ctx.me.node) && consensus.transfer_lead();
+            if !has_stepped_down {
+                consensus.propose(&map, ctx.store.version());
+            }
             self.detector.mark_dirty();
             self.agree(ctx);
         }

@@ -1,5 +1,7 @@
 //! Between a region's nodes and its controller: heartbeats, maps, Raft, bootstrap and probes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use sennit_wire::{BootId, Lane, NodeId, NodeInfo, Origin, Position, Wire};
 
@@ -51,7 +53,6 @@ pub(crate) struct Heartbeat {
     /// It [knows of records](crate::context::NodeContext::knows_of_records), so the region has been founded.
     pub founded: bool,
     pub health: NodeHealth,
-    pub work_bytes_per_s: u64,
     pub region_uuids: RegionUuids,
 }
 
@@ -67,16 +68,13 @@ pub(crate) struct NodeHealth {
     pub is_cramped: bool,
     /// A large message to it or from it is slow to arrive, and is making progress.
     pub is_transferring: bool,
-    /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
-    pub delays_us: Vec<MemberDelay>,
+    pub vitals: Vitals,
     /// From the prober: for how long each node that is set aside has passed its probes.
     pub passing_ms: Vec<(NodeId, u64)>,
     /// Every lane of which it has any records, in order.
     pub lanes: Vec<ReplicaStatus>,
     /// Its disk is busy with large states, or just was, and is fast enough.
     pub is_writing_state: bool,
-    /// It is sending a large record that may fill its link, so its heartbeats and acks may queue.
-    pub is_sending_large_record: bool,
     pub bucket: BucketAccess,
 }
 
@@ -111,12 +109,72 @@ pub(crate) struct ReplicaStatus {
     pub is_moving_state: bool,
 }
 
-/// What a head reports of one member, which may be itself.
-#[derive(Clone, Copy, Debug, sennit_wire::Wire)]
-pub(crate) struct MemberDelay {
-    pub member: NodeId,
+/// What a node has measured of its disk, and of its links inside the region. Very slow nodes are found by these.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Vitals {
+    pub sync: Option<SyncTime>,
+    /// To its nearest peer. A slow node is far from all, and makes no other seem so.
+    pub round_trip_us: Option<u64>,
+    /// The rate of the fastest link to it.
+    pub link_bytes_per_s: Option<u64>,
+    pub backlogs: Vec<LinkBacklog>,
+    /// The peers whose last message had waited in a queue, and whether any peer's had not.
+    pub late_senders: Vec<NodeId>,
+    pub hears_any_on_time: bool,
+    /// A slow message is moving to it or from it, so others may queue.
+    pub is_link_full: bool,
+    /// In a second: over the time that its syncs cover, and over the time that a backlog must last.
+    pub work: Work,
+    pub latest_work: Work,
+}
+
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct SyncTime {
+    /// What two thirds of the recent samples exceeded.
     pub floor_us: u64,
     pub latest_us: u64,
+}
+
+/// A link to this node that is not keeping up with its sender.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct LinkBacklog {
+    pub from: NodeId,
+    pub lasted_ms: u64,
+    pub bytes_per_s: u64,
+}
+
+/// Bytes that a node has received, sent and written, and the messages and requests that it has handled.
+#[derive(Clone, Copy, Debug, Default, Wire)]
+pub(crate) struct Work {
+    pub received: u64,
+    pub sent: u64,
+    pub written: u64,
+    pub messages: u64,
+}
+
+impl Work {
+    pub fn highest(self, other: Self) -> Self {
+        self.combine(other, u64::max)
+    }
+
+    pub fn rate_since(self, before: Self, elapsed: Duration) -> Self {
+        self.combine(before, |now, before| (now.saturating_sub(before) as f64 / elapsed.as_secs_f64()) as u64)
+    }
+
+    /// Whether it is more, of any kind, than so many times the other.
+    pub fn exceeds(self, times: f64, other: Self) -> bool {
+        let excess = self.combine(other, |own, other| own.saturating_sub((times * other as f64) as u64));
+        [excess.received, excess.sent, excess.written, excess.messages] != [0; 4]
+    }
+
+    fn combine(self, other: Self, each: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            received: each(self.received, other.received),
+            sent: each(self.sent, other.sent),
+            written: each(self.written, other.written),
+            messages: each(self.messages, other.messages),
+        }
+    }
 }
 
 #[derive(Clone, Debug, sennit_wire::Wire)]
@@ -138,6 +196,8 @@ pub(crate) struct RaftMessage {
     pub commit_term: u64,
     pub reject: bool,
     pub reject_hint: u64,
+    /// Marks an election that the leader itself asked for.
+    pub context: Bytes,
     pub entries: Vec<RaftEntry>,
     pub snapshot: Option<RaftEntry>,
 }

@@ -1,5 +1,6 @@
 //! What a driver gives a [`Server`](crate::Server), and what it gets back.
 
+pub use sennit_link::PART_BYTES;
 use sennit_storage::{BucketDone, BucketJob, Done, Failure, Job};
 use sennit_wire::{NodeId, NodeInfo, Origin, Principal, Request, Response, Time};
 
@@ -16,16 +17,15 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
-/// How much of an unfinished message makes a [`LinkEvent::Progress`] or an [`Input::RequestPart`].
-pub const PART_BYTES: usize = 32 << 10;
-
 /// What a driver says of its link to another node, besides the messages themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
     /// A connection to the node has just been made.
     Opened,
     /// At least [`PART_BYTES`] more of an unfinished message have arrived on this channel.
-    Progress(Channel),
+    Progress { channel: Channel, arrived_bytes: usize },
+    /// This channel has begun afresh, to the node or from it. What was sent on it before may be lost.
+    Reset(Channel),
     /// The node closed or refused a connection, so its process is gone. Silence is not reported.
     Closed,
 }

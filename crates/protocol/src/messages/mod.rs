@@ -15,6 +15,7 @@ mod settings;
 mod shipping;
 mod urgency;
 
+use sennit_link::meter::LinkStamp;
 use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Schema, Wire};
 
 pub use self::archive::ArchiveMessage;
@@ -23,7 +24,8 @@ pub(crate) use self::atomic::AtomicEncoder;
 pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
 pub use self::controller::ControlMessage;
 pub(crate) use self::controller::{
-    BucketAccess, Heartbeat, MemberDelay, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
+    BucketAccess, Heartbeat, LinkBacklog, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
+    SyncTime, Vitals, Work,
 };
 pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
@@ -52,6 +54,10 @@ pub struct PeerMessage {
     /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
     pub(crate) region_uuid: RegionUuid,
     pub(crate) timing: Timing,
+    /// Only inside a region.
+    pub(crate) stamp: Option<LinkStamp>,
+    /// Its size as it arrived.
+    pub(crate) wire_bytes: u32,
     pub(crate) message: Message,
 }
 
@@ -74,30 +80,45 @@ pub enum Message {
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
-    /// Heartbeats and the like. Best kept in order.
+    /// Heartbeats and the like.
     Control,
-    /// The path of an append. Best kept in order.
+    /// The path of an append.
     Data,
-    /// Copies of committed records. Their order does not matter.
+    /// Copies of committed records.
     Bulk,
+}
+
+impl Channel {
+    /// How many connections a link has, since networks cap single ones. At a full network card a heartbeat waits behind
+    /// each of them, so data, which nothing paces, has fewer than bulk.
+    pub fn connections(self, is_between_regions: bool) -> usize {
+        match (self, is_between_regions) {
+            (Self::Control, _) | (Self::Data, true) => 1,
+            (Self::Data, false) => 4,
+            (Self::Bulk, _) => sennit_link::stripe::MAX_CONNECTIONS,
+        }
+    }
 }
 
 impl Wire for PeerMessage {
     fn describe(schema: &mut Schema) {
-        <(RegionUuid, (Timing, Message))>::describe(schema);
+        <(RegionUuid, (Timing, (Option<LinkStamp>, Message)))>::describe(schema);
     }
 
     fn encode(&self, out: &mut Encoder) {
         out.versioned(self.version, |out| {
             (self.region_uuid, self.timing).encode(out);
+            self.stamp.encode(out);
             self.message.encode(out);
         });
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         input.versioned(|input| {
+            let wire_bytes = input.remaining() as u32;
             let (region_uuid, timing) = Wire::decode(input)?;
-            Ok(Self { version: input.version(), region_uuid, timing, message: Message::decode(input)? })
+            let (stamp, message) = Wire::decode(input)?;
+            Ok(Self { version: input.version(), region_uuid, timing, stamp, wire_bytes, message })
         })
     }
 }
@@ -140,6 +161,12 @@ impl PeerMessage {
                 None
             }
         }
+    }
+
+    /// For a simulator, which encodes few of its messages.
+    #[doc(hidden)]
+    pub fn set_wire_bytes(&mut self, bytes: usize) {
+        self.wire_bytes = bytes as u32;
     }
 
     /// For a simulator's scripts, which select messages by type.

@@ -105,8 +105,6 @@ pub(crate) struct Ack {
     pub disk_full: bool,
     /// It wants to hear of each commit at once.
     pub has_readers: bool,
-    /// A [large message](crate::context::Transfers) has just been using its link.
-    pub is_link_busy: bool,
 }
 
 /// A replica's account of its log, given once it has left all older generations.

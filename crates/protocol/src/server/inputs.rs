@@ -33,9 +33,7 @@ impl Server {
                 if self.ctx.map.nodes.contains_key(&from) {
                     self.ctx.scheduler.handle_timing(now.time, from, message.timing);
                 }
-                if message.channel() == Channel::Data {
-                    self.ctx.links.handle_data_message(from);
-                }
+                self.ctx.links.handle_message(now.time, from, &message);
                 let Some(message) = message.open(self.ctx.region_uuid()) else { return };
                 if self.controller.is_founding_superseded(&self.ctx, &message) {
                     self.forget_founding();
@@ -56,9 +54,7 @@ impl Server {
                 self.ctx.links.handle_request(now.time, from);
                 self.handle_request(from, principal, request);
             }
-            Input::RequestPart(from) => {
-                self.ctx.links.handle_request_part(now.time, from, self.ctx.tuning.failure_timeout)
-            }
+            Input::RequestPart(from) => self.ctx.links.handle_request_part(now.time, from),
             Input::Disconnected(client) => {
                 self.ctx.links.handle_disconnected(client);
                 self.clients.remove(&client);
@@ -87,14 +83,18 @@ impl Server {
                 ctx.regions.handle_up(ctx.now, node);
                 self.mirrors.handle_up(node);
             }
-            LinkEvent::Progress(Channel::Control) => {}
-            LinkEvent::Progress(Channel::Data) => {
-                let is_slow = ctx.links.handle_data_part(ctx.now, node, ctx.tuning.failure_timeout);
+            LinkEvent::Reset(Channel::Control | Channel::Data) => ctx.links.handle_reset(node),
+            LinkEvent::Reset(Channel::Bulk) | LinkEvent::Progress { channel: Channel::Control, .. } => {}
+            LinkEvent::Progress { channel: Channel::Data, arrived_bytes } => {
+                let is_slow = ctx.links.handle_data_part(ctx.now, node, arrived_bytes);
                 if is_slow {
                     ctx.send(node, Message::Control(ControlMessage::Receiving));
                 }
             }
-            LinkEvent::Progress(Channel::Bulk) => ctx.regions.paths.handle_bulk(ctx.now, node),
+            LinkEvent::Progress { channel: Channel::Bulk, .. } => {
+                ctx.links.handle_bulk_part(ctx.now, node);
+                ctx.regions.paths.handle_bulk(ctx.now, node);
+            }
             LinkEvent::Closed => {
                 self.controller.handle_down(node);
                 ctx.regions.paths.handle_down(node);
@@ -358,7 +358,7 @@ impl Server {
         if has_synced {
             self.agenda.handle_sync();
         }
-        if let Some(took) = ctx.health.handle_disk_job(ctx.now, ctx.me.node, &ctx.store, has_synced) {
+        if let Some(took) = ctx.health.handle_disk_job(ctx.now, &ctx.store, has_synced) {
             ctx.scheduler.record_sync(took);
         }
         if let Some((ticket, answer)) = answered {

@@ -324,9 +324,6 @@ impl Server {
     }
 
     fn send_heartbeat(&mut self) {
-        let mut heads = self.replicas.iter().filter_map(Replica::as_head);
-        let is_sending = heads.any(|head| head.is_sending_large_record(&self.ctx));
-        self.ctx.links.transfers.update_sending(self.ctx.now, is_sending, self.ctx.tuning.failure_timeout);
         let health = self.health();
         self.controller.send_heartbeat(&mut self.ctx, health);
     }

@@ -9,7 +9,7 @@ use super::{Lifecycle, Server};
 use crate::context::{RangeMap, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::lane::replica::Replica;
-use crate::messages::NodeHealth;
+use crate::messages::{NodeHealth, Vitals};
 use crate::ship::Mirrors;
 
 impl Server {
@@ -26,10 +26,9 @@ impl Server {
             disk_busy_ms: ctx.health.disk_busy_ms(ctx.now),
             disk_full: ctx.is_disk_full(),
             is_cramped: self.cramped_since.is_some(),
-            is_transferring: ctx.links.transfers.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
-            delays_us: ctx.health.commit_delays.report(ctx.now),
+            is_transferring: ctx.links.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
+            vitals: Vitals::default(),
             is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
-            is_sending_large_record: ctx.links.transfers.is_sending_large_record,
             bucket: self.archiver.access(ctx.now),
             passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.status(ctx, Mirrors::is_whole(ctx, replica.log()))).collect(),

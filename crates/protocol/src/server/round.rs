@@ -129,10 +129,6 @@ impl Server {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
-        // A later heartbeat would have more of the record ahead of it.
-        if self.ctx.links.transfers.take_unannounced_record() {
-            self.send_heartbeat();
-        }
     }
 
     /// Hysteresis, so that a full node does not flap. The room that it must regain halves as time passes, since

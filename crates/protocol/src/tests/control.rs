@@ -6,12 +6,9 @@ use sennit_wire::{AdminCommand, Lane, NodeId, Request};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
-use super::requests::batch;
-use crate::messages::{
-    ConnectionId, ControlMessage, Input, Message, Now, ReplicaMessage, ReplicationMessage,
-};
+use crate::messages::{ControlMessage, Message, ReplicaMessage, ReplicationMessage};
 use crate::state::ClusterMap;
-use crate::timeouts::{DELAY_SAMPLE_PERIOD, TICK};
+use crate::timeouts::TICK;
 
 /// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
 #[test]
@@ -62,43 +59,4 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
         }
     }
     panic!("no controller was formed");
-}
-
-/// BUG-158. The controller finds slow nodes by these delays, and in a quiet region there are no others to outweigh them.
-#[test]
-fn the_time_that_a_member_takes_to_join_is_not_reported_as_a_commit_delay() {
-    let mut region = Region::new(&[&[0, 1]]);
-    for _ in 0..4 {
-        region.place(0, &[0, 1]);
-        region.run();
-        region.place(0, &[0, 2]);
-        region.run();
-        region.wait(2 * DELAY_SAMPLE_PERIOD);
-    }
-    let (ctx, replicas) = region.nodes[0].server.parts();
-    assert!(replicas[0].as_head().is_some() && ctx.tip(Lane(0)).position.index >= 8);
-    assert!(ctx.health.commit_delays.report(ctx.now).iter().all(|delay| delay.member == NodeId(0)));
-}
-
-/// BUG-300. The head cannot see what fills a follower's link, so the follower has to say.
-#[test]
-fn a_small_record_is_no_commit_delay_while_a_client_fills_the_followers_link() {
-    for is_link_busy in [false, true] {
-        let mut region = Region::new(&[&[0, 1]]);
-        for serial in 0..8 {
-            for _ in 0..3 {
-                if is_link_busy {
-                    let server = &mut region.nodes[1].server;
-                    let now = Now { time: server.parts().0.now, wall_ms: 0 };
-                    server.handle(now, Input::RequestPart(ConnectionId(2)));
-                }
-                region.wait(TICK);
-            }
-            region.stamp(&batch(0, serial));
-        }
-        let (ctx, _) = region.nodes[0].server.parts();
-        let is_judged =
-            ctx.health.commit_delays.report(ctx.now).iter().any(|delay| delay.member == NodeId(1));
-        assert_eq!(is_judged, !is_link_busy);
-    }
 }

@@ -160,7 +160,7 @@ impl FullRegion {
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
         let (from, is_data, bytes) =
             (NodeId(from as u16), message.channel() == Channel::Data, message.to_bytes());
-        if self.nodes[to].loses_bulk && bytes.len() > PART_BYTES {
+        if self.nodes[to].loses_bulk && bytes.len() > 32 << 10 {
             return;
         }
         let mut at = self.now;
@@ -174,7 +174,10 @@ impl FullRegion {
                 self.give(
                     began + time_for(arrived, rate),
                     to,
-                    Input::Link(from, LinkEvent::Progress(Channel::Data)),
+                    Input::Link(
+                        from,
+                        LinkEvent::Progress { channel: Channel::Data, arrived_bytes: arrived as usize },
+                    ),
                 );
             }
         }

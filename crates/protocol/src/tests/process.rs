@@ -136,6 +136,8 @@ impl Process {
                         version: sennit_wire::PEER_VERSION,
                         region_uuid: RegionUuid(1),
                         timing: Default::default(),
+                        stamp: None,
+                        wire_bytes: 0,
                         message,
                     },
                 },

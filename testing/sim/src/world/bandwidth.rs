@@ -6,8 +6,8 @@
 //! small message on an idle connection waits for at most one turn of each. `sennit bench` emulates
 //! its links in the same way.
 //!
-//! A flow has one connection until the real [`CongestionDetector`] finds that congested. A few round trips later
-//! it has as many as a real stream would. Its messages stay in order, except that a node's pages wait in the
+//! A flow of control or data uses as many connections as a real link has. Any other uses one until the real
+//! [`CongestionDetector`] finds that congested, and eight a few round trips later. Its messages stay in order, except that a node's pages wait in the
 //! real [`FairQueue`], where its other responses overtake them, as in a real node's outbox.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS};
-use sennit_protocol::{Channel, Input, LinkEvent, PART_BYTES};
+use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
 use super::{Event, Message, Party, World};
@@ -137,7 +137,7 @@ impl World {
     }
 
     /// Sends a message as fast as the shape's limits allow, and charges a node's CPU for it.
-    pub(super) fn transmit(&mut self, from: Party, to: Party, message: Message) {
+    pub(super) fn transmit(&mut self, from: Party, to: Party, mut message: Message) {
         let limits = self.shape.limits;
         if !limits.limits_network() && limits.cpu.per_kib.is_zero() {
             return self.send(from, to, message);
@@ -147,6 +147,9 @@ impl World {
             Message::Request(_, request) => request.to_bytes().len(),
             Message::Response(_, response) => response.to_bytes().len(),
         };
+        if let Message::Peer(message) = &mut message {
+            message.set_wire_bytes(bytes);
+        }
         if let Party::Node(node) = from {
             self.charge_cpu(node, limits.cpu.per_kib * bytes as u32 / 1024);
         }
@@ -160,7 +163,13 @@ impl World {
     /// Gives a turn to each of the flow's connections that has none, while there are bytes for it.
     fn begin_turns(&mut self, flow: Flow) {
         let mut queue = std::mem::take(self.bandwidth.queues.entry(flow).or_default());
-        let connections = if queue.wide.contains(&self.now) { MAX_CONNECTIONS } else { 1 };
+        let connections = match (flow.from, flow.to, flow.channel) {
+            (Party::Node(from), Party::Node(to), Some(channel @ (Channel::Control | Channel::Data))) => {
+                channel.connections(self.region_of(from) != self.region_of(to))
+            }
+            _ if queue.wide.contains(&self.now) => MAX_CONNECTIONS,
+            _ => 1,
+        };
         while queue.admit_bulk() && queue.turns.len() < connections {
             let bytes = queue.next_turn_bytes();
             queue.waiting_bytes -= bytes;
@@ -196,7 +205,7 @@ impl World {
             let before = parts(first);
             first.unsent_bytes -= bytes;
             if let Some(message) = first.message.as_ref().filter(|_| parts(first) > before) {
-                self.report_part(flow, message);
+                self.report_part(flow, message, (first.bytes - first.unsent_bytes) as usize);
             }
         }
         self.bandwidth.queues.insert(flow, queue);
@@ -204,18 +213,12 @@ impl World {
     }
 
     /// Tells the receiver, as a real node's link does. Only a cut hides a part: other faults meet whole messages.
-    fn report_part(&mut self, flow: Flow, message: &Message) {
+    fn report_part(&mut self, flow: Flow, message: &Message, arrived_bytes: usize) {
         let Party::Node(to) = flow.to else { return };
         match (flow.from, message) {
             _ if self.is_cut(flow.from, flow.to) => {}
-            (Party::Node(from), _) if flow.channel == Some(Channel::Data) => {
-                self.give(to, Input::Link(from, LinkEvent::Progress(Channel::Data)))
-            }
-            // A server has no use for those from its own region.
-            (Party::Node(from), _)
-                if flow.channel == Some(Channel::Bulk) && self.region_of(from) != self.region_of(to) =>
-            {
-                self.give(to, Input::Link(from, LinkEvent::Progress(Channel::Bulk)))
+            (Party::Node(from), Message::Peer(message)) => {
+                self.send_part(from, to, message.channel(), arrived_bytes)
             }
             (_, &Message::Request(from, _)) if self.is_connected(to, from) => {
                 self.give(to, Input::RequestPart(from))

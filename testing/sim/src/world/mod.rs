@@ -135,9 +135,10 @@ enum Event {
     MarkBucket(Origin),
     /// A connection of limited bandwidth ends its turn.
     Turn(Flow),
-    PeerDown {
+    Link {
         hearer: NodeId,
-        gone: NodeId,
+        peer: NodeId,
+        event: sennit_protocol::LinkEvent,
     },
     Dial(ClientId, NodeId),
     Reset(ClientId, NodeId, ConnectionId),
@@ -314,8 +315,8 @@ impl World {
             Event::MarkBucket(region) => self.mark_bucket_unless_marked(region),
             Event::Bucket(node, number, job) => self.finish_bucket_job(node, number, job),
             Event::Turn(flow) => self.end_turn(flow),
-            Event::PeerDown { hearer, gone } => {
-                self.give(hearer, sennit_protocol::Input::Link(gone, sennit_protocol::LinkEvent::Closed))
+            Event::Link { hearer, peer, event } => {
+                self.give(hearer, sennit_protocol::Input::Link(peer, event))
             }
             Event::Dial(client, node) => self.dial(client, node),
             Event::Reset(client, node, connection) => self.reset(client, node, connection),

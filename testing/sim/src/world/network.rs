@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
+use sennit_protocol::{Channel, ConnectionId, Input, LinkEvent, PeerMessage};
 use sennit_wire::{CLIENT_VERSION, NodeId, Origin, Request, Response, Route, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
@@ -183,8 +183,12 @@ impl World {
     }
 
     pub(super) fn hop(&mut self, from: Party, to: Party) -> Duration {
-        let delay =
-            |party| if let Party::Node(it) = party { self.node(it).link_delay } else { Duration::ZERO };
+        let delay = |party| match party {
+            Party::Node(node) => {
+                self.node(node).link_delay + self.shape.limits.noise.delay_of(node, self.now)
+            }
+            Party::Client(_) => Duration::ZERO,
+        };
         let least = self.shape.local_hop / 2 + delay(from) + delay(to);
         let local = least + self.random.up_to(self.shape.local_hop / 2);
         if self.scope(from, to) == Scope::BetweenRegions { self.shape.remote_hop + local } else { local }
@@ -223,6 +227,15 @@ impl World {
             }
         }
         self.agenda.push(arrival, Event::Arrival(envelope));
+    }
+
+    /// Tells of an unfinished message, after the same delay as a whole one and in order with those.
+    pub(super) fn send_part(&mut self, from: NodeId, to: NodeId, channel: Channel, arrived_bytes: usize) {
+        let arrival = self.now + self.hop(Party::Node(from), Party::Node(to));
+        let latest = &mut self.link(from, to).arrivals[channel as usize];
+        *latest = arrival.max(*latest);
+        let (arrival, event) = (*latest, LinkEvent::Progress { channel, arrived_bytes });
+        self.agenda.push(arrival, Event::Link { hearer: to, peer: from, event });
     }
 
     fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
@@ -281,7 +294,7 @@ impl World {
         {
             self.link(hearer, gone).refuse_at = now + REFUSED_EVERY;
             let hop = self.hop(from, to);
-            self.schedule(hop, Event::PeerDown { hearer, gone });
+            self.schedule(hop, Event::Link { hearer, peer: gone, event: LinkEvent::Closed });
         }
     }
 }

@@ -172,9 +172,10 @@ impl World {
         });
         self.alarms[usize::from(id.0)] = self.now;
         self.checks.record_started(id);
-        self.all_nodes()
-            .filter(|other| *other != id)
-            .for_each(|other| self.give(other, Input::Link(id, LinkEvent::Opened)));
+        self.all_nodes().filter(|other| *other != id).for_each(|other| {
+            self.give(other, Input::Link(id, LinkEvent::Reset(sennit_protocol::Channel::Control)));
+            self.give(other, Input::Link(id, LinkEvent::Opened));
+        });
         // An operator repeats the order until a lane has committed a record, and never after that.
         if self.node(id).role == NodeRole::Impostor || is_new {
             self.give_order(id, AdminCommand::Found);
@@ -307,6 +308,9 @@ impl World {
 
     /// Puts off the node's next round.
     pub(super) fn charge_cpu(&mut self, id: NodeId, cost: Duration) {
+        let second = self.cluster.regions[usize::from(self.region_of(id).0)].nodes.get(1);
+        let is_weak = self.shape.limits.noise.has_weak_node && second.is_some_and(|it| it.id == id);
+        let cost = if is_weak { 2 * cost } else { cost };
         if let Some(process) = &mut self.nodes[usize::from(id.0)].process {
             process.busy_until = process.busy_until.max(self.now) + cost;
             let alarm = &mut self.alarms[usize::from(id.0)];

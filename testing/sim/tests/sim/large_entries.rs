@@ -130,10 +130,9 @@ fn nor_do_they_if_both_go_to_one_follower() {
 }
 
 /// Each pair needs about 4 s of its heads' links, and the next comes 10 s later.
+/// BUG-1120.
 #[test]
-#[ignore = "open bug: BUG-1120"]
-#[should_panic(expected = "a healthy node lost all its lanes")]
-fn open_bug_pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes() {
+fn pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes() {
     (0..4).for_each(|lanes_apart| assert_pairs_cost_no_node_all_its_lanes(MB, lanes_apart));
 }
 
@@ -310,10 +309,9 @@ fn assert_a_slow_head_is_found_beside_a_client_that_sends(bytes_per_s: u64) {
     }
 }
 
+/// BUG-370.
 #[test]
-#[ignore = "open bug: BUG-370"]
-#[should_panic(expected = "it has its lanes after 5 s")]
-fn open_bug_a_busy_head_whose_link_was_late_before_its_load_came_is_found() {
+fn a_busy_head_whose_link_was_late_before_its_load_came_is_found() {
     for seed in 1..=32 {
         let mut world = World::new(shape(5, 5, 1250 * MB), seed);
         world.await_health();
@@ -358,10 +356,9 @@ fn large_entries_do_not_excuse_a_follower_that_another_head_cannot_hear() {
     }
 }
 
+/// BUG-370.
 #[test]
-#[ignore = "open bug: BUG-370"]
-#[should_panic(expected = "it has no lane")]
-fn open_bug_a_head_whose_clients_fill_its_link_keeps_its_lanes() {
+fn a_head_whose_clients_fill_its_link_keeps_its_lanes() {
     for seed in 1..=6 {
         let mut world = World::new(shape(5, 5, 20 * MB), seed);
         world.await_health();
@@ -415,18 +412,16 @@ fn large_entries_excuse_a_hung_follower_for_one_transfer_and_two_timeouts() {
     }
 }
 
+/// BUG-1551.
 #[test]
-#[ignore = "open bug: BUG-1551"]
-#[should_panic(expected = "the replacements took")]
-fn open_bug_a_hung_disk_is_replaced_within_a_second_among_large_entries() {
+fn a_hung_disk_is_replaced_within_a_second_among_large_entries() {
     let took = [2, 5, 10].map(|mb| longest_to_replace_among_large_entries(mb, hang_disk));
     assert!(took.iter().all(|it| *it <= SECOND), "the replacements took {took:?}");
 }
 
+/// BUG-1551.
 #[test]
-#[ignore = "open bug: BUG-1551"]
-#[should_panic(expected = "the replacements took")]
-fn open_bug_a_link_that_slows_is_replaced_within_a_second_among_large_entries() {
+fn a_link_that_slows_is_replaced_within_a_second_among_large_entries() {
     let slow_link = |world: &mut World, node| world.limit_card(node, MB / 5);
     let took = [2, 5, 10, 20, 50].map(|mb| longest_to_replace_among_large_entries(mb, slow_link));
     assert!(took.iter().all(|it| *it <= SECOND), "the replacements took {took:?}");

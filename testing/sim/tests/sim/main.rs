@@ -65,6 +65,7 @@ mod slow_starts;
 mod snapshots;
 mod stale_routes;
 mod status;
+mod stillness;
 mod subscriptions;
 mod surplus_copies;
 mod timeouts;

@@ -1,5 +1,5 @@
 //! The controller's failure detector. A node is alive if its last heartbeat is within `failure_timeout`, and it has
-//! not closed a connection since. It gets twice as long if that heartbeat said that it was sending a large record.
+//! not closed a connection since. It gets twice as long while a queue is seen between it and this node.
 //!
 //! See journal/53.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use crate::context::{NodeContext, Transfers};
+use crate::context::NodeContext;
 use crate::messages::{Heartbeat, ReplicaStatus};
 use crate::state::Member;
 use crate::timeouts::{OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL};
@@ -71,9 +71,9 @@ impl FailureDetector {
 
     pub fn alive(&self, ctx: &NodeContext, node: NodeId) -> Option<&Heartbeat> {
         let entry = self.nodes.get(&node)?;
-        let timeout =
-            Transfers::timeout(ctx.tuning.failure_timeout, entry.heartbeat.health.is_sending_large_record);
-        (!entry.down && ctx.now - entry.heard < timeout).then_some(&entry.heartbeat)
+        let (silence, timeout) = (ctx.now - entry.heard, ctx.tuning.failure_timeout);
+        let is_heard = silence < timeout || (silence < 2 * timeout && ctx.links.may_be_queued(ctx.now, node));
+        (!entry.down && is_heard).then_some(&entry.heartbeat)
     }
 
     pub fn all_alive<'a>(&'a self, ctx: &'a NodeContext) -> impl Iterator<Item = (Member, &'a Heartbeat)> {

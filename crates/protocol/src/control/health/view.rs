@@ -1,6 +1,7 @@
 //! The nodes that can be given work, at one moment. Planning and balancing both begin from this.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId};
 
@@ -47,18 +48,30 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_cramped)
     }
 
+    /// How long its present write has taken.
+    pub fn disk_busy_for(&self, node: NodeId) -> Duration {
+        Duration::from_millis(self.heartbeat(node).map_or(0, |heartbeat| heartbeat.health.disk_busy_ms))
+    }
+
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
-        let limit_ms = self.ctx.tuning.failure_timeout.as_millis() as u64 / 4;
-        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
+        self.disk_busy_for(node) > self.ctx.tuning.failure_timeout / 4
+    }
+
+    /// Whether messages to it or from it may be queued behind others that are moving.
+    pub fn is_link_full(&self, node: NodeId) -> bool {
+        let health = self.heartbeat(node).map(|heartbeat| &heartbeat.health);
+        health
+            .is_some_and(|it| it.is_transferring || it.vitals.is_link_full || !it.vitals.backlogs.is_empty())
+    }
+
+    /// Whether it is half way to being taken for dead.
+    pub fn is_falling_silent(&self, node: NodeId) -> bool {
+        let heard = self.detector.last_heard(node);
+        heard.is_none_or(|heard| self.ctx.now - heard > self.ctx.tuning.failure_timeout / 2)
     }
 
     pub fn is_writing_state(&self, node: NodeId) -> bool {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_writing_state)
-    }
-
-    /// Whether its acks may be late only because they queue behind a large record of its own.
-    pub fn is_sending_large_record(&self, node: NodeId) -> bool {
-        self.heartbeat(node).is_some_and(|it| it.health.is_sending_large_record) && !self.is_disk_slow(node)
     }
 
     /// The member's status, if it is of the lane's present generation.

@@ -2,6 +2,8 @@
 //!
 //! See journal/64.
 
+use std::collections::BTreeSet;
+
 use sennit_wire::{Lane, NodeId, Time};
 
 use super::load::{Loads, Traffic, Utilisation};
@@ -21,11 +23,18 @@ pub(crate) struct Balance {
     move_at: Time,
     /// Since when some move has been worthwhile.
     uneven_since: Option<Time>,
+    /// The lanes that have moved since then. None moves twice.
+    moved: BTreeSet<Lane>,
 }
 
 impl Balance {
     pub fn new(now: Time) -> Self {
-        Self { loads: Loads::new(now), move_at: now + 3 * LOAD_SAMPLE_INTERVAL, uneven_since: None }
+        Self {
+            loads: Loads::new(now),
+            move_at: now + 3 * LOAD_SAMPLE_INTERVAL,
+            uneven_since: None,
+            moved: BTreeSet::new(),
+        }
     }
 
     /// Places every lane for the first time, once all of the region's nodes are there.
@@ -117,7 +126,7 @@ impl Balance {
         }
     }
 
-    /// Makes every move that is worthwhile, if all is quiet.
+    /// Makes the one move that is most worthwhile, if all is quiet.
     pub fn improve(&mut self, view: &ClusterView, map: &mut ClusterMap) {
         let is_steady =
             |it: &Placement| it.is_active() && it.replica_set.members.iter().all(|it| view.is_running(*it));
@@ -125,29 +134,31 @@ impl Balance {
             return;
         }
         self.move_at = view.ctx.now + MOVE_SEARCH_INTERVAL;
-        let mut planned = map.clone();
-        // A lane that has been moved is not settled, so each moves at most once.
-        let mut moved = Vec::new();
-        while let Some((lane, nodes)) =
-            self.move_for_zones(view, &planned).or_else(|| self.move_for_load(view, &planned))
-        {
-            let members = nodes.iter().map(|node| view.alive[node]).collect();
-            planned.lanes[usize::from(lane.0)].reconfigure(map.base(), members);
-            moved.push(lane.0);
-        }
-        let now = view.ctx.now;
-        self.uneven_since = self.uneven_since.or(Some(now)).filter(|_| !moved.is_empty());
-        if self.uneven_since.take_if(|since| now - *since >= MIN_IMBALANCE_AGE).is_some() {
+        let best = self.move_for_zones(view, map).or_else(|| self.move_for_load(view, map));
+        let Some((lane, nodes)) = best else {
+            self.uneven_since = None;
+            self.moved.clear();
+            return;
+        };
+        let uneven_since = *self.uneven_since.get_or_insert(view.ctx.now);
+        if view.ctx.now - uneven_since >= MIN_IMBALANCE_AGE {
             reached!("a lane was moved for balance");
-            tracing::info!(lanes = ?moved, "moving lanes for balance");
-            (*map, self.move_at) = (planned, now + LANE_MOVE_COOLDOWN);
+            let members = nodes.iter().map(|node| view.alive[node]).collect();
+            self.moved.insert(lane);
+            let base = map.base();
+            map.lanes[usize::from(lane.0)].reconfigure(base, members);
+            self.move_at = view.ctx.now + LANE_MOVE_COOLDOWN;
         }
+    }
+
+    fn may_move(&self, view: &ClusterView, lane: Lane, placement: &Placement) -> bool {
+        view.is_stable(lane, placement) && !self.moved.contains(&lane)
     }
 
     /// Takes a follower out of a zone that has another member.
     fn move_for_zones(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
         let utilisation = self.loads.utilisation(map);
-        let mut stable = map.placements().filter(|(lane, it)| view.is_stable(*lane, it));
+        let mut stable = map.placements().filter(|(lane, it)| self.may_move(view, *lane, it));
         stable.find_map(|(lane, placement)| {
             placement.nodes().skip(1).find_map(|from| {
                 let others = placement.without(from);
@@ -163,7 +174,7 @@ impl Balance {
 
     fn move_for_load(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
         let mut search = MoveSearch::new(view, map, &self.loads);
-        for (lane, placement) in map.placements().filter(|(lane, it)| view.is_stable(*lane, it)) {
+        for (lane, placement) in map.placements().filter(|(lane, it)| self.may_move(view, *lane, it)) {
             search.try_lane(lane, placement);
         }
         search.best

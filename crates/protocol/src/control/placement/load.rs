@@ -12,8 +12,8 @@ use crate::control::health::view::ClusterView;
 use crate::state::{ClusterMap, Member};
 use crate::timeouts::LOAD_SAMPLE_INTERVAL;
 
-/// How much of a seat's figure is its latest sample.
-const RESPONSIVENESS: f64 = 0.3;
+/// A seat's figure is the mean of its samples, and a moving average once it has had so many: a minute's worth.
+const AVERAGED_SAMPLES: u32 = 60;
 
 /// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
 const IDLE_BYTES_PER_S: f64 = 100_000.0;
@@ -27,7 +27,8 @@ pub(crate) struct Loads {
 struct Seat {
     /// Who had it at the last sample, and what it had received and sent by then.
     counted: Option<(Member, u64, u64)>,
-    work: Option<Traffic>,
+    work: Traffic,
+    samples: u32,
 }
 
 /// Bytes a second, each way. A node can be short of either, so they are not simply added.
@@ -98,9 +99,9 @@ impl Loads {
         // A lull says nothing of where the load will be, and must not undo the moves made for it.
         if samples.iter().any(|(_, work)| work.received >= IDLE_BYTES_PER_S) {
             for (seat, sample) in samples {
-                let work = &mut self.seats.entry(seat).or_default().work;
-                // A new leader has no figures, and the failure that elected it leaves it lanes to place.
-                *work = Some(work.map_or(sample, |work| work.plus(RESPONSIVENESS, sample.plus(-1.0, work))));
+                let seat = self.seats.entry(seat).or_default();
+                seat.samples = AVERAGED_SAMPLES.min(seat.samples + 1);
+                seat.work = seat.work.plus(1.0 / f64::from(seat.samples), sample.plus(-1.0, seat.work));
             }
         }
     }
@@ -111,7 +112,7 @@ impl Loads {
             received: IDLE_BYTES_PER_S,
             sent: if place == 0 { 2.0 * IDLE_BYTES_PER_S } else { 0.0 },
         };
-        idle.plus(1.0, self.seats.get(&(lane, place)).and_then(|seat| seat.work).unwrap_or_default())
+        idle.plus(1.0, self.seats.get(&(lane, place)).map(|seat| seat.work).unwrap_or_default())
     }
 
     pub fn utilisation(&self, map: &ClusterMap) -> Utilisation {

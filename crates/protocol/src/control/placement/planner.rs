@@ -6,19 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Time};
+use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Time};
 
 use super::balance::Balance;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::control::divergence::Divergence;
+use crate::control::health::ejection::Outliers;
 use crate::control::health::failure_detector::FailureDetector;
-use crate::control::health::slow::{OnTimeWork, SlowNode, is_overloaded_without, is_usual, slow_nodes};
+use crate::control::health::standstills::Standstills;
 use crate::control::health::view::{ClusterView, min_members};
 use crate::messages::Heartbeat;
 use crate::state::{ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement};
 use crate::timeouts::{
     CONTROLLER_MEMBER_TIMEOUT, FIRST_PROBATION, FULL_DISK_HOLD_DOWN, GENERATION_OPEN_TIMEOUT,
-    MAX_TRANSFER_WAIT, PROBATION_RESET_DELAY, REPEATED_COMPLAINT_WINDOW, STANDSTILL_TIMEOUT,
+    MAX_TRANSFER_WAIT, PROBATION_RESET_DELAY,
 };
 
 /// The controller has the larger number of seats once the region has that many nodes.
@@ -33,15 +34,11 @@ pub(crate) struct Planner {
     commands: Vec<AdminCommand>,
     /// When each lane was last given a generation.
     changed: BTreeMap<Lane, Time>,
-    /// Each lane's last complaint: by whom, and when.
-    complaints: BTreeMap<Lane, (NodeId, Time)>,
-    /// The record at which each lane that is complained of was last seen, and since when.
-    standstills: BTreeMap<Lane, (Position, Time)>,
+    standstills: Standstills,
     /// When each node was last found to be set aside, and how many times in a row it has been.
     probations: BTreeMap<NodeId, (Time, u32)>,
     /// When each node last said that its disk was full.
     full_at: BTreeMap<NodeId, Time>,
-    on_time_work: OnTimeWork,
     balance: Balance,
 }
 
@@ -52,19 +49,9 @@ fn max_set_aside(map: &ClusterMap) -> usize {
 
 impl Planner {
     pub fn new(now: Time) -> Self {
-        let (commands, changed, complaints, standstills, probations) = Default::default();
+        let (commands, changed, standstills, probations) = Default::default();
         let balance = Balance::new(now);
-        Self {
-            began: now,
-            full_at: BTreeMap::new(),
-            on_time_work: OnTimeWork::default(),
-            commands,
-            changed,
-            complaints,
-            standstills,
-            probations,
-            balance,
-        }
+        Self { began: now, full_at: BTreeMap::new(), commands, changed, standstills, probations, balance }
     }
 
     pub fn add_command(&mut self, command: AdminCommand) {
@@ -341,17 +328,18 @@ impl Planner {
                 map.set_aside.remove(&node);
             }
         }
-        for SlowNode { node, is_sick } in slow_nodes(view, &map.set_aside, &mut self.on_time_work) {
-            if is_sick && map.set_aside.len() < max_set_aside(map) {
+        for (node, reason) in Outliers::new(view, &map.set_aside).find() {
+            if !map.set_aside.contains(&node) && map.set_aside.len() < max_set_aside(map) {
                 reached!("a slow node was set aside");
-                self.set_aside(view, map, node, "it is slow");
+                self.set_aside(view, map, node, reason);
             }
         }
     }
 
     fn set_aside(&mut self, view: &mut ClusterView, map: &mut ClusterMap, node: NodeId, reason: &str) {
         if map.set_aside.insert(node) {
-            tracing::warn!(node = map.name_of(node), reason, "setting a node aside");
+            let vitals = view.heartbeat(node).map(|it| &it.health.vitals);
+            tracing::warn!(node = map.name_of(node), reason, ?vitals, "setting a node aside");
             let now = view.ctx.now;
             let (seen_at, times) = self.probations.entry(node).or_insert((now, 0));
             (*seen_at, *times) = (now, if now - *seen_at > PROBATION_RESET_DELAY { 1 } else { *times + 1 });
@@ -388,7 +376,7 @@ impl Planner {
         if !placement.overruled && !replica_sets.all(|replica_set| view.can_account_for(map, replica_set)) {
             return None;
         }
-        let blamed = self.blame(view, map, lane, placement);
+        let blamed = self.standstills.culprits(view, &map.set_aside, lane, placement);
         for node in &blamed {
             reached!("a member was blamed for holding up its lane");
             self.set_aside(view, map, *node, "it held up a lane");
@@ -460,72 +448,6 @@ impl Planner {
             && !is_moving_state
             && !placement.nodes().any(|node| view.is_writing_state(node))
             && (!is_transferring || age >= MAX_TRANSFER_WAIT)
-    }
-
-    /// How long ago the lane's head first complained at this tip.
-    fn standstill(&mut self, lane: Lane, tip: Position, now: Time) -> Duration {
-        let standstill = self.standstills.entry(lane).or_insert((tip, now));
-        if standstill.0 != tip {
-            *standstill = (tip, now);
-        }
-        now - standstill.1
-    }
-
-    /// The members to drop for holding the lane up, going by the head's complaint.
-    fn blame(
-        &mut self,
-        view: &ClusterView,
-        map: &ClusterMap,
-        lane: Lane,
-        placement: &Placement,
-    ) -> Vec<NodeId> {
-        let (now, head) = (view.ctx.now, placement.head().node);
-        let is_current = |heartbeat: &&Heartbeat| heartbeat.version == view.ctx.map.version;
-        let status = view.heartbeat(head).filter(is_current).and(view.detector.status(head, lane));
-        let mut blamed = status.map_or_else(Vec::new, |status| status.laggards.clone());
-        blamed.retain(|node| !view.is_writing_state(*node));
-        let tip = status.map(|status| status.tip).unwrap_or_default();
-        // It may be sending one large record after another, so that excuses it only for a while.
-        blamed.retain(|node| {
-            *node == head
-                || !view.is_sending_large_record(*node)
-                || self.standstill(lane, tip, now) >= STANDSTILL_TIMEOUT
-        });
-        let is_stalled_everywhere =
-            2 * view.alive.keys().filter(|node| view.is_disk_slow(**node)).count() > view.alive.len();
-        // A member that has fallen silent is about to be dropped for that, and others may be behind
-        // it in the chain.
-        let has_silent = |node| {
-            view.detector
-                .last_heard(node)
-                .is_none_or(|heard| now - heard > view.ctx.tuning.failure_timeout / 2)
-        };
-        if blamed.is_empty()
-            || blamed.len() == placement.replica_set.members.len()
-            || is_stalled_everywhere
-            || placement.nodes().any(has_silent)
-        {
-            return Vec::new();
-        }
-        let is_suspect = |node: &NodeId| map.set_aside.contains(node) || view.is_disk_slow(*node);
-        let is_busy =
-            !map.set_aside.is_empty() || is_usual(view, &map.set_aside, view.ctx.tuning.failure_timeout);
-        let is_overloaded = blamed.iter().all(|node| is_overloaded_without(view, *node));
-        if self.standstill(lane, tip, now) < STANDSTILL_TIMEOUT
-            && (is_overloaded || (is_busy && !blamed.iter().any(is_suspect)))
-        {
-            return Vec::new();
-        }
-        let previous = self.complaints.insert(lane, (head, now));
-        let has_complained = previous.is_some_and(|(by, at)| {
-            by == head && now - at < view.ctx.tuning.scaled(REPEATED_COMPLAINT_WINDOW)
-        });
-        if blamed.iter().any(|node| view.is_disk_slow(*node)) {
-            blamed.retain(|node| view.is_disk_slow(*node));
-        } else if blamed.len() > 1 || has_complained {
-            blamed = vec![head];
-        }
-        blamed
     }
 
     /// Makes at most one change to the controller's own members.

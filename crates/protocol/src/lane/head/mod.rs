@@ -522,10 +522,6 @@ impl Head {
         self.wait_queue.is_crowded(now)
     }
 
-    pub fn is_sending_large_record(&self, ctx: &NodeContext) -> bool {
-        self.pipeline.is_sending_large_record(ctx)
-    }
-
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
     pub fn laggards(&self, ctx: &NodeContext, log: &Log) -> Vec<NodeId> {
         if self.is_blocked_by_own_disk(ctx) {

@@ -12,7 +12,7 @@ use sennit_wire::{
     EpochVector, Generation, Index, Lane, Layout, NodeId, Position, RateWindow, Record, StreamState, Time,
 };
 
-use crate::context::{NodeContext, RangeMap, Transfers};
+use crate::context::{NodeContext, RangeMap};
 use crate::lane::log::{Log, OnCommit, RecordBuilder};
 use crate::messages::{Ack, AckProbe, LogStatus, ReplicaMessage, Replicate, ReplicationMessage};
 use crate::state::Placement;
@@ -49,8 +49,6 @@ pub(super) struct Pipeline {
     in_flight: VecDeque<InFlight>,
     bytes: usize,
     window: RateWindow,
-    /// The largest record that has committed in the window's period, since the last that took longer.
-    quick_bytes: usize,
     /// When followers were last sent anything, and when a record.
     last_sent: Time,
     last_record: Time,
@@ -71,9 +69,8 @@ struct InFlight {
     lsn: Lsn,
     began: Time,
     bytes: usize,
-    /// When some member was first seen to have synced it, and when some follower was.
+    /// When some member was first seen to have synced it.
     first_synced: Option<Time>,
-    first_acked: Option<Time>,
     actions: Vec<OnCommit>,
 }
 
@@ -120,7 +117,6 @@ impl Pipeline {
             in_flight: VecDeque::new(),
             bytes: 0,
             window: RateWindow::new(ctx.tuning.failure_timeout / WINDOW_FRACTION),
-            quick_bytes: 0,
             last_sent: ctx.now,
             last_record: ctx.now,
             announced: StreamState::default(),
@@ -226,14 +222,10 @@ impl Pipeline {
                 began: ctx.now,
                 bytes,
                 first_synced: None,
-                first_acked: None,
                 actions,
             });
             self.bytes += bytes;
             self.last_record = ctx.now;
-            if Transfers::is_large(bytes) && bytes > self.quick_bytes && !self.followers.is_empty() {
-                ctx.links.transfers.record_large_record();
-            }
             self.replicate(ctx, Some(record));
         }
     }
@@ -312,20 +304,8 @@ impl Pipeline {
         let (lane, last) = (self.lane, ctx.store.last(self.lane).index);
         assert!(ack.index <= last, "R4: lane {lane}: {from} acked {} beyond {last}", ack.index);
         assert!(ack.barrier <= self.barrier, "Q1: lane {lane}: {from} echoed a barrier that was not sent");
-        // The opening record waits for members to join, which says nothing of their disks or links.
-        let is_sample = self.is_active(ctx);
-        let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
-        // Nor does a small record's wait behind a large message at either end, which might be as long on any link.
-        let is_own_delay = |it: &&InFlight| {
-            (Transfers::is_large(it.bytes) && !ctx.links.transfers.has_moved_state(from, it.began))
-                || !(ack.is_link_busy || ctx.links.transfers.was_link_busy(ctx.now, it.began))
-        };
-        let began = record.filter(is_own_delay).map(|record| record.began);
         if let Some(FollowerProgress { ack: known, heard, .. }) = self.peer(from) {
             *heard = ctx.now;
-            if let Some(began) = began.filter(|_| ack.index > known.index) {
-                ctx.health.commit_delays.record(ctx.now, from, ctx.now - began);
-            }
             *known =
                 Ack { index: ack.index.max(known.index), barrier: ack.barrier.max(known.barrier), ..ack };
         }
@@ -347,7 +327,7 @@ impl Pipeline {
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Vec<OnCommit>> {
         self.in_flight.front().filter(|oldest| self.awaited(ctx, oldest).next().is_none())?;
-        let InFlight { index, lsn, began, bytes, actions, .. } = self.in_flight.pop_front()?;
+        let InFlight { index, lsn, bytes, actions, .. } = self.in_flight.pop_front()?;
         let (lane, position) = (self.lane, Position { generation: self.generation, index });
         assert!(lsn <= ctx.store.durable(), "R5: lane {lane}: the head has yet to fsync {index}");
         assert!(
@@ -357,8 +337,6 @@ impl Pipeline {
         assert!(ctx.tip(lane).position.index < index, "R5: lane {lane}: {index} was committed early");
         self.window.record(ctx.now, bytes as u64);
         self.bytes -= bytes;
-        let is_quick = ctx.now - began < ctx.tuning.failure_timeout / WINDOW_FRACTION;
-        self.quick_bytes = if is_quick { self.quick_bytes.max(bytes) } else { 0 };
 
         log.commit(ctx, index);
         assert_eq!(ctx.tip(lane).position, position, "R5: lane {lane} committed another record");
@@ -407,9 +385,6 @@ impl Pipeline {
         }
         let acked = self.followers.iter().map(|peer| peer.ack.index).max().unwrap_or(0);
         for record in &mut self.in_flight {
-            if record.index <= acked {
-                record.first_acked.get_or_insert(ctx.now);
-            }
             if record.index <= acked || record.lsn <= ctx.store.durable() {
                 record.first_synced.get_or_insert(ctx.now);
             }
@@ -462,35 +437,13 @@ impl Pipeline {
         obtainable
     }
 
-    /// Whether a large record has had a failure timeout more than it needs to cross a link: another follower has had it
-    /// for so long, or one as large has lately been quick. To be still receiving it is then no excuse. But a follower
-    /// may need twice as long as the first did, since another lane's record may share its link.
-    fn should_have_crossed(&self, ctx: &NodeContext, record: &InFlight) -> bool {
-        let due = record.first_acked.map(|at| at + (at - record.began));
-        let is_long_acked = due.is_some_and(|at| ctx.now >= at + ctx.tuning.failure_timeout);
-        Transfers::is_large(record.bytes) && (is_long_acked || record.bytes <= self.quick_bytes)
-    }
-
-    /// Whether a large record is on its way to the followers, and is not known to need less time than it has had.
-    pub fn is_sending_large_record(&self, ctx: &NodeContext) -> bool {
-        let is_receiving = |peer: &FollowerProgress, record: &InFlight| {
-            peer.ack.index < record.index
-                && ctx.now - ctx.links.transfers.silent_since(peer.node, record.began)
-                    < ctx.tuning.failure_timeout
-        };
-        let mut large = self.in_flight.iter().filter(|it| Transfers::is_large(it.bytes));
-        large.any(|record| {
-            !self.should_have_crossed(ctx, record) && self.followers.iter().any(|it| is_receiving(it, record))
-        })
-    }
-
     /// Whether a follower is waited for however long it has taken, because it is getting the lane's state. In another
     /// generation it would begin again from nothing. One whose link is very slow still gives way to a spare node.
     fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
         !self.is_active(ctx)
             && log.parts.is_sending(node, self.generation)
-            && ctx.links.transfers.has_moved_state(node, ctx.now)
-            && (ctx.now - ctx.links.transfers.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
+            && ctx.links.has_moved_state(node, ctx.now)
+            && (ctx.now - ctx.links.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
                 || RangeMap::spare_nodes(ctx, self.lane).all(|spare| ctx.map.set_aside.contains(&spare)))
     }
 
@@ -501,29 +454,14 @@ impl Pipeline {
         laggards
     }
 
-    /// Whether a follower's records or acks may have waited behind anyone's large message, at either end of the link.
-    fn may_have_queued(&self, ctx: &NodeContext, node: NodeId, since: Time) -> bool {
-        let follower = self.followers.iter().find(|peer| peer.node == node);
-        follower.is_some_and(|it| it.ack.is_link_busy || ctx.links.transfers.was_link_busy(ctx.now, since))
-    }
-
     fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
         let timeout = ctx.tuning.failure_timeout;
-        let max_silence = ctx.links.transfers.max_silence(ctx.now, timeout);
-        let is_silent = |node, since| {
-            let queued = Transfers::timeout(timeout, self.may_have_queued(ctx, node, since));
-            ctx.now - ctx.links.transfers.silent_since(node, since) >= max_silence.max(queued)
-        };
+        let is_silent = |node, since| ctx.now - ctx.links.silent_since(node, since) >= timeout;
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)
         {
-            let is_late = |node: &NodeId| {
-                (self.should_have_crossed(ctx, oldest)
-                    && !ctx.links.transfers.has_moved_state(*node, oldest.began))
-                    || is_silent(*node, synced)
-            };
-            return self.awaited(ctx, oldest).filter(is_late).collect();
+            return self.awaited(ctx, oldest).filter(|node| is_silent(*node, synced)).collect();
         }
         let is_lagging = |peer: &&FollowerProgress| {
             (peer.ack.barrier < self.barrier && is_silent(peer.node, self.barrier_sent))

@@ -164,7 +164,6 @@ impl Follower {
         }
         self.ack.disk_full = ctx.is_disk_full();
         self.ack.has_readers = ctx.stream_users.tailed_lanes.contains(&log.lane);
-        self.ack.is_link_busy = ctx.links.transfers.is_link_busy(ctx.now);
         if self.sent_ack.replace(self.ack) != Some(self.ack) {
             log.send(ctx, self.head, self.generation, ReplicationMessage::Ack(self.ack));
         }

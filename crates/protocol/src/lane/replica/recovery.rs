@@ -76,9 +76,8 @@ impl Recovery {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
-        self.answers.retain(|node, (_, heard)| {
-            ctx.now - ctx.links.transfers.silent_since(*node, *heard) < LOG_STATUS_TIMEOUT
-        });
+        self.answers
+            .retain(|node, (_, heard)| ctx.now - ctx.links.silent_since(*node, *heard) < LOG_STATUS_TIMEOUT);
         if ctx.now - self.asked >= SEAL_RESEND_INTERVAL {
             self.send_seals(ctx, log);
         }
@@ -111,7 +110,7 @@ impl Recovery {
             }
             return Some(head);
         }
-        let is_due = |at| ctx.now - ctx.links.transfers.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
+        let is_due = |at| ctx.now - ctx.links.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
         let may_bridge = best > mine.last && !log.orphans.is_empty();
         if (overruled || may_bridge || self.is_complete(&ctx.map, best)) && self.fetched.is_none_or(is_due) {
             reached!("a new head fetched a better log than its own");

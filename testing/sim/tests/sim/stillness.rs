@@ -1,0 +1,152 @@
+//! On noisy machines, lanes stay where they are unless something is wrong, and move at once when it is.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{CpuCost, Limits, Noise, SessionId, Shape, Transcript, World};
+use sennit_wire::{NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const LANES: u16 = 8;
+const MB: u64 = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(10);
+
+/// A noisy region, and clients whose shards follow Zipf's law.
+struct Scene {
+    world: World,
+    sessions: [SessionId; 4],
+    random: fastrand::Rng,
+}
+
+impl Scene {
+    fn new(region_sizes: &[u16], limits: Limits, seed: u64) -> Self {
+        Transcript::begin(false);
+        let limits = Limits { noise: Noise::of(seed), ..limits };
+        let mut world = World::new(Shape { limits, ..Shape::of(region_sizes, LANES, LANES.into()) }, seed);
+        world.await_health();
+        let sessions = [(); 4].map(|()| world.new_session(EAST));
+        Self { world, sessions, random: fastrand::Rng::with_seed(seed) }
+    }
+
+    fn load(&mut self, duration: Duration, appends_per_s: u32, entry_bytes: usize) {
+        let mut owed = 0.0;
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            owed += f64::from(appends_per_s) * STEP.as_secs_f64();
+            while owed >= 1.0 {
+                owed -= 1.0;
+                let shard = f64::from(LANES + 1).powf(self.random.f64()) as u32 - 1;
+                self.world.append_sized(self.sessions[self.random.usize(..4)], &[shard], entry_bytes);
+            }
+            self.world.run_for(STEP);
+        }
+    }
+
+    fn placements(&self) -> Vec<Vec<NodeId>> {
+        self.world.shape().cluster.layout().all_lanes().map(|lane| self.world.replicas(EAST, lane)).collect()
+    }
+
+    #[track_caller]
+    fn finish_with_no_ejection(self, case: &str) {
+        let marks = ["a slow node was set aside", "a member was blamed for holding up its lane"];
+        assert_eq!(marks.map(Transcript::times_reached), [0, 0], "{case}");
+        self.world.finish();
+    }
+}
+
+fn servers() -> Limits {
+    Limits { cpu: CpuCost::SERVER, node_bytes_per_s: Some(100 * MB), ..Limits::default() }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn under_steady_load_no_lane_moves_after_the_first_minute() {
+    for seed in 1..=3 {
+        let mut scene = Scene::new(&[4 + seed as u16], servers(), seed);
+        scene.world.read(scene.sessions[0], &Vec::from_iter(0..LANES.into()), Start::Oldest, Until::Forever);
+        scene.load(60 * SECOND, 100, 10_000);
+        let placed = Transcript::times_reached("a lane was placed");
+        scene.load(60 * SECOND, 100, 10_000);
+        assert_eq!(Transcript::times_reached("a lane was placed"), placed, "seed {seed}");
+        scene.finish_with_no_ejection(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn overload_ejects_no_node() {
+    let slow_cpu = CpuCost { per_kib: Duration::from_micros(300), ..CpuCost::SERVER };
+    let bottlenecks = [
+        Limits { node_bytes_per_s: Some(4 * MB), ..servers() },
+        Limits { disk_bytes_per_s: Some(4 * MB), ..servers() },
+        Limits { cpu: slow_cpu, ..servers() },
+    ];
+    for (limits, seed) in bottlenecks.into_iter().flat_map(|it| (1..=3).map(move |seed| (it, seed))) {
+        let mut scene = Scene::new(&[3 + seed as u16], limits, seed);
+        scene.load(SECOND, 100, 4000);
+        scene.load(3 * SECOND, 3000, 4000);
+        scene.load(6 * SECOND, 20, 4000);
+        scene.finish_with_no_ejection(&format!("{limits:?}, seed {seed}"));
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn many_readers_eject_no_node() {
+    for seed in 1..=3 {
+        let mut scene =
+            Scene::new(&[3 + seed as u16], Limits { node_bytes_per_s: Some(20 * MB), ..servers() }, seed);
+        scene.load(2 * SECOND, 200, 1000);
+        for _ in 0..200 {
+            let session = scene.world.new_session(EAST);
+            scene.world.read(session, &[0], Start::Oldest, Until::Forever);
+        }
+        scene.load(3 * SECOND, 200, 1000);
+        scene.finish_with_no_ejection(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn large_entries_eject_no_node() {
+    for (seed, mb) in [(1, 10), (2, 20), (3, 100)] {
+        let mut scene = Scene::new(&[5], Limits { node_bytes_per_s: Some(mb * MB), ..servers() }, seed);
+        for _ in 0..8 {
+            scene.load(2 * STEP, 100, 1 << 20);
+            scene.load(SECOND / 2, 100, 200);
+        }
+        scene.finish_with_no_ejection(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_node_that_returns_gets_lanes_and_none_is_ejected() {
+    for seed in 1..=3 {
+        let mut scene = Scene::new(&[4, 3], Limits { disk_bytes_per_s: Some(50 * MB), ..servers() }, seed);
+        let node = NodeId(seed as u16 - 1);
+        scene.load(2 * SECOND, 100, 10_000);
+        scene.world.crash(node);
+        scene.load(3 * SECOND, 100, 10_000);
+        scene.world.start(node);
+        scene.load(7 * SECOND, 100, 10_000);
+        assert!(scene.placements().concat().contains(&node), "seed {seed}");
+        scene.finish_with_no_ejection(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_hung_disk_or_a_very_slow_node_is_out_of_the_append_path_within_a_second() {
+    let faults = [
+        ("a hung disk", (|world, node| world.delay_syncs(node, 5 * SECOND)) as fn(&mut World, NodeId)),
+        ("a slow disk", |world, node| world.delay_syncs(node, SECOND / 20)),
+        ("a late link", |world, node| world.delay_link(node, SECOND / 20)),
+        ("a thin link", |world, node| world.limit_card(node, MB / 2)),
+    ];
+    for ((what, fault), seed) in faults.into_iter().flat_map(|it| (1..=4).map(move |seed| (it, seed))) {
+        let (mut scene, node) = (Scene::new(&[5], servers(), seed), NodeId(seed as u16 - 1));
+        scene.load(SECOND, 200, 10_000);
+        assert!(scene.placements().concat().contains(&node));
+        fault(&mut scene.world, node);
+        scene.load(SECOND, 200, 10_000);
+        assert!(!scene.placements().concat().contains(&node), "{what}, seed {seed}");
+    }
+}
