@@ -23,6 +23,8 @@ use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, MIN_BACKLOG_AGE};
 
 pub(crate) struct HealthMonitor {
     sync_times: SyncTimes,
+    /// Of `sync_times`. Every append asks for it.
+    quickest_sync: Duration,
     /// All the work that it had done at each recent heartbeat.
     work: VecDeque<(Time, Work)>,
     pub state_writes: StateWrites,
@@ -36,6 +38,7 @@ impl HealthMonitor {
     pub fn new(layout: Layout) -> Self {
         Self {
             sync_times: SyncTimes::default(),
+            quickest_sync: Duration::ZERO,
             work: VecDeque::new(),
             state_writes: StateWrites::default(),
             writing_since: None,
@@ -63,7 +66,12 @@ impl HealthMonitor {
         }
         let took = now - self.writing_since.take()?;
         self.sync_times.record(now, took);
+        self.quickest_sync = self.sync_times.quickest();
         Some(took)
+    }
+
+    pub fn quickest_sync(&self) -> Duration {
+        self.quickest_sync
     }
 
     /// What was measured before a node was set aside says nothing of it afterwards.

@@ -26,6 +26,11 @@ impl SyncTimes {
         }
     }
 
+    /// The least that any recent sample took, which no hiccup can raise.
+    pub fn quickest(&self) -> Duration {
+        self.0.iter().map(|(_, took)| *took).min().unwrap_or_default()
+    }
+
     pub fn report(&self, now: Time) -> Option<SyncTime> {
         let moments = &self.0;
         if moments.len() < FLOOR_MOMENTS || now - moments[0].0 >= DELAY_FLOOR_TIMEOUT {

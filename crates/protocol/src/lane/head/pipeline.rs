@@ -6,6 +6,7 @@
 //! See journal/89.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use sennit_storage::Lsn;
 use sennit_wire::{
@@ -29,17 +30,23 @@ const MAX_RECORDS: usize = 256;
 /// size would fill some slow link for so long that the follower behind it seemed to have failed.
 const WINDOW_FRACTION: u32 = 2;
 const MIN_WINDOW_BYTES: usize = 128 << 10;
+/// The most for a lane. Once a node's heads have as much between them, each keeps to its assured share, since more would
+/// add to every commit's wait and nothing to the rate.
 const MAX_WINDOW_BYTES: usize = 6 << 20;
+/// A disk whose fsyncs take longer than this gets larger windows in proportion, so that a hot shard keeps its rate.
+const QUICK_SYNC: Duration = Duration::from_millis(5);
+const MAX_WINDOW_SCALE: usize = 4;
 /// Steps of agreement are taken beyond the window, up to this.
-const MAX_IN_FLIGHT_BYTES: usize = 6 * MAX_WINDOW_BYTES;
-/// Once a node's heads have this much uncommitted between them, each keeps to its assured share.
-/// More would add to every commit's wait, and nothing to the rate.
-const MAX_NODE_BYTES: usize = 6 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = (MAX_WINDOW_SCALE + 2) * MAX_WINDOW_BYTES;
 const ASSURED_BYTES: usize = 512 << 10;
 
 /// How many failure timeouts a follower may hold up the copying of remote streams. Only staleness
 /// is at stake.
 const COPY_TIMEOUT_FACTOR: u32 = 10;
+
+fn window_scale(sync: Duration) -> usize {
+    ((sync.as_micros() / QUICK_SYNC.as_micros()) as usize).clamp(1, MAX_WINDOW_SCALE)
+}
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
@@ -164,8 +171,8 @@ impl Pipeline {
     }
 
     pub fn has_room(&self, ctx: &NodeContext, unsent_bytes: usize) -> bool {
-        let share =
-            if ctx.scheduler.uncommitted_bytes < MAX_NODE_BYTES { MAX_WINDOW_BYTES } else { ASSURED_BYTES };
+        let max_bytes = window_scale(ctx.health.quickest_sync()) * MAX_WINDOW_BYTES;
+        let share = if ctx.scheduler.uncommitted_bytes < max_bytes { max_bytes } else { ASSURED_BYTES };
         let window_bytes = (self.window.bytes() as usize).clamp(MIN_WINDOW_BYTES, share);
         // A record that is larger than the window must not leave the link idle while it is synced.
         let counted_bytes =
