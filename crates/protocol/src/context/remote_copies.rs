@@ -17,6 +17,8 @@ pub(crate) struct RemoteCopies {
     ends: BTreeMap<(Lane, Origin), Position>,
     /// A lane has heard from a region for the first time since [`Self::take_has_new_region`].
     has_new_region: bool,
+    /// The mean size of the last few epochs of each copy that has a backlog.
+    epoch_bytes: BTreeMap<(Lane, Origin), u64>,
     /// The regions that this node's own replicas contradict. They stop it before the map can.
     pub regions_ahead: BTreeSet<Origin>,
 }
@@ -28,6 +30,21 @@ impl RemoteCopies {
         if end.index > known.index {
             *known = end;
         }
+    }
+
+    /// `bytes` is None if the copy is up to date.
+    pub fn record_epoch(&mut self, Stream { lane, origin }: Stream, bytes: Option<u64>) {
+        if let Some(bytes) = bytes {
+            let mean = self.epoch_bytes.entry((lane, origin)).or_insert(bytes);
+            *mean = (*mean * 7 + bytes) / 8;
+        } else {
+            self.epoch_bytes.remove(&(lane, origin));
+        }
+    }
+
+    pub fn backlog_epoch_bytes(&self, lane: Lane) -> u64 {
+        let copies = self.epoch_bytes.range((lane, Origin(0))..=(lane, Origin(u8::MAX)));
+        copies.map(|(_, bytes)| bytes).sum::<u64>().checked_ilog2().map_or(0, |log| 1 << log)
     }
 
     pub fn take_has_new_region(&mut self) -> bool {

@@ -117,6 +117,8 @@ pub(crate) struct LaneProgress {
     pub remote_entries: u64,
     /// The newest epoch of each other origin that all of the lane's replicas have on disk.
     pub copied: EpochVector,
+    /// Roughly how large an epoch of its copies is, if they have a backlog. It is a power of two, so it seldom changes.
+    pub backlog_epoch_bytes: u64,
     /// Which controller epoches of each other origin the head's copies have come through.
     pub spans: Vec<CopySpan>,
     /// The generation whose replicas have those copies.

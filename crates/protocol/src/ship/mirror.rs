@@ -10,7 +10,7 @@ use sennit_wire::{Epoch, Generation, Index, Position, Record, Stamp, Stream, Tim
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
-use super::sources::{Sources, lacks_admitted};
+use super::sources::{Sources, is_old, lacks_admitted};
 use super::tombstones::MissedCutoffs;
 use crate::context::{NodeContext, RemoteRegions, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
@@ -30,6 +30,8 @@ pub(super) struct Mirror {
     pub unsynced: VecDeque<(Lsn, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
     diverged: Option<Time>,
+    /// What it has stored since an epoch last closed.
+    open_bytes: u64,
     /// The lane's trim at the last tick.
     trimmed: Index,
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
@@ -60,7 +62,15 @@ impl Mirror {
         let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx.now)) else {
             return 0;
         };
+        let closed = ctx.store.tip(stream).closed;
         let bytes = self.store(ctx, stream, records);
+        self.open_bytes += bytes;
+        if let Some(epoch_bytes) =
+            self.open_bytes.checked_div(ctx.store.tip(stream).closed.0.saturating_sub(closed.0))
+        {
+            ctx.remote_copies.record_epoch(stream, is_old(ctx, stream).then_some(epoch_bytes));
+            self.open_bytes = 0;
+        }
         self.record_stored(&ctx.store, stream);
         bytes
     }

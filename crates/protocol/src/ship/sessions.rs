@@ -7,10 +7,11 @@ use sennit_wire::NodeId;
 use super::inflow::{Demand, Inflow, NODE_CREDIT_BYTES};
 use super::receiver::MirrorReceiver;
 use super::slow_paths::SlowPaths;
+use super::sources::is_old;
 use crate::context::NodeContext;
 use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::SessionKey;
-use crate::timeouts::{MAX_LIVE_COPY_AGE, PULL_INTERVAL};
+use crate::timeouts::PULL_INTERVAL;
 
 #[derive(Default)]
 pub(super) struct Sessions {
@@ -94,10 +95,9 @@ impl Sessions {
 }
 
 fn demand_of(ctx: &NodeContext, feeds: &[&mut MirrorReceiver]) -> Demand {
-    let oldest_ms = feeds.iter().map(|it| ctx.store.tip(it.feed.stream).wall_ms).min().unwrap_or(0);
     Demand {
         feeds: feeds.len() as u64,
-        is_old: u128::from(ctx.wall_ms.saturating_sub(oldest_ms)) >= MAX_LIVE_COPY_AGE.as_millis(),
+        is_old: feeds.iter().any(|it| is_old(ctx, it.feed.stream)),
         lateness: feeds.iter().map(|it| it.lateness(ctx.now)).max().unwrap_or_default(),
     }
 }

@@ -77,8 +77,7 @@ impl Sources {
         if let Some(level) = present.filter(|it| it.offered.is_some() && !it.is_offered()) {
             self.holders.retain(|holder| *holder != level.source);
         }
-        let age_ms = ctx.wall_ms.saturating_sub(ctx.store.tip(stream).wall_ms);
-        let has_backlog = u128::from(age_ms) >= MAX_LIVE_COPY_AGE.as_millis();
+        let has_backlog = is_old(ctx, stream);
         let mut candidates = candidates(ctx, stream, placement);
         candidates.extend(self.holders.iter().map(|holder| (*holder, Role::Holder)));
 
@@ -144,6 +143,11 @@ impl Sources {
         usual
             .min_by_key(|source| (present.is_none_or(|it| it.source != *source), self.refused.get(&source.1)))
     }
+}
+
+/// Whether the copy has a backlog, or is idle.
+pub(super) fn is_old(ctx: &NodeContext, stream: Stream) -> bool {
+    u128::from(ctx.wall_ms.saturating_sub(ctx.store.tip(stream).wall_ms)) >= MAX_LIVE_COPY_AGE.as_millis()
 }
 
 pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {

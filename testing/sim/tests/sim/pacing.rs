@@ -121,3 +121,30 @@ fn a_backlog_takes_most_of_a_disk_and_appends_do_not_wait_behind_it() {
     let runs = [1, 2, 3].map(|seed| drain(limits, BYTES_PER_S, Duration::ZERO, seed));
     assert!(runs.iter().all(|(share, slowdown)| *share >= 0.5 && *slowdown < 2.0), "{runs:.2?}");
 }
+
+/// One lane's records are held up, so that all of 60 MB becomes admissible at once.
+#[test]
+fn local_entries_come_between_the_parts_of_a_backlog() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 2, 2));
+    let [writer, session] = [EAST, FAR].map(|region| world.new_session(region));
+    let reader = world.read(session, &[0], Start::Oldest, Until::Forever);
+    world.isolate(FAR);
+    let mut backlog = Vec::new();
+    for _ in 0..200 {
+        backlog.push(world.append_sized(writer, &[0], 300_000));
+        world.run_for(Duration::from_millis(20));
+    }
+    world.run_for(Duration::from_secs(2));
+    world.mend_all();
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane.0 == 1));
+    world.run_for(Duration::from_secs(3));
+    world.clear_filter();
+    for _ in 0..1000 {
+        world.append(session, &[0]);
+        world.run_for(Duration::from_millis(3));
+    }
+    world.run_until("the backlog", |it| it.reading(reader).delivered.contains(&backlog[199]));
+    let parts = world.reading(reader).delivered.split(|it| !backlog.contains(it));
+    let longest = parts.map(<[_]>::len).max().unwrap();
+    assert!(longest <= 120, "{longest} remote entries came in a row");
+}

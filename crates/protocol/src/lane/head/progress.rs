@@ -39,6 +39,7 @@ impl LaneProgress {
             newest_entries,
             remote_entries,
             copied,
+            backlog_epoch_bytes: ctx.remote_copies.backlog_epoch_bytes(log.lane),
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
             index: ctx.tip(log.lane).position.index,

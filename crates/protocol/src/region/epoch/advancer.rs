@@ -18,6 +18,12 @@ use crate::messages::{HeadTime, LaneProgress};
 use crate::state::{Admission, KEPT_ADMISSIONS, Sources};
 use crate::timeouts::EMPTY_ADMISSION_INTERVAL;
 
+/// A reader must get through all that is admitted before the next local entry. So a backlog is admitted in parts of about this size.
+const ADMISSION_BYTES: u64 = 16 << 20;
+
+/// But a part is at least one in so many of the epochs that are ready.
+const MAX_PARTS: u64 = 16;
+
 #[derive(Debug)]
 pub(crate) struct EpochAdvancer {
     lanes: Vec<LaneProgress>,
@@ -138,7 +144,7 @@ impl EpochAdvancer {
         for origin in ctx.remote_origins() {
             admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
         }
-        let deps = max_consistent_cut(&self.remotes, ctx.origin, &admitted, &admissible);
+        let deps = self.next_cut(ctx, &admitted, &admissible, &newest_entries);
         // Admitting epochs without entries would have two idle regions answer each other for ever.
         let brings_entries =
             deps.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
@@ -186,6 +192,33 @@ impl EpochAdvancer {
         self.is_epoch_wanted = false;
         self.timing.record_opened(ctx.now, ctx.tuning.epoch);
         true
+    }
+
+    /// A consistent cut of about [`ADMISSION_BYTES`]. It is larger if that would not hold one whole epoch with its causes (E3).
+    fn next_cut(
+        &self,
+        ctx: &NodeContext,
+        admitted: &EpochVector,
+        admissible: &EpochVector,
+        newest_entries: &EpochVector,
+    ) -> EpochVector {
+        let epoch_bytes = self.lanes.iter().map(|it| it.backlog_epoch_bytes).fold(0, u64::saturating_add);
+        // Two at a time gain on an origin that opens epochs as often as this region does.
+        let mut epochs = ADMISSION_BYTES.checked_div(epoch_bytes).unwrap_or(u64::MAX).max(2);
+        loop {
+            let mut bound = *admissible;
+            for origin in ctx.remote_origins() {
+                // Epochs are Lamport clocks, so thousands in a row may not exist.
+                let step = epochs.max(bound[origin].0.saturating_sub(admitted[origin].0) / MAX_PARTS);
+                bound[origin] = bound[origin].min(Epoch(admitted[origin].0.saturating_add(step)));
+            }
+            let cut = max_consistent_cut(&self.remotes, ctx.origin, admitted, &bound);
+            let brings_entries = cut.iter().any(|(it, epoch)| epoch.min(newest_entries[it]) > admitted[it]);
+            if brings_entries || bound == *admissible {
+                return cut;
+            }
+            epochs = epochs.saturating_mul(2);
+        }
     }
 
     /// What holds up the entries of `origin`, if some lane has any that are not admitted. It is only for the log.

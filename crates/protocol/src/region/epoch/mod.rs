@@ -44,6 +44,7 @@ impl LaneProgress {
             Ordering::Equal => self.copied.merge(&other.copied),
             Ordering::Less => return,
         }
+        self.backlog_epoch_bytes = other.backlog_epoch_bytes;
         self.spans.clone_from(&other.spans);
     }
 
