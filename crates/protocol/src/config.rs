@@ -75,8 +75,8 @@ pub struct Tuning {
     /// How many idempotency keys the region has room for, at 50 bytes each. The lanes have equal
     /// shares, and one token can take four fifths.
     pub max_keys: u64,
-    /// How many bytes of copied records a node may have waiting for its disk at first. It then follows the disk's speed,
-    /// up to 16 times this, so that a local append's write takes at most half as long again.
+    /// The scale of how many bytes of copied records may wait for the disk. That begins at an eighth of this, and follows the
+    /// disk's speed up to eight times this, so that a local append's write takes about half as long again.
     pub unsynced_copy_bytes: u64,
     /// For tests: controller epochs get no random bits, so that all children of one share a number.
     #[doc(hidden)]

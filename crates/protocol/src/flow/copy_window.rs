@@ -9,25 +9,25 @@ use std::time::Duration;
 /// On a disk whose fsync costs nothing, writes must still be long enough to keep it busy between rounds.
 const SLACK: Duration = Duration::from_millis(2);
 const MIN_BYTES: u64 = 128 << 10;
-/// The window grows to this many times its first size at most.
-const MAX_GROWTH: u64 = 16;
+/// The window begins at the setting divided by this, and grows to this many times the setting at most.
+const RANGE: u64 = 8;
 /// About how many writes the usual time is averaged over.
 const WRITES: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct CopyWindow {
-    /// The natural logarithm of its size over its first size.
-    growth: f64,
+    bytes: Option<f64>,
     usual: Duration,
     /// Records have been waiting for room, since the last write ended and before that.
     is_full: [bool; 2],
 }
 
 impl CopyWindow {
-    pub fn bytes(&mut self, first_bytes: u64) -> u64 {
-        let least = MIN_BYTES.min(first_bytes).max(1) as f64 / first_bytes.max(1) as f64;
-        self.growth = self.growth.clamp(least.ln(), (MAX_GROWTH as f64).ln());
-        (first_bytes as f64 * self.growth.exp()) as u64
+    pub fn bytes(&mut self, setting_bytes: u64) -> u64 {
+        let least = MIN_BYTES.min(setting_bytes) as f64;
+        let bytes = self.bytes.get_or_insert((setting_bytes / RANGE) as f64);
+        *bytes = bytes.clamp(least, setting_bytes.saturating_mul(RANGE) as f64);
+        *bytes as u64
     }
 
     pub fn record_full(&mut self) {
@@ -35,9 +35,11 @@ impl CopyWindow {
     }
 
     pub fn record_sync(&mut self, took: Duration) {
-        if self.is_full.contains(&true) {
+        if let Some(bytes) = &mut self.bytes
+            && self.is_full.contains(&true)
+        {
             let allowed = self.usual * 3 / 2 + SLACK;
-            self.growth += allowed.div_duration_f64(took).clamp(0.25, 1.25).ln() / 2.0;
+            *bytes *= allowed.div_duration_f64(took).clamp(0.25, 1.25).sqrt();
         } else {
             self.usual = (self.usual * (WRITES - 1) + took) / WRITES;
         }

@@ -60,6 +60,8 @@ pub(crate) struct Scheduler {
     wake_at: Option<Time>,
     /// What all of this node's copies have yet to receive from other regions.
     pub inbound_backlog_bytes: u64,
+    /// Bursts from other regions have been timed, and all came slowly.
+    pub is_link_thin: bool,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
 }
@@ -148,7 +150,12 @@ impl Scheduler {
 
     /// Whether a catch-up must make do with class 3 for now. It ends even so, and so needs no least rate.
     pub fn is_overrun(&self) -> bool {
-        self.egress.is_overrun() || self.ingress.is_overrun()
+        self.egress.is_overrun(self.is_link_thin) || self.ingress.is_overrun(self.is_link_thin)
+    }
+
+    /// Whether appends leave little of a thin link.
+    pub fn is_link_cramped(&self) -> bool {
+        self.is_link_thin && (self.is_overrun() || self.ingress.is_near_least())
     }
 
     pub fn is_catching_up(&self, now: Time) -> bool {

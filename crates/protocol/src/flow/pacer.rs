@@ -115,9 +115,17 @@ impl Pacer {
     }
 
     /// Whether there is a long queue though class 4 is near its least rate, which the link may therefore have no room for.
-    pub fn is_overrun(&self) -> bool {
-        self.readings[0] > (STANDING[1].0 * self.jitter).clamp(OVERRUN_DELAY, 3 * OVERRUN_DELAY)
-            && self.used_bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
+    /// On a link that is known to be thin, one reading is enough. On any other, that would take jitter for a queue.
+    pub fn is_overrun(&self, is_link_thin: bool) -> bool {
+        let has_queue = match is_link_thin {
+            true => self.readings.iter().any(|reading| *reading > OVERRUN_DELAY),
+            false => self.delay > OVERRUN_DELAY && self.is_near_least(),
+        };
+        has_queue && self.used_bytes_per_s < 4.0 * MIN_BYTES_PER_S as f64
+    }
+
+    pub fn is_near_least(&self) -> bool {
+        self.bytes_per_s < 4 * MIN_BYTES_PER_S
     }
 
     pub fn tick(&mut self, now: Time, reading: Duration) {

@@ -41,6 +41,12 @@ const MAX_GROWTH: u64 = 32;
 /// A burst shows all of a link's speed, of which appends may leave only this much.
 const BURST_TRUST: f64 = 0.125;
 
+/// A link is thin if no burst has come this fast.
+pub(super) const THIN_BYTES_PER_S: f64 = 6e6;
+
+/// No flight is taken to be shorter.
+const RESOLUTION: Duration = Duration::from_millis(1);
+
 /// New credit is worth a message at a quarter of the window, or at this much.
 const GRANT_BYTES: u64 = 1 << 20;
 
@@ -73,6 +79,8 @@ pub(super) struct Inflow {
     window_bytes: Option<u64>,
     max_bytes: u64,
     flight: Flight,
+    /// The speed of the fastest burst that used up its credit, or zero if there has been none.
+    pub link_bytes_per_s: f64,
     /// What a source in another region has yet to send.
     backlog_bytes: u64,
     granted_bytes_per_s: u64,
@@ -112,12 +120,14 @@ impl Flight {
         (self.bytes, self.arrived_at) = (self.bytes.saturating_add(bytes), now);
     }
 
-    /// The rate that a session with this share of the link can count on.
-    fn bytes_per_s(&self, share: f64) -> f64 {
-        let seconds = |took: Duration| took.as_secs_f64().max(1e-3);
-        let (took, (wait, first_bytes)) = (self.arrived_at - self.began, self.longest_wait);
-        let burst = (self.bytes - first_bytes) as f64 / seconds(took.saturating_sub(wait));
-        (self.bytes as f64 / seconds(took)).max(burst * share * BURST_TRUST)
+    fn bytes_per_s(&self) -> f64 {
+        self.bytes as f64 / (self.arrived_at - self.began).max(RESOLUTION).as_secs_f64()
+    }
+
+    fn burst_bytes_per_s(&self) -> f64 {
+        let (wait, first_bytes) = self.longest_wait;
+        let took = (self.arrived_at - self.began).saturating_sub(wait);
+        (self.bytes - first_bytes) as f64 / took.max(RESOLUTION).as_secs_f64()
     }
 }
 
@@ -148,6 +158,7 @@ impl Inflow {
             window_bytes: (region != ctx.origin && !key.is_backfill).then_some(first_bytes),
             max_bytes: OWN_BYTES,
             flight: Flight::new(ctx.now, first_bytes),
+            link_bytes_per_s: 0.0,
             backlog_bytes: 0,
             granted_bytes_per_s: 0,
             heard: ctx.now,
@@ -196,6 +207,9 @@ impl Inflow {
         self.flight.record(ctx.now, bytes);
         self.flight.was_blocked |= tally.is_blocked;
         if self.received >= self.flight.end {
+            if self.flight.was_blocked {
+                self.link_bytes_per_s = self.link_bytes_per_s.max(self.flight.burst_bytes_per_s());
+            }
             window_bytes = self.resize(ctx, key);
             self.flight = Flight::new(ctx.now, self.allowed.max(self.received.saturating_add(window_bytes)));
         }
@@ -207,8 +221,18 @@ impl Inflow {
 
     fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
         let streams = ctx.layout.all_lanes().count() * ctx.remote_origins().count();
-        let bytes_per_s = self.flight.bytes_per_s(self.demand.feeds as f64 / streams as f64);
-        let horizon = 2 * ctx.regions.paths.round_trip(key.node) + MAX_SHIPPING_QUEUE;
+        let burst_bytes_per_s = self.flight.burst_bytes_per_s();
+        let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
+        let share = trust * self.demand.feeds as f64 / streams as f64;
+        let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);
+        let round_trip = ctx.regions.paths.round_trip(key.node);
+        // What queues for a cramped link is in front of local entries.
+        let is_cramped = ctx.scheduler.is_link_cramped() || self.granted_bytes_per_s == 0;
+        let horizon = if is_cramped {
+            round_trip + MAX_SHIPPING_QUEUE / 4
+        } else {
+            2 * round_trip + MAX_SHIPPING_QUEUE
+        };
         let fitting =
             ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH));
         let least = if self.flight.was_blocked { MIN_WINDOW_BYTES } else { self.window_bytes() };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::NodeId;
 
-use super::inflow::{Demand, Inflow, NODE_CREDIT_BYTES};
+use super::inflow::{Demand, Inflow, NODE_CREDIT_BYTES, THIN_BYTES_PER_S};
 use super::receiver::MirrorReceiver;
 use super::slow_paths::SlowPaths;
 use super::sources::is_old;
@@ -33,6 +33,8 @@ impl Sessions {
             self.inflows.insert(key, inflow);
         }
 
+        let fastest = self.inflows.values().map(|it| it.link_bytes_per_s).fold(0.0, f64::max);
+        ctx.scheduler.is_link_thin = fastest > 0.0 && fastest < THIN_BYTES_PER_S;
         let backlogs = self.inflows.values().map(Inflow::backlog_bytes);
         let all_bytes = backlogs.fold(0, u64::saturating_add);
         ctx.scheduler.inbound_backlog_bytes = all_bytes;

@@ -47,6 +47,7 @@ enum Way {
 struct Probe {
     id: u64,
     way: Way,
+    sent: Time,
     /// When its answer with no padding came.
     answered: Option<Time>,
 }
@@ -103,7 +104,9 @@ impl SlowPaths {
         for (&node, path) in &mut self.0 {
             let Some(probe) = path.probes.iter_mut().find(|probe| probe.id == id) else { continue };
             let (way, answered) = (probe.way, *probe.answered.get_or_insert(ctx.now));
-            let lateness = RESOLUTION.max(ctx.now - answered);
+            // Both answers may have waited in one queue, and then come close together.
+            let queued = (ctx.now - probe.sent).saturating_sub(2 * ctx.regions.paths.round_trip(node));
+            let lateness = RESOLUTION.max(ctx.now - answered).max(queued);
             let is_better = match way {
                 Way::Direct => path.taken.is_some_and(|(_, other)| lateness <= 2 * other),
                 _ => inflows
@@ -141,7 +144,7 @@ impl SlowPath {
                 Way::ThirdRegion(other) => (other, Relays::default()),
             };
             ctx.send_batch(to, relays, vec![ShippingMessage::Probe { id }]);
-            self.probes.push(Probe { id, way, answered: None });
+            self.probes.push(Probe { id, way, sent: ctx.now, answered: None });
         }
     }
 
