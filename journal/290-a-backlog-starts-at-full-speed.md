@@ -26,6 +26,16 @@ Append p99 rose by 1.0 to 1.5 times with jitter. **With none it rose from 10 ms 
 
 The foreground's bytes are not counted and subtracted. What class 4 delivers through a full link is already what the foreground leaves. Readers' pages are seen only through the queues that they share with appends.
 
+## Thin links
+
+On cards of 3 MB/s, a backlog must pause at the first late reading, and its window must hold little more than a round trip, or local delivery takes 300 to 500 ms (BUG-395).
+But that rule on every link cut the share under 5 ms of jitter to 0.46 to 0.54. So it applies only where the first burst after a heal came at under 6 MB/s.
+
+## Admissions
+
+A backlog is admitted about 16 MiB at a time. Lanes report the size of their backlog's epochs as a power of two, so no more messages are sent. A part is at least a sixteenth of the epochs that are ready, since epochs can leap by thousands.
+
 ## The disk
 
 A node stored 2 MiB of copies for each fsync, and slow fsyncs also braked the network's pacers. Now one window owns that signal, and is scaled until a write with copies takes 1.5 times the usual, and 2 ms more.
+On disks of 50 MB/s, a first window of 2 MiB raised append p99 by 2.7 to 4.3 times, and one of 256 KiB by 1.3 to 2.5. The backlog took 54% of the disk.

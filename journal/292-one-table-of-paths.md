@@ -29,7 +29,7 @@ Seven scripts of BUG-363, 391, 685, 1501, 1502 and 1590 that were expected to fa
 - A node of three regions of three sends 40 pings a second, not 10. Pulls are repeated half as often, and in one message for each source.
 - A probe on a cold connection may wait for TCP's slow start, and so miss its 100 ms. Slow paths were tested only in the simulator.
 - Only shipping is relayed. An epoch lane's head that cannot reach a region still cannot ask it about topics.
-- BUG-1122 is not mended, and its script took 3.8 s, not 2.1. Ten megabytes must come through a third region within 1 s of a heal, and finding that the direct link is slow takes nearly all of that.
+- BUG-1122 is not mended, and its script still takes 2.1 s. Ten megabytes must come through a third region within 1 s of a heal, and finding that the direct link is slow takes nearly all of that.
 
 ## Wrong guesses
 

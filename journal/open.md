@@ -58,6 +58,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | A repair waits for an operator if the other regions have trimmed a shard |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
+| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links or disks can more than double append p99 |
 
 <!-- end -->
 

@@ -34,7 +34,9 @@ impl Sessions {
         }
 
         let fastest = self.inflows.values().map(|it| it.link_bytes_per_s).fold(0.0, f64::max);
-        ctx.scheduler.is_link_thin = fastest > 0.0 && fastest < THIN_BYTES_PER_S;
+        // Jitter can spread a small burst, but cannot hide a steady flow.
+        let steady: f64 = self.inflows.values().map(|it| it.bytes_per_s).sum();
+        ctx.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S;
         let backlogs = self.inflows.values().map(Inflow::backlog_bytes);
         let all_bytes = backlogs.fold(0, u64::saturating_add);
         ctx.scheduler.inbound_backlog_bytes = all_bytes;

@@ -101,7 +101,8 @@ impl Sources {
                     offer.last >= next || keeps_up
                 }
                 // A neighbour may have joined the lane since it last answered, and it costs little to ask.
-                Stock::Nothing => role == Role::Steady && region == ctx.origin,
+                // The source in use may be sending already, and will say so if it cannot.
+                Stock::Nothing => role == Role::Steady && (region == ctx.origin || in_use.is_some()),
                 Stock::Unknown => {
                     role != Role::Peer && in_use.is_none_or(|_| role == Role::Steady || is_promising)
                 }
