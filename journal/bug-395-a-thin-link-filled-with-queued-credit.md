@@ -1,12 +1,6 @@
 # BUG-395: a catch-up queued seconds of records on a thin link, and restarts wasted them
 
-2027-01-02. Severity: medium. Status: fixed, but for what is left, below. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
-
-**Kind.** Slow heals.
-
-**What happens.** A catch-up that fills a region's links can delay its own entries' delivery by half a second.
-
-**How to avoid it.** Leave room on the links.
+2027-01-02. Severity: medium. Status: fixed. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
 
 **How it showed.** With 16 s of entries to cross a link of 1 MB/s, and three restarts, the link was busy for over 24 s in about one seed of eight. `a_thin_link_is_not_filled_with_repeats` ran only a seed that passed, until other changes altered that seed.
 
@@ -50,8 +44,8 @@ At first the pause and the small credit also held for a feed whose lane had only
 
 **Cost.** A catch-up into a busy region takes up to three more round trips to reach its speed. On a node whose appends alone keep a long queue, it goes only a quarter faster than the backlog was written.
 
-**What is left.** Local delivery is still ten times its usual 25 ms for about a second. About one seed in three takes 0.3 to 0.48 s
-(`open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed`).
+**What was left.** Local delivery is still ten times its usual 25 ms for about a second. About one seed in three takes 0.3 to 0.48 s
+(`a_catch_up_on_full_links_stalls_local_delivery_in_no_seed`).
 
 The first test allowed 0.3 s in one seed, and passed by that seed's luck, with 0.29 s. The signed positions of [BUG-350](bug-350-torn-disk-snapshots-are-called-healthy.md) changed the timing, and it took 0.3 s.
 Halving the first credit made it pass again, but only by changing the timing once more, so that was undone:
@@ -66,3 +60,5 @@ The catch-up took about 3.1 s in all three. The fix of BUG-1501 then changed the
 of the open bug's. The test above is weaker, and guards only what was fixed.
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).
+
+**The rest, 2027-01-08.** On a thin link, a window now holds little more than a round trip, and all 32 seeds stay under 300 ms ([290](290-a-backlog-starts-at-full-speed.md#thin-links)). That was run under one salt.

@@ -237,7 +237,7 @@ fn a_catch_up_delays_no_local_delivery_unless_the_links_are_full() {
     assert!(before.max(unlimited) < Duration::from_millis(100));
 }
 
-/// BUG-395. About one seed in three takes over 300 ms, which is what is left of it.
+/// BUG-395.
 #[test]
 fn a_catch_up_on_full_links_pauses_for_local_delivery() {
     let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
@@ -252,9 +252,8 @@ fn a_catch_up_on_full_links_pauses_for_local_delivery() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-395"]
-#[should_panic(expected = "a local delivery took")]
-fn open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
+#[ignore = "long; .ci/run runs it"]
+fn a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
     let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
     let shape = Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) };
     for seed in 1..=32 {
