@@ -202,7 +202,12 @@ impl Refused {
         matches!(
             self,
             Self::NeverSent(_)
-                | Self::Because(Refusal::DiskFull | Refusal::TooManyKeys | Refusal::TooManyProducers)
+                | Self::Because(
+                    Refusal::DiskFull
+                        | Refusal::TooManyKeys
+                        | Refusal::TooManyProducers
+                        | Refusal::BatchedWithDeleted
+                )
         )
     }
 }

@@ -144,6 +144,7 @@ impl From<Refusal> for Problem {
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
             Refusal::TooManyTopics => (StatusCode::CONFLICT, "too_many_topics"),
+            Refusal::BatchedWithDeleted => return Self::unavailable(refusal),
             Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),
             Refusal::Conflict(_) => (StatusCode::CONFLICT, "conflict"),
             Refusal::StaleGuard(_) => (StatusCode::CONFLICT, "stale_guard"),

@@ -232,6 +232,9 @@ pub enum Refusal {
     #[error("the topic has been deleted")]
     #[wire(tag = 40)]
     TopicDeleted,
+    #[error("it was sent together with an entry for a topic that has just been deleted; append it again")]
+    #[wire(tag = 41)]
+    BatchedWithDeleted,
 }
 
 impl Refusal {

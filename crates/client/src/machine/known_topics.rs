@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{ShardSet, Time, TopicId};
+use sennit_wire::{Shard, ShardSet, Time, TopicId};
 
 use super::{ClientCore, FindTopics, PendingOp, Topic};
 use crate::ReadError;
@@ -36,6 +36,11 @@ impl KnownTopics {
     #[inline]
     pub fn get(&self, id: &TopicId) -> Option<&Topic> {
         self.topics.get(id)
+    }
+
+    #[inline]
+    pub fn is_deleted(&self, shard: Shard) -> bool {
+        self.deleted > 0 && shard.topic().and_then(|id| self.get(&id)).is_some_and(Topic::is_deleted)
     }
 
     /// A topic whose id is in this family, and which is not known or suspected to be deleted.

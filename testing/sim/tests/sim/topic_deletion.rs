@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{Client, GroupError, ReadError, Refusal, Start, Topic, TopicError, TrimError, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Process, Shape, World};
-use sennit_wire::{Lane, Origin, TopicId};
+use sennit_wire::{Lane, Origin, Response, TopicId};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -141,6 +141,27 @@ fn followers_groups_bookmarks_and_snapshots_of_a_deleted_topic_fail_and_never_ge
         assert_eq!(*machine.state(), 2);
         assert_eq!(client.describe_group("pay").await.unwrap().topic, "orders");
     });
+}
+
+/// BUG-2100.
+#[test]
+fn an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again() {
+    let mut world = World::healthy(Shape::plain(1));
+    let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
+    let old = run(&mut world, &application, async |client| fill(client, 3, "a").await);
+    world.drop_messages(|it| matches!(it.response(), Some(Response::DeletedShards(_))));
+    run(&mut world, &operator, async |client| client.delete_topic("orders").await.unwrap());
+    world.crash(world.replicas(EAST, Lane(0))[0]);
+    for (process, has_heard) in [(application, false), (operator, true)] {
+        let old = old.clone();
+        run(&mut world, &process, async move |client| {
+            assert_is_refused(&client, &old).await;
+            let session = client.session();
+            old.shards().for_each(|shard| drop(session.try_submit(shard, "late").unwrap()));
+            let outcome = session.append(0, "innocent").await;
+            assert_eq!(outcome.err().map(|error| error.is_retryable()), (!has_heard).then_some(true));
+        });
+    }
 }
 
 /// BUG-1082.

@@ -286,6 +286,9 @@ impl ClientCore {
     #[inline]
     pub(super) fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
         self.view.layout.check_entry(shard, data)?;
+        if self.view.topics.is_deleted(shard) {
+            return Err(Refusal::TopicDeleted);
+        }
         if self.appends.grants.may_append(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
     }
 

@@ -245,7 +245,9 @@ impl Head {
             append.numbering.as_ref().is_none_or(|it| it.is_sound() && append.id.writer.incarnation > 0),
         )?;
         if unknown_shard.is_some_and(|shard| known.is_deleted(shard)) {
-            return Err(Refusal::TopicDeleted);
+            let has_others = matches!(&append.body, Body::Batch(batch)
+                if batch_entries(batch).flatten().any(|(shard, _)| !known.is_deleted(shard)));
+            return Err(if has_others { Refusal::BatchedWithDeleted } else { Refusal::TopicDeleted });
         }
         pending.check_rights(ctx, &self.builder)?;
         let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
