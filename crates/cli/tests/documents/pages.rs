@@ -72,10 +72,10 @@ fn the_http_snippets_work_from_curl() {
     assert_eq!(printed.matches(r#""data": "move 20 from 17 to 42""#).count(), 2, "once in each read");
 
     // The last command follows the log for ever, so it is stopped at its first event.
-    let [full] = snippets("docs/HTTP.md", "sh");
+    let [full, batch] = snippets("docs/HTTP.md", "sh");
     let (finite, follow) = full.trim_end().rsplit_once('\n').unwrap();
-    let printed = terminal.run(&format!("{finite}\ngrep -m1 event: <({follow}\n)"));
-    for expected in [r#""data":"open account 17""#, r#""shards":[3,7]"#, "event: start"] {
+    let printed = terminal.run(&format!("{finite}\n{batch}\ngrep -m1 event: <({follow}\n)"));
+    for expected in [r#""data":"open account 17""#, r#""shards":[3,7]"#, r#"{"stamps":[""#, "event: start"] {
         assert!(printed.contains(expected), "{expected}");
     }
 }
@@ -85,10 +85,12 @@ fn the_http_snippets_work_from_curl() {
 fn a_group_reads_from_the_command_line_and_over_http() {
     let terminal = Terminal::new();
     let _dev = start_small_dev(&terminal);
-    let [command_line, http] = snippets("docs/GROUPS.md", "sh");
+    let [command_line, several, steering, http] = snippets("docs/GROUPS.md", "sh");
     assert_eq!(terminal.run(&command_line).matches("order 17").count(), 1);
     terminal.run(&http);
     assert_eq!(terminal.run("sennit read --topic invoices").matches("invoice 17").count(), 1);
+    assert!(terminal.run(&several).split_once("order 18").unwrap().1.contains("payment 18"));
+    assert!(terminal.run(&steering).contains("order 17"));
 }
 
 #[test]
@@ -103,7 +105,7 @@ fn the_security_snippets_make_a_cluster_and_its_tokens() {
 fn the_snippets_on_topics_and_conditional_appends_do_what_they_say() {
     let terminal = Terminal::new();
     let _dev = start_small_dev(&terminal);
-    let printed = terminal.run(&snippets::<2>("docs/TOPICS.md", "sh").concat());
+    let printed = terminal.run(&snippets::<3>("docs/TOPICS.md", "sh").concat());
     assert!(printed.contains(r#""shards":["orders/4"]"#));
 
     let [withdrawals] = snippets("docs/CONDITIONAL.md", "sh");
