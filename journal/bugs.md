@@ -244,6 +244,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |
 | [1905](bug-1905-commands-surprised-their-surroundings.md) | medium | fixed | Six ways in which the commands surprised their surroundings |
 | [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | **open** | A catch-up that fills the links or disks can more than double append p99 |
+| [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
 | [2120](bug-2120-a-buckets-requests-cost-too-much.md) | medium | fixed | A region's requests to S3 cost $1,000 a month |
 | [2121](bug-2121-a-versioned-bucket-slowed-with-age.md) | high | fixed | A versioned bucket slowed down with age |
 
