@@ -2,11 +2,14 @@
 //!
 //! Only a record that advances the tip gets in, so replaying old history evicts nothing.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
-use sennit_wire::{Index, Record, Seek, StreamState};
+use sennit_wire::{Index, Record, Seek, Shard, StreamState};
 
 use crate::Lsn;
+use crate::shard_masks::{self, ShardMasks};
 
 /// About what a parsed header and the allocations around it take.
 const OVERHEAD_BYTES: u64 = 448;
@@ -22,6 +25,10 @@ pub struct Cache {
     /// The record before the first, if it is known.
     before: Option<StreamState>,
     bytes: u64,
+    /// How many records have left. Counting those too, the records fall into blocks.
+    dropped: usize,
+    /// For the whole blocks that a reader of few shards has passed through.
+    masks: RefCell<BTreeMap<usize, ShardMasks>>,
     /// When the stream was last asked for, by the wall clock.
     pub read_ms: u64,
 }
@@ -61,9 +68,15 @@ impl Cache {
     /// Drops every record that begins at or before `index`, whether or not it is on disk yet.
     pub fn drop_through(&mut self, index: Index) {
         while let Some((record, _)) = self.records.pop_front_if(|(record, _)| record.first_index() <= index) {
-            self.bytes -= cost(&record);
-            self.before = Some(*record.stream_state());
+            self.forget(&record);
         }
+    }
+
+    fn forget(&mut self, oldest: &Record) {
+        self.bytes -= cost(oldest);
+        self.before = Some(*oldest.stream_state());
+        self.masks.get_mut().remove(&(self.dropped / shard_masks::RECORDS));
+        self.dropped += 1;
     }
 
     pub fn can_evict(&self, durable: Lsn) -> bool {
@@ -77,8 +90,7 @@ impl Cache {
             && self.can_evict(durable)
             && let Some((record, _)) = self.records.pop_front()
         {
-            self.bytes -= cost(&record);
-            self.before = Some(*record.stream_state());
+            self.forget(&record);
         }
         if self.records.capacity() > 4 * self.records.len().max(64) {
             self.records.shrink_to(2 * self.records.len());
@@ -88,6 +100,46 @@ impl Cache {
     /// For a seek that the tip reaches: the records from there on, or else the last index that the
     /// disk needs to be asked about.
     pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record> + use<'_>, Index> {
+        Ok(self.in_slots(self.slots_from(seek)?))
+    }
+
+    pub fn in_slots(&self, slots: Range<usize>) -> impl Iterator<Item = &Record> + Clone {
+        self.records.range(slots).map(|(record, _)| record)
+    }
+
+    /// The slots up to the first whose record `is_last`, which all later ones must be too.
+    pub fn slots_through(&self, slots: Range<usize>, is_last: impl Fn(&Record) -> bool) -> Range<usize> {
+        let last = self.records.partition_point(|(record, _)| !is_last(record));
+        slots.start..slots.end.min(last.max(slots.start) + 1)
+    }
+
+    /// The last record of these slots, and before it at least those that have any of the shards.
+    pub fn holding(&self, slots: Range<usize>, shards: &[Shard]) -> impl Iterator<Item = &Record> {
+        let (last, mut known) = (slots.end - 1, (usize::MAX, 0));
+        let may_hold = move |slot: &usize| {
+            let (block, bit) =
+                ((self.dropped + slot) / shard_masks::RECORDS, (self.dropped + slot) % shard_masks::RECORDS);
+            if known.0 != block {
+                known = (block, self.mask(block, shards));
+            }
+            *slot == last || known.1 >> bit & 1 == 1
+        };
+        slots.filter(may_hold).map(|slot| &self.records[slot].0)
+    }
+
+    fn mask(&self, block: usize, shards: &[Shard]) -> u64 {
+        let start = (block * shard_masks::RECORDS).checked_sub(self.dropped);
+        let slots = start.map(|start| start..start + shard_masks::RECORDS);
+        let Some(slots) = slots.filter(|slots| slots.end <= self.records.len()) else { return u64::MAX };
+        self.masks
+            .borrow_mut()
+            .entry(block)
+            .or_insert_with(|| ShardMasks::of(self.in_slots(slots)))
+            .of_any(shards)
+    }
+
+    /// Like [`Self::seek`], for where those records are.
+    pub fn slots_from(&self, seek: &Seek) -> Result<Range<usize>, Index> {
         let first = self.records.front().ok_or(Index::MAX)?.0.first_index();
         let reaches = |(record, _): &(Record, Lsn)| seek.is_reached_by(record.stream_state());
         // A reader that keeps up names the very record that it wants.
@@ -98,7 +150,7 @@ impl Cache {
         match &self.before {
             Some(before) if slot == 0 && seek.is_reached_by(before) => Err(first - 1),
             None if slot == 0 && seek.from < first => Err(self.records[0].0.index()),
-            _ => Ok(self.records.range(slot..).map(|(record, _)| record)),
+            _ => Ok(slot..self.records.len()),
         }
     }
 }

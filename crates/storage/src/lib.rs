@@ -35,6 +35,7 @@ mod ranges;
 mod recovery;
 mod replay;
 mod rescan;
+mod shard_masks;
 mod span;
 mod store;
 mod stream_map;

@@ -1,23 +1,27 @@
 //! Answers a query from the cache, or plans a read of the disk.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection, Stream};
 
 use super::Store;
+use crate::cache::Cache;
 use crate::catalog::StreamLog;
 use crate::extent_map::ExtentId;
 use crate::job::read::{DiskRead, ReadSnapshot};
 use crate::query::page_through;
 use crate::span::{ReadFault, Span};
-use crate::{Answer, Found, Lsn, Query, Ticket, Want};
+use crate::{Answer, Found, Lsn, Query, Ticket, Want, shard_masks};
 
 const MAX_READS: usize = 1024;
 
 /// These bound the time that one query takes from the protocol's thread. See [`scan_cost`].
 const MAX_CACHED_RECORDS: usize = 512;
 const MAX_SCAN_COST: usize = 16 << 10;
+
+/// With more shards than this, few records could be passed over.
+const MAX_FEW_SHARDS: usize = 16;
 
 /// No chunk is smaller than this.
 const MIN_CHUNK_BYTES: usize = 16;
@@ -173,8 +177,9 @@ impl Store {
             }
             // The job finds nothing that reaches the seek, and so reads the tip's header.
             (Want::Chunks(_), false, None) => self.plan_read(log, query, tip..=tip, false),
-            _ => match log.cache.seek(&seek) {
-                Ok(records) => plan_from_cache(query, records),
+            _ => match log.cache.slots_from(&seek) {
+                Ok(slots) => plan_for_few_shards(query, &log.cache, slots.clone())
+                    .unwrap_or_else(|| plan_from_cache(query, log.cache.in_slots(slots))),
                 Err(uncached) => {
                     if let Some(plan) = self.plan_salvage(log, &query.want, seek.from) {
                         return plan;
@@ -335,6 +340,23 @@ impl Store {
             }
         }
     }
+}
+
+/// Passes over the records that have nothing for the query, if there may be many.
+fn plan_for_few_shards(query: &Query, cache: &Cache, slots: Range<usize>) -> Option<ReadPlan> {
+    let Want::Chunks(Selection::Only(shards)) = &query.want else { return None };
+    let first = cache.in_slots(slots.clone()).next()?.first_index();
+    if shards.len() > MAX_FEW_SHARDS
+        || slots.len() < shard_masks::RECORDS
+        || query.max_bytes == 0
+        || first < query.seek.from
+    {
+        return None;
+    }
+    let affordable = slots.start..slots.end.min(slots.start + MAX_CACHED_RECORDS);
+    let slots = cache.slots_through(affordable, |record| query.ends_at(record.stream_state().closed));
+    let cost = slots.len() * shards.len().max(1);
+    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards)), cost })
 }
 
 fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {
