@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use sennit_wire::{
     Anchor, Lane, Layout, NodeId, Outage, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp,
     Time,
@@ -36,6 +37,14 @@ struct Owner {
     calls: BTreeSet<CallId>,
     alarm: Option<Time>,
     waker: Option<Waker>,
+    has_mail: bool,
+}
+
+impl Owner {
+    fn wake(&mut self) -> Option<Waker> {
+        self.has_mail = true;
+        self.waker.take()
+    }
 }
 
 struct Call {
@@ -69,7 +78,7 @@ struct Delivery {
 }
 
 pub struct Calls {
-    owners: BTreeMap<Mailbox, Owner>,
+    owners: FxHashMap<Mailbox, Owner>,
     calls: BTreeMap<CallId, Call>,
     alarms: BTreeSet<(Time, Mailbox)>,
     deliveries: BTreeMap<NodeId, Delivery>,
@@ -128,7 +137,7 @@ impl Calls {
     pub fn new(view: &mut View) -> Self {
         let last_id = view.random.u32(..).into();
         Self {
-            owners: BTreeMap::new(),
+            owners: FxHashMap::default(),
             calls: BTreeMap::new(),
             alarms: BTreeSet::new(),
             deliveries: BTreeMap::new(),
@@ -535,11 +544,16 @@ impl Calls {
         self.owners.entry(mailbox).and_modify(|owner| owner.waker = Some(waker.clone()));
     }
 
+    /// Whether the mailbox's owner has been woken since it last asked, or would have been if it had a waker.
+    pub fn take_mail(&mut self, mailbox: Mailbox) -> bool {
+        self.owners.get_mut(&mailbox).is_none_or(|owner| std::mem::take(&mut owner.has_mail))
+    }
+
     fn wake(&mut self, mailbox: Mailbox, view: &mut View) {
-        view.wakers.extend(self.owners.get_mut(&mailbox).and_then(|owner| owner.waker.take()));
+        view.wakers.extend(self.owners.get_mut(&mailbox).and_then(Owner::wake));
     }
 
     pub fn wake_all(&mut self, view: &mut View) {
-        view.wakers.extend(self.owners.values_mut().filter_map(|owner| owner.waker.take()));
+        view.wakers.extend(self.owners.values_mut().filter_map(Owner::wake));
     }
 }

@@ -214,7 +214,12 @@ impl ClientCore {
                 self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)
             }
             Response::Update(update) => {
+                let origins = view.origins;
                 self.calls.subscriptions.handle_update(now, from, *update, view);
+                // A reader of a quiet shard would not otherwise learn that it lacks a cursor.
+                if view.origins > origins {
+                    self.calls.wake_all(view);
+                }
                 self.calls.wake_members(view);
             }
             Response::Unsubscribed { id } => {

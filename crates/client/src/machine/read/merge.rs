@@ -27,7 +27,7 @@ use crate::ReadError;
 use crate::machine::{OpContext, Tuning};
 
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.
-const BATCH_ENTRIES: usize = 4096;
+pub const BATCH_ENTRIES: usize = 4096;
 
 /// How many pages a cursor may hold. A hot shard fills several while one reservation is open.
 const PAGES_AHEAD: usize = 32;

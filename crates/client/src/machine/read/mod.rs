@@ -38,7 +38,7 @@ pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
 pub use self::landmark::{FindLandmark, Landmark};
 use self::lead::Lead;
-use self::merge::{Merge, Stop};
+use self::merge::{BATCH_ENTRIES, Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 pub(super) use self::page::DecodedPage;
 pub use self::page::Received;
@@ -82,6 +82,10 @@ pub struct ReaderCore {
     end_search: Option<Box<EndSearch>>,
     /// Since when it has been delivering new entries while it looks for its end.
     following_since: Option<Time>,
+    /// The merge has done all that it can with what has been fetched.
+    is_merged: bool,
+    /// And an exchange since then has asked for all that it needs.
+    is_settled: bool,
     /// The merge has stopped, and the next exchange is to say why.
     stop: Option<Stop>,
     /// How it ended. An error is taken out when it is reported.
@@ -130,6 +134,8 @@ impl ReaderCore {
             find_cutoffs: None,
             end_search: None,
             following_since: None,
+            is_merged: false,
+            is_settled: false,
             stop: None,
             ending: None,
             stalled_since: None,
@@ -269,11 +275,15 @@ impl ReaderCore {
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
         let is_halted = self.ending.is_some() || self.stop.is_some() || self.reopening.is_some();
-        if is_halted || self.is_seeking && (!self.merge.has_heard_all() || self.find_cutoffs.is_some()) {
+        if is_halted
+            || self.is_merged
+            || self.is_seeking && (!self.merge.has_heard_all() || self.find_cutoffs.is_some())
+        {
             return;
         }
         let before = self.merge.position;
         self.stop = self.merge.run(&mut self.ready).err();
+        self.is_merged = self.ready.len() < BATCH_ENTRIES && self.stop.is_none() && self.is_follower();
         for cursor in self.merge.local.iter().chain(&self.merge.remote) {
             let origin = cursor.stream.origin;
             if cursor.merged == self.merge.position[origin] && cursor.merged > before[origin] {
@@ -320,6 +330,10 @@ impl ReaderCore {
         } else if self.reopening.is_some() {
             return self.reopen(client, now);
         }
+        let has_mail = client.calls.take_mail(self.mailbox);
+        if self.is_settled && !has_mail {
+            return false;
+        }
         let ctx = &mut client.ctx(self.mailbox, now);
         let has_news = self.exchange_at(ctx);
         self.end_lead_if_due(ctx);
@@ -349,6 +363,8 @@ impl ReaderCore {
             self.anchor_start(ctx.view);
         }
         if let Ok(Some(has_news)) = outcome {
+            self.is_merged &= !has_news;
+            self.is_settled = self.is_merged;
             return has_news;
         }
         ctx.view.passing_failures += u64::from(outcome.as_ref().is_err_and(ReadError::is_retryable));
@@ -442,7 +458,7 @@ impl ReaderCore {
             return Err(ctx.view.bar(lane).map_or(ReadError::EndUnknown(lane), Into::into));
         }
         let newest = self.merge.newest.clock;
-        if !self.has_end() && !self.is_seeking {
+        if self.is_follower() {
             has_news |= self.merge.share(ctx);
         }
         self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
@@ -556,6 +572,11 @@ impl ReaderCore {
         let groups = self.scope.groups(ctx.view, &self.bookmark, start);
         let old = std::mem::replace(&mut self.merge, Merge::new(ctx, &groups, start));
         self.merge.succeed(&old);
+    }
+
+    /// Whether it has found its start, and has no end.
+    fn is_follower(&self) -> bool {
+        !self.has_end() && !self.is_seeking
     }
 
     fn has_end(&self) -> bool {

@@ -307,7 +307,10 @@ impl Subscriptions {
         for part in update.streams.iter().filter(|part| !part.fragments.is_empty()) {
             let bytes = part.fragments.iter().map(|fragment| fragment.len() as u64).sum();
             ctx.totals.read_bytes += bytes;
-            ctx.health.record_sent(part.stream.lane, bytes);
+            // Subscribers that have spread do not follow a head, so moving one would not move their load.
+            if !self.is_crowded() {
+                ctx.health.record_sent(part.stream.lane, bytes);
+            }
         }
         update.spacing_us = (spacing + ctx.interval.delay()).as_micros().try_into().unwrap_or(u32::MAX);
         update.is_crowded = self.is_crowded();
