@@ -7,6 +7,7 @@ from hostile_cluster import *
 
 EXPECTED = "the reads cut the appends"
 CONNECTIONS, SECONDS = 8, 20
+NO_END = v(2**64 - 1, 2**64 - 1)
 
 
 def open_bug_small_reads_stall_the_region():
@@ -24,7 +25,7 @@ def open_bug_small_reads_stall_the_region():
             return outcome[0] - outcome[1]
 
         # Read { selection: Only([ADMISSIONS]), from the beginning, one page }
-        reads = b"".join(frame(v(3, cursor, 1, cursor % 16, 0, 1, 1, 0xFFFFFFFF) + bytes(8) + v(4 << 20, 0, 1)) for cursor in range(5000))
+        reads = b"".join(frame(v(3, cursor, 1, cursor % 16, 0, 1, 1, 0xFFFFFFFF) + bytes(8) + NO_END + v(4 << 20, 0, 1)) for cursor in range(5000))
 
         def flood(node):
             while time.time() < deadline:

@@ -103,6 +103,7 @@ impl Node {
             peers: Default::default(),
             version: server.version().into(),
             inbox: Default::default(),
+            read_pace: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             invitations: Default::default(),
             io_threads,

@@ -94,3 +94,7 @@ pub const RESTORE_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Dur
 pub const BUCKET_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a restore reports its progress.
 pub const RESTORE_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A token may send a node one read this often, and may save up [`READ_BURST`]'s worth.
+pub const READ_INTERVAL: Duration = Duration::from_micros(50);
+pub const READ_BURST: Duration = Duration::from_secs(1);

@@ -6,6 +6,7 @@ pub mod inbox;
 pub mod invitations;
 pub mod io_threads;
 pub mod processes;
+pub mod read_pace;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub struct Shared {
     pub inbox: Inbox,
     /// The bytes of clients' large requests that have only partly arrived.
     pub partial_requests: Arc<Pool>,
+    pub read_pace: read_pace::ReadPace,
     pub invitations: Invitations,
     /// The way to the network threads.
     pub io_threads: IoThreads,

@@ -179,6 +179,9 @@ impl Server {
         if matches!(request, Request::Append(_)) {
             ctx.interval.record_request(ctx.now, from);
         }
+        if matches!(request, Request::Append(_)) {
+            self.reads.record_append(ctx.now, principal);
+        }
         match request {
             Request::Ping => self.send_pong(from),
             Request::Report { id, checked_within_ms } => {

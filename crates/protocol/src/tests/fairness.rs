@@ -82,6 +82,24 @@ fn the_time_of_a_round() {
     assert_eq!(paged(&region).len(), 5001);
 }
 
+/// BUG-384: no time passes here, so the flood gets only what it may have saved up.
+#[test]
+fn the_time_of_many_rounds_while_another_appends() {
+    let mut region = Region::new(&[&[0, 1]]);
+    (0..500).for_each(|serial| _ = region.stamp(&Append { confirmed: serial, ..batch(0, serial) }));
+    let Request::Read(read) = read(0, Selection::Only(vec![Shard::ADMISSIONS])) else { unreachable!() };
+    let read_as =
+        |cursor| Request::Read(Box::new(Read { id: ReadId { cursor, serial: 1 }, ..(*read).clone() }));
+    (0..15_000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor)));
+    (0..400).for_each(|_| region.happen(0, Event::Wait(Duration::ZERO)));
+    assert!(paged(&region).len() < 10_000, "{} reads were answered without a pause", paged(&region).len());
+    region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED));
+    region.happen(0, Event::Wait(Duration::ZERO));
+    assert!(paged(&region).contains(&MARKED));
+    (0..100).for_each(|_| region.happen(0, Event::Wait(Duration::from_millis(20))));
+    assert_eq!(paged(&region).len(), 15_001);
+}
+
 #[test]
 fn requests_for_the_end() {
     let mut region = Region::new(&[&[0, 1]]);

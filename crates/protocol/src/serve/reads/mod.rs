@@ -12,6 +12,7 @@
 //!
 //! See journal/60.
 
+mod allowance;
 mod pace;
 mod queue;
 mod slots;
@@ -83,6 +84,10 @@ impl ReadService {
         }
     }
 
+    pub fn record_append(&mut self, now: Time, principal: Principal) {
+        self.slots.allowances.record_append(now, principal);
+    }
+
     pub fn cancel(&mut self, from: ConnectionId, lane: Lane, cursor: u64) {
         for (_, queue) in self.queues.iter_mut().filter(|(stream, _)| stream.lane == lane) {
             queue.remove((from, cursor));
@@ -115,7 +120,7 @@ impl ReadService {
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext) {
-        self.slots.begin_round();
+        self.slots.begin_round(ctx.now);
         while let Some((place, key)) = self.slots.dequeue(ReadClass::Memory) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
         }
@@ -130,7 +135,7 @@ impl ReadService {
         }
         self.advance_replays(ctx, ReadClass::Bucket);
         self.advance_replays(ctx, ReadClass::Replay);
-        if self.slots.has_queue(ReadClass::Memory) {
+        if self.slots.wants_round() {
             ctx.scheduler.wake_by(ctx.now);
         }
     }
@@ -181,6 +186,7 @@ impl ReadService {
     pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: impl Fn(Lane) -> bool) {
         // Otherwise a client could grow the queue for ever, by asking and cancelling.
         self.slots.retain_queued(|place, key| wait_of(&self.queues, key) == Some(Wait::Slot(place)));
+        self.slots.allowances.tick(ctx.now);
         ctx.stream_users.tailed_lanes.clear();
         for (stream, queue) in &mut self.queues {
             let is_serving = is_serving(stream.lane);

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sennit_storage::Ticket;
-use sennit_wire::{Principal, Shares};
+use sennit_wire::{Principal, Shares, Time};
 
+use super::allowance::Allowances;
 use crate::context::ReadKey;
 
 /// Enough to keep the disk's threads busy from one round to the next.
@@ -46,6 +47,8 @@ pub(super) struct ReadSlots {
     /// Whose each read is, and what it has reserved with the scheduler.
     running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,
     last_place: QueuePlace,
+    pub allowances: Allowances,
+    round_began: Time,
 }
 
 #[derive(Default)]
@@ -71,14 +74,27 @@ impl ReadSlots {
     /// Whether a read may look for a page in this round. It may not pass its own principal's queue.
     pub fn has_time_for(&self, principal: Principal) -> bool {
         let pool = &self.pools[ReadClass::Memory as usize];
-        pool.shares.admits(principal, ROUND_SCAN_COST) && !pool.queued.contains_key(&principal)
+        pool.shares.admits(principal, ROUND_SCAN_COST)
+            && !pool.queued.contains_key(&principal)
+            && self.is_allowed(principal)
+    }
+
+    fn is_allowed(&self, principal: Principal) -> bool {
+        !self.allowances.is_spent(self.round_began, principal)
+    }
+
+    /// Reads that wait for their allowance go on in a round that comes anyway.
+    pub fn wants_round(&self) -> bool {
+        self.pools[ReadClass::Memory as usize].queued.keys().any(|principal| self.is_allowed(*principal))
     }
 
     pub fn charge(&mut self, principal: Principal, scan_cost: usize) {
         self.pools[ReadClass::Memory as usize].shares.add(principal, scan_cost);
+        self.allowances.charge(self.round_began, principal, scan_cost);
     }
 
-    pub fn begin_round(&mut self) {
+    pub fn begin_round(&mut self, now: Time) {
+        self.round_began = now;
         self.pools[ReadClass::Memory as usize].shares = Shares::default();
     }
 
@@ -104,7 +120,8 @@ impl ReadSlots {
     /// The waiting principal with the fewest reads running, if there is a slot for it.
     fn next_principal(&self, class: ReadClass) -> Option<Principal> {
         let SlotPool { shares, queued, last_served, .. } = &self.pools[class as usize];
-        let next = queued.keys().min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
+        let allowed = queued.keys().filter(|it| class != ReadClass::Memory || self.is_allowed(**it));
+        let next = allowed.min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
         let capacity = match class {
             ReadClass::Tail => MAX_RUNNING,
             ReadClass::Replay => MAX_RUNNING_REPLAYS,
