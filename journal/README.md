@@ -120,6 +120,8 @@ Older entries use earlier words:
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) | In use |
 | 180 | [A read from the oldest entry holds back its first entries](180-a-read-from-the-oldest-gets-a-head-start.md) | In use |
 | 235 | [Offsets come from a running total in each chunk](235-totals-and-offsets.md) | In use |
+| 300 | [A short read takes one page of each stream](300-a-short-read-takes-one-page.md) | In use |
+| 301 | [One subscription for each client and node](301-one-subscription-for-each-client-and-node.md) | In use |
 
 ## Storage, history and repair
 
