@@ -306,27 +306,38 @@ impl Cursor {
             && self.search.is_none()
             && self.joining.is_empty()
             && self.buffer.gap.is_none();
-        let subscriptions = &mut ctx.calls.subscriptions;
         if is_keeping_up
             && self.is_at_end
             && self.has_answered
             && self.index == self.seen.index
-            && self.membership.may_join(ctx.now)
+            && self.membership.phase == Phase::Alone
+            && ctx.has_come(self.membership.may_join_at())
         {
             let (ids, selection) = ((ctx.mailbox, self.call), self.selection.clone());
-            subscriptions.join(ctx.now, ids, self.stream, selection, self.limit_bytes / 2, ctx.view);
+            ctx.calls.subscriptions.join(
+                ctx.now,
+                ids,
+                self.stream,
+                selection,
+                self.limit_bytes / 2,
+                ctx.view,
+            );
             self.membership.phase = Phase::Joining { has_hurried: false };
         }
         if self.membership.phase == Phase::Alone {
             return;
         }
-        let standing =
-            if is_keeping_up { subscriptions.standing(self.call, self.seen) } else { Standing::Dropped };
+        let standing = if is_keeping_up {
+            ctx.calls.subscriptions.standing(self.call, self.seen)
+        } else {
+            Standing::Dropped
+        };
         match (self.membership.phase, standing) {
             (Phase::Joined, Standing::Covered) => {}
             (Phase::Joined, _) | (_, Standing::Dropped) => {
-                subscriptions.leave(self.call);
+                ctx.calls.subscriptions.leave(self.call);
                 self.membership.end(ctx.now);
+                ctx.wake_at(self.membership.may_join_at());
             }
             (_, Standing::Covered) => {
                 ctx.calls.stop_reading(self.call, ctx.view);

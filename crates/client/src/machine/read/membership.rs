@@ -27,8 +27,8 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn may_join(&self, now: Time) -> bool {
-        self.phase == Phase::Alone && now >= self.left + self.pause
+    pub fn may_join_at(&self) -> Time {
+        self.left + self.pause
     }
 
     pub fn end(&mut self, now: Time) {

@@ -535,6 +535,9 @@ impl ReaderCore {
                 }
             }
         }
+        if !admissions.is_asking {
+            return Ok(has_news);
+        }
         match ctx.take_read(admissions.call) {
             None => return Ok(has_news),
             Some(ReadAnswer::Page(page)) => {
