@@ -165,12 +165,14 @@ pub enum ReadAnswer {
     Delayed,
     /// The read waits behind others for this node's disk.
     Queued,
+    /// The read still waits, and others ahead of it have been served since its reader was last told.
+    Nearer,
 }
 
 impl ReadAnswer {
     /// Whether it only says that the next page will be late. It may overtake pages.
     pub fn is_warning(&self) -> bool {
-        matches!(self, Self::Delayed | Self::Queued)
+        matches!(self, Self::Delayed | Self::Queued | Self::Nearer)
     }
 }
 

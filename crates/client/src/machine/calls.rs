@@ -38,6 +38,8 @@ struct Owner {
     alarm: Option<Time>,
     waker: Option<Waker>,
     has_mail: bool,
+    /// When one of its reads last came nearer to the front of a queue.
+    came_nearer: Time,
 }
 
 impl Owner {
@@ -392,6 +394,19 @@ impl Calls {
             call.patient_until = now + WAITING_READ_TIMEOUT;
             call.due = call.due.max(call.patient_until);
         }
+    }
+
+    pub fn record_nearer(&mut self, now: Time, id: ReadId) {
+        self.wait_longer(now, id);
+        if let Some(call) =
+            self.calls.get(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial)
+        {
+            self.owners.entry(call.mailbox).and_modify(|owner| owner.came_nearer = now);
+        }
+    }
+
+    pub fn came_nearer(&self, mailbox: Mailbox) -> Time {
+        self.owners.get(&mailbox).map_or(Time::default(), |owner| owner.came_nearer)
     }
 
     /// A replica's disk has a queue. A reader's cursors then share out the replicas among them, and each waits at its own.

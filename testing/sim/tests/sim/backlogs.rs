@@ -45,9 +45,8 @@ fn a_read_stays_in_a_queue_that_moves() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-369"]
-#[should_panic(expected = "reads ended well")]
-fn open_bug_reads_end_well_from_very_slow_disks() {
+#[ignore = "long; .ci/run runs it"]
+fn reads_end_well_from_very_slow_disks() {
     assert_reads_end_well_from_disks_of(400_000);
 }
 

@@ -85,7 +85,8 @@ impl Operation for FindDeps {
             | ReadAnswer::Elsewhere
             | ReadAnswer::HeldBy(_)
             | ReadAnswer::Delayed
-            | ReadAnswer::Queued => Err(forbidden(ctx)),
+            | ReadAnswer::Queued
+            | ReadAnswer::Nearer => Err(forbidden(ctx)),
         })
     }
 

@@ -529,7 +529,8 @@ impl ReaderCore {
                     | ReadAnswer::Elsewhere
                     | ReadAnswer::HeldBy(_)
                     | ReadAnswer::Delayed
-                    | ReadAnswer::Queued => {
+                    | ReadAnswer::Queued
+                    | ReadAnswer::Nearer => {
                         return Err(forbidden(ctx));
                     }
                 }
@@ -560,7 +561,8 @@ impl ReaderCore {
                 | ReadAnswer::Elsewhere
                 | ReadAnswer::HeldBy(_)
                 | ReadAnswer::Delayed
-                | ReadAnswer::Queued,
+                | ReadAnswer::Queued
+                | ReadAnswer::Nearer,
             ) => {
                 return Err(forbidden(ctx));
             }
@@ -602,7 +604,8 @@ impl ReaderCore {
         if !self.has_end() || !self.ready.is_empty() {
             return Ok(());
         }
-        let stalled_since = *self.stalled_since.get_or_insert(ctx.now);
+        let stalled_since =
+            ctx.calls.came_nearer(ctx.mailbox).max(*self.stalled_since.get_or_insert(ctx.now));
         if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
             return Ok(());
         } else if let Some(reason) = ctx.calls.bar(ctx.mailbox, ctx.view) {

@@ -122,7 +122,8 @@ impl PageProbe {
                 | ReadAnswer::Elsewhere
                 | ReadAnswer::HeldBy(_)
                 | ReadAnswer::Delayed
-                | ReadAnswer::Queued,
+                | ReadAnswer::Queued
+                | ReadAnswer::Nearer,
             ) => Err(forbidden(ctx)),
         }
     }

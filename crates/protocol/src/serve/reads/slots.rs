@@ -58,7 +58,7 @@ struct SlotPool {
     queued: BTreeMap<Principal, VecDeque<(QueuePlace, ReadKey)>>,
     /// Principals with equally many running take turns.
     last_served: Option<Principal>,
-    /// How many reads have left the queues for a slot.
+    /// How many reads have left the queues for a slot, plus how many have given one back.
     served: u64,
     /// The fewest that have been queued at a tick since cancelled reads were last cleared.
     swept: usize,
@@ -108,6 +108,7 @@ impl ReadSlots {
         let (class, principal, reserved_bytes) =
             self.running.remove(&ticket).expect("every client's disk read holds a slot");
         self.pools[class as usize].shares.remove(principal, 1);
+        self.pools[class as usize].served += 1;
         reserved_bytes
     }
 

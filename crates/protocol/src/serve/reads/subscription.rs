@@ -63,7 +63,7 @@ pub(super) enum Wait {
     Disk(Ticket),
 }
 
-/// A read's stay in a queue for a slot.
+/// A read's stay in a queue for a slot, or at the disk.
 #[derive(Clone, Copy)]
 struct Stay {
     class: ReadClass,
@@ -293,7 +293,7 @@ impl Subscription {
         if ctx.now - self.stay.reminded >= READ_REMINDER_INTERVAL {
             let served = slots.served(self.stay.class);
             if served > self.stay.served {
-                answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
+                answer(ctx, self.from, self.read.id, ReadAnswer::Nearer);
             }
             (self.stay.reminded, self.stay.served) = (ctx.now, served);
         }
@@ -331,7 +331,8 @@ impl Subscription {
     /// Whether [`Self::tick`] has anything to do.
     pub fn is_tick_due(&self, now: Time, is_serving: bool) -> bool {
         match self.wait {
-            Wait::Turn | Wait::Disk(_) => false,
+            Wait::Turn => false,
+            Wait::Disk(_) => now - self.checked >= QUEUED_READ_INTERVAL,
             Wait::Slot(_) => now - self.checked >= QUEUED_READ_INTERVAL,
             _ => !is_serving || now - self.renewed >= READ_LEASE,
         }
@@ -341,6 +342,13 @@ impl Subscription {
     pub fn tick(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, is_serving: bool) -> bool {
         if matches!(self.wait, Wait::Slot(_)) {
             return self.tick_in_queue(ctx, slots);
+        } else if matches!(self.wait, Wait::Disk(_)) {
+            self.checked = ctx.now;
+            if slots.served(self.stay.class) > self.stay.served {
+                self.warn(ctx, ReadAnswer::Nearer);
+            }
+            self.remind(ctx, slots);
+            return true;
         }
         // A replica that is not up to date finishes what it has, and then sends the reader on.
         if !is_serving && (self.is_at_tip(ctx) || self.awaits_admission(ctx)) {
@@ -416,7 +424,9 @@ impl Subscription {
             Err(ticket) => {
                 let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
                 ctx.scheduler.reserve(Background::Replay, reserved_bytes);
-                slots.acquire(self.class(ctx), self.principal, ticket, reserved_bytes);
+                let class = self.class(ctx);
+                self.stay = Stay { class, reminded: ctx.now, served: slots.served(class) };
+                slots.acquire(class, self.principal, ticket, reserved_bytes);
                 self.wait = Wait::Disk(ticket);
                 true
             }
