@@ -9,7 +9,7 @@ use sennit_wire::{
 };
 use thiserror::Error;
 
-use crate::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
+use crate::limits::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
 
 /// An append without a key that was not acknowledged. One with a key fails with a [`KeyedError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]

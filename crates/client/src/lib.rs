@@ -38,6 +38,7 @@ mod driver;
 mod error;
 pub mod json;
 mod json_input;
+mod limits;
 mod lossless;
 pub mod machine;
 mod metadata;

@@ -11,12 +11,8 @@ use std::borrow::Cow;
 
 use sennit_wire::{Malformed, ShardSet, Shards, put_varint, take_number, take_slice};
 
+pub use crate::limits::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
 use crate::{BadEntry, RichEntry};
-
-pub const MAX_KEY_BYTES: usize = 1024;
-pub const MAX_HEADERS: usize = 64;
-/// For the names and values of all of an entry's headers.
-pub const MAX_HEADERS_BYTES: usize = 16 << 10;
 
 /// Data with a key or headers, for an append to a topic.
 ///

@@ -20,6 +20,7 @@ mod group;
 mod history;
 mod ids;
 mod known_topics;
+mod op_context;
 mod operation;
 mod read;
 mod read_stream;
@@ -28,10 +29,13 @@ mod session;
 mod shared_ends;
 mod signed_commits;
 mod subscriptions;
+mod topic;
+mod topic_checks;
 mod topic_key;
 mod topics;
 mod trim;
 mod tuning;
+mod verify;
 mod view;
 
 use std::sync::Arc;
@@ -60,14 +64,15 @@ pub use self::group::{
     MAX_GROUP_TOPICS, MemberCore, MemberId, Standby, Subscription, planned_topics,
 };
 pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
-pub(crate) use self::known_topics::DeletionWatch;
-pub use self::operation::{OpContext, Operation, PendingOp};
+pub use self::op_context::{OpContext, Operation};
+pub use self::operation::PendingOp;
 pub use self::read::{CountEntries, Counted};
 pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
 pub(crate) use self::read::{FindLandmark, Landmark, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
+pub(crate) use self::topic_checks::DeletionWatch;
 pub use self::topic_key::{KeyLocation, ShardOrKey, TopicKey};
 pub use self::topics::{AlterConfigs, AwaitTopic, CreateTopic, DeleteTopic, FindTopics, SetRetention, Topic};
 pub(crate) use self::trim::FindTrimmed;
@@ -82,6 +87,7 @@ pub struct ClientCore {
     appends: Appends,
     calls: Calls,
     barriers: Barriers,
+    topic_check: Option<Box<topic_checks::Check>>,
 }
 
 impl ClientCore {
@@ -91,6 +97,7 @@ impl ClientCore {
         Self {
             appends: Appends::new(&mut view),
             calls: Calls::new(&mut view),
+            topic_check: None,
             barriers: Barriers::default(),
             view,
         }

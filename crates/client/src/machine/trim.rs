@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, Origin, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
-    SharedCutoff, Stamp, Stream, has_shard, shard_ranges,
+    Bookmark, BookmarkPart, Lane, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
+    SharedCutoff, Stamp, has_shard,
 };
 
 use super::calls::{CallId, Target};
-use super::read::{EndSearch, Scope, place_of};
+use super::read::{EndSearch, FindCutoffs, Scope, place_of, skip_cutoffs};
 use super::view::View;
 use super::{FindTopics, Follow, OpContext, Operation, SessionState};
 use crate::{ReadError, TrimError};
@@ -165,54 +165,6 @@ impl Operation for TrimShards {
     }
 }
 
-/// Asks where what is left of a reader's shards begins, in each of their streams.
-#[derive(Default)]
-pub(super) struct FindCutoffs {
-    /// None once it has been answered.
-    calls: BTreeMap<Stream, Option<CallId>>,
-    found: BTreeMap<Shard, PerOrigin<Stamp>>,
-}
-
-impl FindCutoffs {
-    /// Gives the cutoffs once every stream has answered.
-    pub fn poll(
-        &mut self,
-        ctx: &mut OpContext,
-        lanes: &[(Lane, Selection)],
-    ) -> Result<Option<Vec<SharedCutoff>>, Refusal> {
-        for (lane, selection) in lanes {
-            for origin in (0..ctx.view.origins).map(Origin) {
-                self.poll_stream(ctx, ctx.view.layout.stream_of(*lane, origin), selection)?;
-            }
-        }
-        let is_done = self.calls.values().all(Option::is_none);
-        Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
-    }
-
-    fn poll_stream(
-        &mut self,
-        ctx: &mut OpContext,
-        stream: Stream,
-        selection: &Selection,
-    ) -> Result<(), Refusal> {
-        let request = |id| Request::Cutoffs { id, stream, selection: selection.clone() };
-        let call =
-            self.calls.entry(stream).or_insert_with(|| Some(ctx.ask(Target::Replica(stream.lane), request)));
-        match call.and_then(|call| ctx.calls.take(call)) {
-            None => {}
-            Some(Response::Cutoffs { cutoffs, .. }) => {
-                *call = None;
-                for SharedCutoff { shards, place } in cutoffs {
-                    shards.into_iter().for_each(|shard| self.found.entry(shard).or_default().merge(&place));
-                }
-            }
-            Some(Response::Refused { refusal, .. }) => return Err(refusal),
-            Some(_) => unreachable!("a call takes only answers that fit it"),
-        }
-        Ok(())
-    }
-}
-
 /// Finds how far the region has trimmed a bookmark's shards, as a bookmark for those shards.
 pub(crate) struct FindTrimmed {
     trimmed: Bookmark,
@@ -259,19 +211,5 @@ impl Operation for FindTrimmed {
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         let awaited = self.find.calls.iter().find(|(_, call)| call.is_some());
         Err(ReadError::Unavailable(awaited.map_or(ctx.view.layout.epoch_lane(), |(stream, _)| stream.lane)))
-    }
-}
-
-/// Has each of these shards begin after its cutoff, and leaves the bookmark's other shards where they are.
-pub(super) fn skip_cutoffs(bookmark: &mut Bookmark, cutoffs: Vec<SharedCutoff>) {
-    let cluster = bookmark.cluster;
-    let piece = |SharedCutoff { shards, place }| {
-        Bookmark::new(
-            cluster,
-            BookmarkPart { shards: shard_ranges(&shards), began: place, ..BookmarkPart::default() },
-        )
-    };
-    if let Ok(skipped) = Bookmark::join(&cutoffs.into_iter().map(piece).collect::<Vec<_>>()) {
-        bookmark.advance_to(&skipped);
     }
 }

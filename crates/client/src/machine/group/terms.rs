@@ -1,53 +1,17 @@
 //! What a plan says of its group as a whole: its order, its region, and what two regions may both have done.
 
 use std::cmp::Reverse;
-use std::fmt;
-use std::str::FromStr;
 
-use sennit_wire::{Bookmark, MAX_ORIGINS, Malformed, Origin, PerOrigin, Stamp, TopicId, Wire};
-use serde::Serialize;
+use sennit_wire::{Bookmark, MAX_ORIGINS, Origin, PerOrigin, Stamp, TopicId, Wire};
 
 use super::forks::Forks;
 use super::home::{Claim, Home};
+pub use super::order::GroupOrder;
 use super::places::Places;
 use super::subscription::MAX_GROUP_TOPICS;
 
 /// How many of the latest overlaps a group keeps.
 const MAX_OVERLAPS: usize = 16;
-
-/// What order a group keeps. It is fixed when the group is created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Wire)]
-#[serde(rename_all = "kebab-case")]
-pub enum GroupOrder {
-    /// One member has every shard, and the others stand by. No entry is handed out before its causes.
-    #[default]
-    #[wire(tag = 0)]
-    Causal,
-    /// Members share the shards. Only entries of one key or one shard have an order.
-    #[wire(tag = 1)]
-    PerKey,
-}
-
-impl FromStr for GroupOrder {
-    type Err = Malformed;
-
-    fn from_str(text: &str) -> Result<Self, Malformed> {
-        match text {
-            "causal" => Ok(Self::Causal),
-            "per-key" => Ok(Self::PerKey),
-            _ => Err(Malformed("a group's order is `causal` or `per-key`")),
-        }
-    }
-}
-
-impl fmt::Display for GroupOrder {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Causal => "causal",
-            Self::PerKey => "per-key",
-        })
-    }
-}
 
 /// It ends a plan, so more can follow as [`Trailing`](sennit_wire::Trailing) fields.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

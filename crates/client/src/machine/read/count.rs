@@ -7,7 +7,7 @@ use sennit_wire::{
     Selection, Shard, Stamp, Stream, StreamState, Uncountable,
 };
 
-use super::{damaged, forbidden, trimmed};
+use super::failures::{damaged, forbidden, trimmed};
 use crate::ReadError;
 use crate::machine::calls::{CallId, Target};
 use crate::machine::{OpContext, Operation};

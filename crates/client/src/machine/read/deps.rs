@@ -5,7 +5,7 @@ use sennit_wire::{
     EpochVector, Page, Position, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, chunks,
 };
 
-use super::{forbidden, trimmed};
+use super::failures::{forbidden, trimmed};
 use crate::ReadError;
 use crate::machine::calls::CallId;
 use crate::machine::{OpContext, Operation};
@@ -79,7 +79,7 @@ impl Operation for FindDeps {
                 return None;
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(ctx, stamp.origin())),
-            ReadAnswer::Damaged(damage) => Err(super::damaged(ctx, damage, None)),
+            ReadAnswer::Damaged(damage) => Err(super::failures::damaged(ctx, damage, None)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
             ReadAnswer::Forbidden
             | ReadAnswer::Elsewhere

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use sennit_wire::{Lane, PerOrigin, Refusal, Selection, Stamp, StreamState, Time};
 
 use super::frontier::Frontier;
-use super::keep_newer;
+use super::place::keep_newer;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 use crate::machine::follow::admits;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Lane, Refusal, Selection, StreamState, Time};
 
-use super::keep_newer;
+use super::place::keep_newer;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 

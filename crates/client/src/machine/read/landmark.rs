@@ -5,7 +5,7 @@ use sennit_wire::{
     StreamState, Wire, chunks,
 };
 
-use super::{damaged, forbidden, trimmed};
+use super::failures::{damaged, forbidden, trimmed};
 use crate::ReadError;
 use crate::machine::calls::CallId;
 use crate::machine::{OpContext, Operation};

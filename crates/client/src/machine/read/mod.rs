@@ -8,9 +8,11 @@ mod admissions;
 mod buffer;
 mod count;
 mod cursor;
+mod cutoffs;
 mod deps;
 mod end;
 mod entry;
+mod failures;
 mod frontier;
 mod landmark;
 mod lead;
@@ -19,6 +21,7 @@ mod membership;
 mod merge;
 mod open;
 mod page;
+mod place;
 mod scope;
 mod seek;
 
@@ -26,26 +29,28 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use sennit_wire::{
-    Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection,
-    SharedCutoff, SignedCommit, SignedPositions, Stamp, StreamState, Time,
+    Anchor, Bookmark, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection, SharedCutoff,
+    SignedCommit, SignedPositions, Stamp, Time,
 };
 
-use self::admissions::admitted;
 pub use self::count::{CountEntries, Counted};
 use self::cursor::Cursor;
+pub(super) use self::cutoffs::{FindCutoffs, skip_cutoffs};
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
+use self::failures::{forbidden, trimmed};
 pub use self::landmark::{FindLandmark, Landmark};
 use self::lead::Lead;
 use self::merge::{BATCH_ENTRIES, Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 pub(super) use self::page::DecodedPage;
 pub use self::page::Received;
+pub use self::place::place_of;
+use self::place::{keep_newer, skip_admitted};
 pub(super) use self::scope::Scope;
 use self::seek::ResumeSearch;
 use super::read_stream::Answered;
-use super::trim::{FindCutoffs, skip_cutoffs};
 use super::view::View;
 use super::{ClientCore, Mailbox, OpContext, PendingOp, SessionState};
 use crate::ReadError;
@@ -621,44 +626,5 @@ impl ReaderCore {
         let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
         let lane = stuck.map(|cursor| cursor.stream.lane);
         Err(ReadError::Unavailable(lane.unwrap_or(self.merge.admissions.lane())))
-    }
-}
-
-fn trimmed(ctx: &OpContext, origin: Origin) -> ReadError {
-    ReadError::Trimmed { region: ctx.view.region_name(origin) }
-}
-
-fn damaged(ctx: &OpContext, Damage { stream, first, last }: Damage, resume_at: Option<Stamp>) -> ReadError {
-    ReadError::Damaged {
-        region: ctx.view.region_name(stream.origin),
-        lane: stream.lane,
-        first,
-        last,
-        resume_at,
-    }
-}
-
-fn forbidden(ctx: &OpContext) -> ReadError {
-    if ctx.view.is_shut_out() { ReadError::ShutOut } else { ReadError::Forbidden }
-}
-
-fn keep_newer(newest: &mut StreamState, other: &StreamState) {
-    if other.clock > newest.clock {
-        *newest = *other;
-    }
-}
-
-/// The place in the region's order just after a local record.
-pub fn place_of(record: &StreamState, here: Origin) -> PerOrigin<Stamp> {
-    let mut place = PerOrigin::default();
-    skip_admitted(&mut place, &record.deps);
-    place[here] = record.clock;
-    place
-}
-
-/// Raises `start` past every remote entry that `deps` admit.
-fn skip_admitted(start: &mut PerOrigin<Stamp>, deps: &EpochVector) {
-    for (origin, _) in deps.iter() {
-        start[origin] = start[origin].max(admitted(deps, origin));
     }
 }

@@ -8,11 +8,12 @@ use sennit_wire::{
     StreamState, Time,
 };
 
+use super::cutoffs::FindCutoffs;
 use super::end::EndSearch;
+use super::place::{place_of, skip_admitted};
 use super::scope::Scope;
 use super::seek::{LastSearch, StartSearch, TimeSearch};
-use super::{FindDeps, ReaderCore, place_of, skip_admitted};
-use crate::machine::trim::FindCutoffs;
+use super::{FindDeps, ReaderCore};
 use crate::machine::view::View;
 use crate::machine::{Follow, OpContext, Operation, SessionState};
 use crate::{ContextError, ReadError};

@@ -11,8 +11,10 @@ use sennit_wire::{
 };
 
 use super::cursor::Cursor;
+use super::failures::{damaged, forbidden, trimmed};
+use super::place::place_of;
 use super::scope::Scope;
-use super::{ReaderCore, Until, damaged, forbidden, place_of, trimmed};
+use super::{ReaderCore, Until};
 use crate::ReadError;
 use crate::machine::calls::CallId;
 use crate::machine::{OpContext, SessionState};

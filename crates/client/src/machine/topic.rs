@@ -1,0 +1,178 @@
+//! A topic, as a client has looked it up.
+
+use sennit_wire::{
+    BadTopic, Configs, KeyHash, KeyHashes, Origin, PlacedKey, Retain, Shard, ShardSet, TopicDefinition,
+    TopicId, TopicListing, after_own_prefix, gcd,
+};
+
+use super::{KeyLocation, TopicKey};
+use crate::TopicError;
+
+/// A named set of shards. Give it to an append, whose key picks one of them, or to a read, which takes them all.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topic {
+    pub(super) id: TopicId,
+    pub(super) listing: TopicListing,
+    /// The region in which it was looked up.
+    pub(super) origin: Origin,
+}
+
+impl Topic {
+    pub fn name(&self) -> &str {
+        &self.listing.definition.name
+    }
+
+    /// A topic that takes the name of a deleted one has another id.
+    pub fn id(&self) -> TopicId {
+        self.id
+    }
+
+    pub(crate) fn incarnation(&self) -> u32 {
+        self.listing.definition.options.incarnation
+    }
+
+    /// Only a lookup by id gives such a topic.
+    #[doc(hidden)]
+    pub fn is_deleted(&self) -> bool {
+        self.listing.definition.options.is_deleted
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.listing.definition.shards
+    }
+
+    /// How long it keeps its entries, as of when it was looked up.
+    pub fn retain(&self) -> Retain {
+        self.listing.definition.retain()
+    }
+
+    /// The hash by which the lookup's region places keys.
+    pub fn key_hash(&self) -> KeyHash {
+        self.listing.definition.options.key_hash
+    }
+
+    /// If not, it is *lax*: an entry may be on any shard whatever its key, so reads and guards by key are refused.
+    pub fn has_strict_keys(&self) -> bool {
+        !self.listing.definition.options.is_lax
+    }
+
+    /// Whether an entry with this key belongs on the shard with this number, in the lookup's region. A gateway must ask
+    /// this if its clients choose shards.
+    pub fn accepts_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
+        !self.has_strict_keys() || self.key_hash().of(key.as_ref()) % self.key_modulus() == number
+    }
+
+    /// As of when it was looked up.
+    pub fn configs(&self) -> &Configs {
+        &self.listing.definition.options.configs
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        ShardSet::from(self).known_shards()
+    }
+
+    /// None unless `number` is below the count of shards.
+    pub fn shard(&self, number: u32) -> Option<Shard> {
+        (number < self.shard_count()).then(|| self.id.shard(number))
+    }
+
+    /// Stands for a key. An append goes to the key's shard in its own region, and a read takes every shard that can have
+    /// the key in any region, with whatever other entries those have. It stays right through splits and restores.
+    pub fn key(&self, key: impl AsRef<[u8]>) -> TopicKey {
+        TopicKey(self.place(KeyHashes::of(key.as_ref())))
+    }
+
+    /// The same as [`Self::key`].
+    pub fn shard_for(&self, key: impl AsRef<[u8]>) -> TopicKey {
+        self.key(key)
+    }
+
+    /// [The key](Self::key), for a call that takes several shards.
+    pub fn shards_for(&self, key: impl AsRef<[u8]>) -> std::iter::Once<TopicKey> {
+        std::iter::once(self.key(key))
+    }
+
+    /// The key's shards as of this lookup.
+    pub fn locate(&self, key: impl AsRef<[u8]>) -> KeyLocation {
+        let here = self.key(key).0.shard();
+        let anywhere =
+            if self.has_strict_keys() { self.key_class(here).collect() } else { self.shards().collect() };
+        KeyLocation { here, anywhere }
+    }
+
+    pub(crate) fn place(&self, hashes: KeyHashes) -> PlacedKey {
+        let TopicListing { first_shards, settled_among, .. } = self.listing;
+        let hash = hashes.by(self.key_hash());
+        let (number, first_number) = (hash % self.key_modulus(), hash % first_shards);
+        PlacedKey { topic: self.id, hashes, number, first_number, settled_among }
+    }
+
+    /// The shards that may have a key in common with this one, itself included.
+    pub(crate) fn key_class(&self, shard: Shard) -> impl Iterator<Item = Shard> + use<> {
+        let (id, stride) = (self.id, self.key_stride());
+        (shard.number() % stride..self.shard_count()).step_by(stride as usize).map(move |it| id.shard(it))
+    }
+
+    /// The count by which the region places keys.
+    pub(crate) fn key_modulus(&self) -> u32 {
+        if self.listing.key_modulus == 0 { self.shard_count() } else { self.listing.key_modulus }
+    }
+
+    /// A key's shards are a multiple of this apart. It is the count of shards if all regions gave the same.
+    pub(crate) fn key_stride(&self) -> u32 {
+        let TopicDefinition { key_stride, shards, .. } = self.listing.definition;
+        gcd(key_stride, gcd(shards, self.listing.first_shards))
+    }
+
+    /// Whether it is a group's or of snapshots. Those place no keys, so their counts do not matter.
+    pub(crate) fn has_fixed_count(&self) -> bool {
+        after_own_prefix(self.name()).is_some()
+    }
+
+    /// Whether each of so many regions had logged it.
+    pub(crate) fn is_settled_among(&self, origins: u8) -> bool {
+        self.listing.settled_among >= origins
+    }
+
+    /// Its count of shards when the region first heard of it.
+    pub(crate) fn first_shards(&self) -> u32 {
+        self.listing.first_shards
+    }
+
+    /// The shard that the key with these hashes had when the region first heard of the topic.
+    pub(crate) fn first_shard_of(&self, hashes: KeyHashes) -> Shard {
+        self.place(hashes).as_at_first().shard()
+    }
+
+    /// Whether every region had heard of it when it was looked up. Until then another may create it with
+    /// more shards. That moves no key, and readers of the topic miss nothing either way.
+    pub fn is_settled(&self) -> bool {
+        self.listing.settled_among > 0
+    }
+
+    pub(super) fn new(listing: TopicListing, origin: Origin) -> Result<Self, TopicError> {
+        let id = listing.definition.validate()?;
+        let is_sound = (1..=listing.definition.shards).contains(&listing.first_shards)
+            && listing.key_modulus <= listing.definition.shards;
+        if is_sound { Ok(Self { id, listing, origin }) } else { Err(BadTopic::ShardCount.into()) }
+    }
+}
+
+impl From<&Topic> for ShardSet {
+    #[inline]
+    fn from(topic: &Topic) -> Self {
+        let TopicListing { settled_among, first_shards, .. } = topic.listing;
+        let (id, shards, key_modulus) = (topic.id, topic.shard_count(), topic.key_modulus());
+        let agreed = if topic.key_stride() == shards { (1u32 << settled_among.min(16)) - 1 } else { 0 };
+        let placed_in = agreed as u16 | 1 << topic.origin.0;
+        Self::Topic {
+            id,
+            shards,
+            settled_among,
+            first_shards,
+            key_modulus,
+            key_hash: topic.key_hash(),
+            placed_in,
+        }
+    }
+}

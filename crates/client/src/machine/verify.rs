@@ -1,0 +1,140 @@
+//! Asking the region about the anchors of a [history check](super::history).
+
+use sennit_wire::{Anchor, Origin, Position, Refusal, Selection, Stamp, Time};
+
+use super::history::{CheckState, HistoryCheck, VerifyCall, lowest_stamp};
+use super::view::View;
+use super::{ClientCore, OpContext};
+
+/// How many answers about guards' anchors are kept.
+const MAX_GUARD_ANCHORS: usize = 1024;
+
+impl VerifyCall {
+    pub fn begin(ctx: &mut OpContext, stamp: Stamp, place: Stamp, anchor: Anchor) -> Self {
+        let is_local = stamp.origin() == ctx.view.origin;
+        let head = is_local.then(|| ctx.ask_end(anchor.lane, Selection::Only(Vec::new())));
+        Self { anchor, replica: ctx.ask_to_verify(stamp, place, anchor), head }
+    }
+
+    pub fn poll(&mut self, ctx: &mut OpContext) -> Option<Result<bool, Refusal>> {
+        if let Some(end) = self.head.and_then(|call| ctx.take_end(call)) {
+            self.head = None;
+            // A replica can judge an anchor of an earlier generation, and knows whether a restore has kept its place.
+            let Position { generation, index } = self.anchor.position;
+            if end.is_ok_and(|end| end.position.index < index && end.position.generation <= generation) {
+                return Some(Ok(true));
+            }
+        }
+        ctx.take_verified(self.replica)
+    }
+}
+
+impl ClientCore {
+    /// Asks about the anchors that conditional appends are waiting for.
+    pub(super) fn verify_guards(&mut self, now: Time) {
+        while let Some((place, anchor)) = self.view.history.unasked.pop() {
+            let guards = &mut self.view.history.guards;
+            if guards.len() >= MAX_GUARD_ANCHORS {
+                guards.retain(|_, state| matches!(state, CheckState::Verifying(..)));
+            }
+            if !guards.contains_key(&(place, anchor)) {
+                let state = self.begin_verification(now, place, anchor);
+                self.view.history.guards.insert((place, anchor), state);
+            }
+        }
+    }
+
+    fn begin_verification(&mut self, now: Time, place: Stamp, anchor: Anchor) -> CheckState {
+        let (mailbox, stamp) = (self.calls.open(), lowest_stamp(self.view.origin));
+        CheckState::Verifying(mailbox, VerifyCall::begin(&mut self.ctx(mailbox, now), stamp, place, anchor))
+    }
+
+    fn poll_verification(&mut self, now: Time, state: CheckState) -> CheckState {
+        let CheckState::Verifying(mailbox, mut verification) = state else { return state };
+        let Some(answer) = verification.poll(&mut self.ctx(mailbox, now)) else {
+            return CheckState::Verifying(mailbox, verification);
+        };
+        self.close(mailbox);
+        if answer == Ok(true) { CheckState::RolledBack } else { CheckState::Verified }
+    }
+
+    /// The routes have come from another controller epoch.
+    pub(super) fn verify_history(&mut self, now: Time) {
+        for state in std::mem::take(&mut self.view.history.guards).into_values() {
+            if let CheckState::Verifying(mailbox, _) = state {
+                self.close(mailbox);
+            }
+        }
+        let HistoryCheck { newest, lanes, .. } = &self.view.history;
+        if newest.0 == Stamp::ZERO
+            || !self.view.tuning.stops_on_rollback
+            || self.view.history.outage().is_some()
+        {
+            return;
+        }
+        let lanes = lanes.iter().map(|(&lane, &(stamp, position))| (stamp, Anchor { lane, position }));
+        let mut claims = Vec::from_iter(lanes);
+        claims.extend(Some(*newest).filter(|newest| claims.iter().all(|it| it.1 != newest.1)));
+        for state in std::mem::take(&mut self.view.history.checks) {
+            if let CheckState::Verifying(mailbox, _) = state {
+                self.close(mailbox);
+            }
+        }
+        let checks = claims.into_iter().map(|(stamp, anchor)| self.begin_verification(now, stamp, anchor));
+        self.view.history.checks = checks.collect();
+    }
+
+    /// A call has been answered, which may be one of a verification's.
+    pub(super) fn handle_verified(&mut self, now: Time) {
+        let (mut own, mut guards) =
+            (self.view.history.checks.clone(), std::mem::take(&mut self.view.history.guards));
+        let mut has_ended = false;
+        for state in guards.values_mut().chain(&mut own).filter(|it| matches!(it, CheckState::Verifying(..)))
+        {
+            *state = self.poll_verification(now, *state);
+            has_ended |= !matches!(state, CheckState::Verifying(..));
+        }
+        own.retain(|it| !matches!(it, CheckState::Verified));
+        (self.view.history.checks, self.view.history.guards) = (own, guards);
+        if has_ended {
+            self.update_outage(now);
+            self.wake_everything(now);
+        }
+    }
+}
+
+impl View {
+    /// A node has answered with this local record. One of a later controller epoch than the routes' must not take the
+    /// place of an anchor that has yet to be verified.
+    #[inline]
+    pub(super) fn see_record(&mut self, stamp: Stamp, Anchor { lane, position }: Anchor) {
+        self.history.see(stamp, Anchor { lane, position });
+        let is_checked = position.generation.controller_epoch() <= self.routes.controller_epoch();
+        if is_checked && position.index > 0 && self.history.is_verified() {
+            let furthest = self.history.lanes.entry(lane).or_default();
+            if position > furthest.1 {
+                *furthest = (stamp, position);
+            }
+        }
+    }
+
+    /// The furthest record of the origin that the client has heard of.
+    pub(super) fn newest_anchor(&self, origin: Origin) -> Anchor {
+        if origin == self.origin { self.history.newest.1 } else { self.history.remote[origin].1 }
+    }
+
+    /// Whether the region has the history that a local anchor is in. None has that asked, unless it has been.
+    pub(super) fn has_history_of(&mut self, place: Stamp, anchor: Anchor) -> Option<bool> {
+        match self.history.guards.get(&(place, anchor)) {
+            _ if self.routes.has_issued(anchor) => Some(true),
+            _ if anchor.lane > self.layout.epoch_lane() => Some(false),
+            Some(CheckState::Verified) => Some(true),
+            Some(CheckState::RolledBack) => Some(false),
+            Some(CheckState::Verifying(..)) => None,
+            None => {
+                self.history.unasked.push((place, anchor));
+                None
+            }
+        }
+    }
+}
