@@ -396,12 +396,15 @@ impl Calls {
         }
     }
 
-    pub fn record_nearer(&mut self, now: Time, id: ReadId) {
-        self.wait_longer(now, id);
-        if let Some(call) =
-            self.calls.get(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial)
-        {
+    /// A read that has since been sent to another node gives up its place at this one, or both would send its pages.
+    pub fn record_nearer(&mut self, now: Time, from: NodeId, id: ReadId, view: &mut View) {
+        let Some(call) = self.calls.get(&CallId(id.cursor)) else { return };
+        if call.read_stream.serial == id.serial {
             self.owners.entry(call.mailbox).and_modify(|owner| owner.came_nearer = now);
+            self.wait_longer(now, id);
+        } else if call.sent_to != Some(from) {
+            view.outbox
+                .push_back((from, Request::Cancel { cursor: id.cursor, lane: call.read_stream.stream.lane }));
         }
     }
 

@@ -216,7 +216,9 @@ impl ClientCore {
                 self.calls.look_elsewhere(now, id, Some(nodes), view)
             }
             Response::Read { id, answer: ReadAnswer::Delayed } => self.calls.wait_longer(now, id),
-            Response::Read { id, answer: ReadAnswer::Nearer } => self.calls.record_nearer(now, id),
+            Response::Read { id, answer: ReadAnswer::Nearer } => {
+                self.calls.record_nearer(now, from, id, view)
+            }
             Response::Read { id, answer: ReadAnswer::Queued } => self.calls.spread_or_wait(now, id, view),
             Response::Read { id, answer } => {
                 self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)

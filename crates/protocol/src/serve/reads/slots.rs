@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sennit_storage::Ticket;
-use sennit_wire::{Principal, Shares, Time};
+use sennit_wire::{Principal, RateWindow, Shares, Time};
 
 use super::allowance::Allowances;
 use crate::context::ReadKey;
+use crate::timeouts::QUEUED_READ_INTERVAL;
 
 /// Enough to keep the disk's threads busy from one round to the next.
 const MAX_RUNNING: usize = 64;
@@ -49,6 +50,8 @@ pub(super) struct ReadSlots {
     last_place: QueuePlace,
     pub allowances: Allowances,
     round_began: Time,
+    /// How many reads the disk has lately finished, once it has finished any.
+    finished: Option<RateWindow>,
 }
 
 #[derive(Default)]
@@ -68,7 +71,7 @@ impl ReadSlots {
     /// Whether a tail's read may go to the disk now. It may not pass its own principal's queue.
     pub fn is_free_for(&self, principal: Principal) -> bool {
         let pool = &self.pools[ReadClass::Tail as usize];
-        pool.shares.admits(principal, MAX_RUNNING) && !pool.queued.contains_key(&principal)
+        pool.shares.admits(principal, self.tail_slots()) && !pool.queued.contains_key(&principal)
     }
 
     /// Whether a read may look for a page in this round. It may not pass its own principal's queue.
@@ -77,6 +80,13 @@ impl ReadSlots {
         pool.shares.admits(principal, ROUND_SCAN_COST)
             && !pool.queued.contains_key(&principal)
             && self.is_allowed(principal)
+    }
+
+    /// A slow disk gets no more reads than it can soon finish, or the log's writes would wait behind them (BUG-369).
+    fn tail_slots(&self) -> usize {
+        self.finished
+            .as_ref()
+            .map_or(MAX_RUNNING, |it| (it.bytes() as usize).clamp(MAX_RUNNING_REPLAYS, MAX_RUNNING))
     }
 
     fn is_allowed(&self, principal: Principal) -> bool {
@@ -109,6 +119,11 @@ impl ReadSlots {
             self.running.remove(&ticket).expect("every client's disk read holds a slot");
         self.pools[class as usize].shares.remove(principal, 1);
         self.pools[class as usize].served += 1;
+        if class != ReadClass::Bucket {
+            self.finished
+                .get_or_insert_with(|| RateWindow::new(QUEUED_READ_INTERVAL))
+                .record(self.round_began, 1);
+        }
         reserved_bytes
     }
 
@@ -124,7 +139,7 @@ impl ReadSlots {
         let allowed = queued.keys().filter(|it| class != ReadClass::Memory || self.is_allowed(**it));
         let next = allowed.min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
         let capacity = match class {
-            ReadClass::Tail => MAX_RUNNING,
+            ReadClass::Tail => self.tail_slots(),
             ReadClass::Replay => MAX_RUNNING_REPLAYS,
             ReadClass::Bucket => MAX_RUNNING_IN_BUCKET,
             ReadClass::Memory => ROUND_SCAN_COST,

@@ -289,6 +289,8 @@ impl Subscription {
         // It was not warned as it joined this queue, which mostly takes a round or two.
         if self.stay.class == ReadClass::Memory && ctx.now - self.stay.reminded >= QUEUED_READ_INTERVAL {
             self.warn(ctx, ReadAnswer::Delayed);
+        } else if slots.served(self.stay.class) > self.stay.served {
+            self.warn(ctx, ReadAnswer::Nearer);
         }
         if ctx.now - self.stay.reminded >= READ_REMINDER_INTERVAL {
             let served = slots.served(self.stay.class);
@@ -344,9 +346,6 @@ impl Subscription {
             return self.tick_in_queue(ctx, slots);
         } else if matches!(self.wait, Wait::Disk(_)) {
             self.checked = ctx.now;
-            if slots.served(self.stay.class) > self.stay.served {
-                self.warn(ctx, ReadAnswer::Nearer);
-            }
             self.remind(ctx, slots);
             return true;
         }
@@ -416,6 +415,14 @@ impl Subscription {
         let paced_bytes = (REPLAY_PAGE_QUANTA * ctx.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
         let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
         let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
+        // A read that has an end asks for a page larger than its window, in the hope that it needs no other.
+        let is_long = self.has_end() && (self.is_replay || self.is_hurried || self.pace.sent_bytes() > 0);
+        let max_bytes = match self.read.window_bytes {
+            window_bytes @ 1.. if is_long && window_bytes < max_bytes => {
+                max_bytes.min(MIN_REPLAY_PAGE_BYTES as u32).max(window_bytes / 4)
+            }
+            _ => max_bytes,
+        };
         let (query, cost_before) = (self.query(ctx, max_bytes), ctx.store.scan_cost());
         let found = ctx.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
         slots.charge(self.principal, (ctx.store.scan_cost() - cost_before) as usize);
