@@ -20,6 +20,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sennit_link::stripe::{
     CongestionDetector, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, Reassembler, Signal, Striper,
+    unpaced_connections,
 };
 use sennit_wire::{JoinTicket, Malformed, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -62,6 +63,7 @@ pub struct StripedStream {
     has_large_windows: bool,
     fixed_width: Option<usize>,
     has_invited: bool,
+    is_unpaced: bool,
 }
 
 struct Stripe {
@@ -114,6 +116,7 @@ impl StripedStream {
             has_large_windows: false,
             fixed_width: None,
             has_invited: false,
+            is_unpaced: false,
         }
     }
 
@@ -127,6 +130,11 @@ impl StripedStream {
     /// Has the stream keep so many connections from when it is first used. Both ends must be told the same.
     pub fn fix_width(&mut self, connections: usize) {
         self.fixed_width = Some(connections);
+    }
+
+    /// For a stream whose sender does not slow down for a queue. See [`unpaced_connections`].
+    pub fn mark_unpaced(&mut self) {
+        self.is_unpaced = true;
     }
 
     fn max_connections(&self) -> usize {
@@ -358,6 +366,9 @@ impl StripedStream {
             match signal {
                 Signal::Congested { bytes_per_s } => {
                     self.striper.handle_congestion(now(), bytes_per_s);
+                    if self.is_unpaced {
+                        self.striper.usable = unpaced_connections(bytes_per_s);
+                    }
                     (self.congested_bytes_per_s, self.is_congested) = (Some(bytes_per_s), true);
                 }
                 Signal::Invitation(ticket) => self.invitation = Some(ticket),

@@ -31,6 +31,12 @@ pub use self::striper::Striper;
 /// The most connections that a stream has. Between real machines, more than this gained nothing.
 pub const MAX_CONNECTIONS: usize = 8;
 
+/// How many of them a stream that nothing paces may use, if each delivers at this rate. At a slow network card a
+/// heartbeat waits behind a chunk of each, and would be taken for lost.
+pub fn unpaced_connections(bytes_per_s: u64) -> usize {
+    if bytes_per_s >= 2 << 20 { MAX_CONNECTIONS } else { MAX_CONNECTIONS / 2 }
+}
+
 const CHUNK_TAG: u8 = 0x80;
 const SIGNAL_TAG: u8 = 0x81;
 

@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use sennit_wire::frame::PREFIX_BYTES;
 use sennit_wire::{Time, Wire, checksum};
 
-use super::{CHUNK_TAG, FrameBoundaries, MAX_CHUNK_BYTES, SIGNAL_TAG, Signal, frame_bytes};
+use super::{CHUNK_TAG, FrameBoundaries, MAX_CHUNK_BYTES, MAX_CONNECTIONS, SIGNAL_TAG, Signal, frame_bytes};
 
 const DOUBLING_TIME: Duration = Duration::from_secs(20);
 
@@ -42,6 +42,8 @@ pub struct Striper {
     pacing: Option<StripePacing>,
     /// The last connection that took a chunk without tokens.
     turn: usize,
+    /// Only so many of the connections are given chunks.
+    pub usable: usize,
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +78,7 @@ impl Striper {
             signals: Vec::new(),
             pacing: None,
             turn: 0,
+            usable: MAX_CONNECTIONS,
         }
     }
 
@@ -197,12 +200,12 @@ impl Striper {
     }
 
     fn choose(&mut self, bytes: usize) -> Option<usize> {
-        let mut connections = self.connections.iter();
+        let mut connections = self.connections.iter().take(self.usable);
         if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room()) {
             self.connections[first].tokens -= bytes as f64;
             return Some(first);
         }
-        let count = self.connections.len();
+        let count = self.connections.len().min(self.usable);
         let mut in_turn = (1..=count).map(|step| (self.turn + step) % count);
         self.turn = in_turn.find(|&next| self.connections[next].has_room())?;
         Some(self.turn)

@@ -191,6 +191,9 @@ impl Dialler {
             let connection =
                 Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
             connection.socket().fix_width(self.link.channel.connections(self.is_remote.get()));
+            if self.link.channel == Channel::Data {
+                connection.socket().mark_unpaced();
+            }
             send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id, shared.boot_id)))
                 .await
                 .map(|()| connection)

@@ -89,13 +89,11 @@ pub enum Channel {
 }
 
 impl Channel {
-    /// How many connections a link has, since networks cap single ones. At a full network card a heartbeat waits behind
-    /// each of them, so data, which nothing paces, has fewer than bulk.
+    /// How many connections a link has, since networks cap single ones. Little data goes between regions.
     pub fn connections(self, is_between_regions: bool) -> usize {
         match (self, is_between_regions) {
             (Self::Control, _) | (Self::Data, true) => 1,
-            (Self::Data, false) => 4,
-            (Self::Bulk, _) => sennit_link::stripe::MAX_CONNECTIONS,
+            (Self::Data, false) | (Self::Bulk, _) => sennit_link::stripe::MAX_CONNECTIONS,
         }
     }
 }

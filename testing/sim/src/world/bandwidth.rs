@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS};
+use sennit_link::stripe::{CongestionDetector, MAX_CONNECTIONS, unpaced_connections};
 use sennit_protocol::{Channel, Input, PART_BYTES};
 use sennit_wire::{FairQueue, NodeId, Time, Wire, page_parts};
 
@@ -65,6 +65,8 @@ struct SendQueue {
     turns: VecDeque<u64>,
     last_turn_ends: Time,
     detector: CongestionDetector,
+    /// What each connection carried when the flow was last found congested.
+    connection_bytes_per_s: u64,
     /// When it has its added connections.
     wide: Range<Time>,
 }
@@ -165,7 +167,9 @@ impl World {
         let mut queue = std::mem::take(self.bandwidth.queues.entry(flow).or_default());
         let connections = match (flow.from, flow.to, flow.channel) {
             (Party::Node(from), Party::Node(to), Some(channel @ (Channel::Control | Channel::Data))) => {
-                channel.connections(self.region_of(from) != self.region_of(to))
+                channel
+                    .connections(self.region_of(from) != self.region_of(to))
+                    .min(unpaced_connections(queue.connection_bytes_per_s))
             }
             _ if queue.wide.contains(&self.now) => MAX_CONNECTIONS,
             _ => 1,
@@ -188,7 +192,8 @@ impl World {
     pub(super) fn end_turn(&mut self, flow: Flow) {
         let mut queue = self.bandwidth.queues.remove(&flow).expect("a flow with a turn has a queue");
         let (now, mut bytes) = (self.now, queue.turns.pop_front().expect("a turn ends once"));
-        if queue.detector.handle_bytes(bytes as usize, || now).is_some() {
+        if let Some(bytes_per_s) = queue.detector.handle_bytes(bytes as usize, || now) {
+            queue.connection_bytes_per_s = bytes_per_s / (queue.turns.len() as u64 + 1);
             if now >= queue.wide.end {
                 queue.wide.start = now + 2 * WIDENING_ROUND_TRIPS * self.hop(flow.from, flow.to);
             }
