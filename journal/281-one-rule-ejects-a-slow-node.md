@@ -2,7 +2,7 @@
 
 2027-01-08. Status: in use. It replaces the lateness of [99](99-slow-nodes-are-set-aside-and-probed.md), the handicaps of [134](134-fewer-and-cheaper-moves.md) and most of
 [186](186-a-node-that-is-receiving-is-not-silent.md). Code: `crates/protocol/src/control/health`, `crates/protocol/src/control/placement`.
-Repeat with `cargo test --workspace --test sim -- --include-ignored stillness large_entries`. Every figure is from the simulator.
+Repeat with `cargo test --workspace --test sim -- --include-ignored stillness large_entries`. Figures are from the simulator, unless they name real nodes.
 
 ## The problem
 
@@ -33,6 +33,8 @@ A head's complaint remains only for a lane that commits nothing, as when two mem
   since at most a quarter can be ejected anyway. So if more than a quarter are slow, none is.
 - **One slow link is its receiver's fault.** With the followers' relay, a slow sender has only one link in use. The end whose other messages queue is blamed.
 - **Remembering a backlog for 400 ms.** Small messages that trailed a large one made a healthy link seem slow, after the traffic that excused it had ended.
+- **Timing a link on a node that waits for a core.** Twelve real nodes on four busy cores changed heads 111 times in 14 s, mostly for slow links, though the simulator showed none of it.
+  A node now reports how late its ticks run, and a link is judged only if both ends are punctual.
 - **Probing a node as soon as it is set aside.** The probes took 40% of a thin link while a lane waited for that node to join.
 - **Letting the best move always go next.** One lane moved four times in a second. Each now moves once for each imbalance.
 

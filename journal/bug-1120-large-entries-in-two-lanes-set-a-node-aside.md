@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** On links of 1 MB/s, two entries of 1 MB at once can still cost healthy nodes their lanes, and appends and reads then wait for up to 30 s. On faster links such entries still move a few lanes needlessly.
+**What happens.** On links of 1 MB/s, two entries of 1 MB at once may still cost a healthy node its lanes. Rare large entries also move a few lanes for balance.
 
 **How to avoid it.** Use smaller entries, or links of 5 MB/s or more.
 
@@ -46,3 +46,6 @@ The balancer also still takes one large entry for an uneven load, and moves lane
 
 **Review.** An independent review failed a follower under a stream of large entries. A frozen or dead one is replaced as soon as before. One whose disk hangs takes 0.4 s more, which is now over a second on links of 10 MB/s too.
 A test bounds that, and the rest is [BUG-1551](bug-1551-large-entries-hide-a-failed-follower.md). The fix stays, since the old bug was worse.
+
+**2027-01-08.** With [a new rule](281-one-rule-ejects-a-slow-node.md), `pairs_of_large_entries_in_any_lanes_cost_no_node_all_its_lanes` passes, and is an ordinary test. But it has little margin:
+it failed in 5 of 8 seeds when the balancer was changed to move lanes at other moments. That was not traced.

@@ -1,10 +1,10 @@
 # BUG-1551: a stream of large entries hides a failed follower for over a second
 
-2027-01-03. Severity: medium (late). Status: **open**.
+2027-01-03. Severity: medium (late). Status: partly fixed.
 
 **Kind.** Outages and stalls.
 
-**What happens.** While a lane takes one entry of 1 MiB after another, a follower whose disk hangs can hold it up for 1 to 2 s on links of 10 MB/s or less. One whose link turns very slow can for 10 s, or for 1.5 s at 50 MB/s.
+**What happens.** While a lane takes one entry of 1 MiB after another on links of 2 MB/s, a follower whose link turns very slow can hold it up for a little over a second.
 
 **How to avoid it.** Use smaller entries, or faster links.
 
@@ -27,3 +27,6 @@ The tests leave out two small appends that those runs had, and there the slow li
 `large_entries_excuse_a_hung_follower_for_one_transfer_and_two_timeouts` keeps the first from getting worse.
 
 **What is left.** All of it. Undoing BUG-1120's fix would save 0.4 s here, and bring back stalls of 30 s with no fault at all. A head cannot tell a hung disk from an ack that is queued.
+
+**2027-01-08.** With [a new rule](281-one-rule-ejects-a-slow-node.md) a hung disk is replaced within a second, and its test is an ordinary one. A slow link takes under a second at 5 MB/s or more,
+and 1.12 s at 2 MB/s. `a_link_that_slows_is_replaced_within_a_second_on_links_of_5_mb_a_second_or_more` holds the first.

@@ -1,12 +1,8 @@
 # BUG-370: large entries and nearly full disks moved lanes needlessly
 
-2027-01-02. Severity: high. Status: partly fixed. See [what is left](#what-is-left), and [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md).
+2027-01-02. Severity: high. Status: fixed.
 
-**Kind.** Outages and stalls.
-
-**What happens.** Clients that keep a healthy node's link full of large entries can cost it its lanes. The busiest node keeps its lanes if its link was already late when its load came.
-
-**How to avoid it.** Leave room on the links. Drain a node whose link is late.
+What this page lists as left was fixed on 2027-01-08, by [a new rule](281-one-rule-ejects-a-slow-node.md). Its tests are `a_busy_head_whose_link_was_late_before_its_load_came_is_found` and `a_head_whose_clients_fill_its_link_keeps_its_lanes`.
 
 These are three bugs, all seen in the simulator. [Entry 186](186-a-node-that-is-receiving-is-not-silent.md) has the background.
 

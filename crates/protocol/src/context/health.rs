@@ -19,10 +19,12 @@ use super::NodeContext;
 use super::state_writes::StateWrites;
 use super::sync_times::SyncTimes;
 use crate::messages::{ReplicaStatus, Vitals, Work};
-use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, MIN_BACKLOG_AGE};
+use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, LAG_HALF_LIFE, MIN_BACKLOG_AGE};
 
 pub(crate) struct HealthMonitor {
     sync_times: SyncTimes,
+    /// A decaying maximum of how late its ticks run, and when the last one did.
+    lag: (Duration, Time),
     /// Of `sync_times`. Every append asks for it.
     quickest_sync: Duration,
     /// All the work that it had done at each recent heartbeat.
@@ -38,6 +40,7 @@ impl HealthMonitor {
     pub fn new(layout: Layout) -> Self {
         Self {
             sync_times: SyncTimes::default(),
+            lag: Default::default(),
             quickest_sync: Duration::ZERO,
             work: VecDeque::new(),
             state_writes: StateWrites::default(),
@@ -74,6 +77,12 @@ impl HealthMonitor {
         self.quickest_sync
     }
 
+    /// A tick has run so long after it was due.
+    pub fn record_lag(&mut self, now: Time, lag: Duration) {
+        let kept = 0.5_f64.powf((now - self.lag.1).div_duration_f64(LAG_HALF_LIFE));
+        self.lag = (lag.max(self.lag.0.mul_f64(kept)), now);
+    }
+
     /// What was measured before a node was set aside says nothing of it afterwards.
     pub fn forget_syncs(&mut self) {
         self.sync_times = SyncTimes::default();
@@ -103,6 +112,7 @@ impl NodeContext {
         };
         Vitals {
             sync: health.sync_times.report(now),
+            lag_us: health.lag.0.as_micros() as u64,
             work: work_within(DELAY_FLOOR_WINDOW),
             latest_work: work_within(MIN_BACKLOG_AGE),
             ..links.vitals(now, &self.map)

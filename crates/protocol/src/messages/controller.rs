@@ -113,6 +113,8 @@ pub(crate) struct ReplicaStatus {
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Vitals {
     pub sync: Option<SyncTime>,
+    /// How late its ticks have lately run, at worst.
+    pub lag_us: u64,
     /// To its nearest peer. A slow node is far from all, and makes no other seem so.
     pub round_trip_us: Option<u64>,
     /// The rate of the fastest link to it.

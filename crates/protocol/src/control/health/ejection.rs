@@ -17,7 +17,7 @@ use sennit_wire::{Lane, NodeId};
 use super::view::ClusterView;
 use crate::messages::{LinkBacklog, Vitals, Work};
 use crate::state::Placement;
-use crate::timeouts::{MIN_BACKLOG_AGE, SLOW_DISK_SLACK, SLOW_LINK_SLACK};
+use crate::timeouts::{MAX_PUNCTUAL_LAG, MIN_BACKLOG_AGE, SLOW_DISK_SLACK, SLOW_LINK_SLACK};
 
 const OUTLIER_FACTOR: u32 = 3;
 
@@ -74,8 +74,13 @@ impl<'a> Outliers<'a> {
         };
         let (mut slow, quick): (Vec<_>, Vec<_>) = self.nodes.keys().copied().partition(is_slow);
         let proven = quick.iter().map(|node| self.nodes[node].work).fold(LIGHT_WORK, Work::highest);
+        let is_region_starved =
+            2 * self.nodes.values().filter(|it| is_short_of_cpu(it)).count() > self.nodes.len();
+        let waits_for_cpu = |it: &Vitals| it.sync.is_some_and(|sync| sync.floor_us <= 2 * it.lag_us);
         let is_overloaded = |node| {
-            self.nodes[&node].work.exceeds(OVERLOAD_FACTOR, proven) || is_overloaded_without(self.view, node)
+            (is_region_starved && waits_for_cpu(self.nodes[&node]))
+                || self.nodes[&node].work.exceeds(OVERLOAD_FACTOR, proven)
+                || is_overloaded_without(self.view, node)
         };
         slow.retain(|node| {
             !self.view.is_writing_state(*node) && (hung_for(*node).is_some() || !is_overloaded(*node))
@@ -113,8 +118,9 @@ impl<'a> Outliers<'a> {
         let Some(usual) = self.usual_rate().map(time_for_a_mib) else { return Vec::new() };
         let is_slow = |bytes_per_s| is_outlier(time_for_a_mib(bytes_per_s), usual, SLOW_LINK_SLACK);
         let mut by_sender: BTreeMap<NodeId, Vec<(NodeId, &LinkBacklog)>> = BTreeMap::new();
-        for (receiver, vitals) in &self.nodes {
-            for link in vitals.backlogs.iter().filter(|link| self.nodes.contains_key(&link.from)) {
+        let is_punctual = |node: &NodeId| self.nodes.get(node).is_some_and(|it| !is_short_of_cpu(it));
+        for (receiver, vitals) in self.nodes.iter().filter(|(node, _)| is_punctual(node)) {
+            for link in vitals.backlogs.iter().filter(|link| is_punctual(&link.from)) {
                 by_sender.entry(link.from).or_default().push((*receiver, link));
             }
         }
@@ -146,6 +152,11 @@ impl<'a> Outliers<'a> {
         slow.retain(|node| !is_overloaded_without(self.view, *node));
         slow
     }
+}
+
+/// Such a node is late to send and to read, so its messages say nothing of its links.
+fn is_short_of_cpu(vitals: &Vitals) -> bool {
+    Duration::from_micros(vitals.lag_us) > MAX_PUNCTUAL_LAG
 }
 
 fn is_outlier(took: Duration, usual: Duration, slack: Duration) -> bool {

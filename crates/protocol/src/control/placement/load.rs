@@ -14,8 +14,6 @@ use crate::timeouts::LOAD_SAMPLE_INTERVAL;
 
 /// A seat's figure is the mean of its samples, and a moving average once it has had so many: a minute's worth.
 const AVERAGED_SAMPLES: u32 = 60;
-/// Fewer may be one burst, which says nothing of where the load will be.
-const MIN_SAMPLES: u32 = 3;
 
 /// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
 const IDLE_BYTES_PER_S: f64 = 100_000.0;
@@ -114,14 +112,7 @@ impl Loads {
             received: IDLE_BYTES_PER_S,
             sent: if place == 0 { 2.0 * IDLE_BYTES_PER_S } else { 0.0 },
         };
-        idle.plus(
-            1.0,
-            self.seats
-                .get(&(lane, place))
-                .filter(|seat| seat.samples >= MIN_SAMPLES)
-                .map(|seat| seat.work)
-                .unwrap_or_default(),
-        )
+        idle.plus(1.0, self.seats.get(&(lane, place)).map(|seat| seat.work).unwrap_or_default())
     }
 
     pub fn utilisation(&self, map: &ClusterMap) -> Utilisation {
