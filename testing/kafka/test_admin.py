@@ -7,7 +7,7 @@ from confluent_kafka import KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from clients import CONFLUENT, java_tool
-from members import new_name, send
+from members import committed, new_name, poll_until, send
 
 
 @pytest.fixture
@@ -47,6 +47,22 @@ def test_deleting_records_keeps_the_offsets_of_the_rest(cluster, admin, topic):
     assert [record.offset for record in CONFLUENT.consume(cluster.bootstrap(), topic, 3)] == [7, 8, 9]
 
 
+def test_a_deleted_topic_takes_its_records_and_commits_with_it(cluster, admin, topic):
+    bootstrap, group = cluster.bootstrap(), new_name()
+    send(bootstrap, topic, range(10))
+    CONFLUENT.consume(bootstrap, topic, 10, group=group)
+    assert committed(bootstrap, group) == {0: 10}
+    java_tool("org.apache.kafka.tools.TopicCommand", "--bootstrap-server", bootstrap, "--delete", "--topic", topic)
+    poll_until(lambda: topic not in admin.list_topics().topics and committed(bootstrap, group) == {})
+    with pytest.raises(KafkaException, match="UNKNOWN_TOPIC"):
+        outcome(admin.delete_topics([topic]))
+
+    poll_until(lambda: not admin.create_topics([NewTopic(topic, 1)])[topic].exception())
+    send(bootstrap, topic, range(10, 30))
+    consumed = CONFLUENT.consume(bootstrap, topic, 20, group=group)
+    assert [(it.offset, int(it.value)) for it in consumed] == list(enumerate(range(10, 30)))
+
+
 def test_what_is_not_supported_says_so(cluster, admin, topic):
     name = new_name()
     for futures, reason in [
@@ -55,7 +71,6 @@ def test_what_is_not_supported_says_so(cluster, admin, topic):
         (admin.create_topics([NewTopic(name, 1025)]), "INVALID_PARTITIONS"),
         (admin.create_topics([NewTopic(name, 1, config={"retention.bytes": "9"})]), "only a whole region"),
         (admin.create_topics([NewTopic(name, 1, config={"min.insync.replicas": "3"})]), "once 2 replicas"),
-        (admin.delete_topics([topic]), "cannot delete a topic|TOPIC_DELETION_DISABLED"),
         (admin.create_partitions([NewPartitions(topic, 2)]), "cannot add partitions"),
     ]:
         with pytest.raises(KafkaException, match=reason):

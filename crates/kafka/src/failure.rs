@@ -51,7 +51,9 @@ impl From<TopicError> for Failure {
     fn from(error: TopicError) -> Self {
         let kind = match error {
             TopicError::Bad(_) | TopicError::Collision(_) => ResponseError::InvalidTopicException,
-            TopicError::Unknown(_) | TopicError::NoSuchShard { .. } => ResponseError::UnknownTopicOrPartition,
+            TopicError::Unknown(_) | TopicError::BeingDeleted(_) | TopicError::NoSuchShard { .. } => {
+                ResponseError::UnknownTopicOrPartition
+            }
             TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
             _ => ResponseError::LeaderNotAvailable,
         };
@@ -63,7 +65,7 @@ impl From<AppendError> for Failure {
     fn from(error: AppendError) -> Self {
         let kind = match error.refusal() {
             Some(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
-            Some(Refusal::UnknownShard(_)) => ResponseError::UnknownTopicOrPartition,
+            Some(Refusal::UnknownShard(_) | Refusal::TopicDeleted) => ResponseError::UnknownTopicOrPartition,
             Some(Refusal::TooLarge { .. }) => ResponseError::MessageTooLarge,
             Some(Refusal::OutOfSequence { .. }) => ResponseError::OutOfOrderSequenceNumber,
             Some(Refusal::StaleProducer) => ResponseError::InvalidProducerEpoch,
@@ -82,6 +84,7 @@ impl From<ReadError> for Failure {
         let kind = match error {
             ReadError::Forbidden => ResponseError::TopicAuthorizationFailed,
             ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. } => ResponseError::OffsetOutOfRange,
+            ReadError::Deleted(_) => ResponseError::UnknownTopicOrPartition,
             ReadError::Uncounted(_) => ResponseError::UnsupportedForMessageFormat,
             ReadError::Damaged { .. } | ReadError::Corrupt(_) => ResponseError::CorruptMessage,
             _ => ResponseError::NotLeaderOrFollower,

@@ -1,4 +1,4 @@
-//! CreateTopics and DeleteRecords, and the changes to a topic that the log cannot make.
+//! CreateTopics, DeleteTopics and DeleteRecords, and the refusal of CreatePartitions.
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
@@ -14,6 +14,7 @@ use kafka_protocol::messages::{
     DeleteRecordsRequest, DeleteRecordsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
 use sennit::{BadTopic, Client, Configs, NewTopic, Refusal, TopicError, TrimError};
+use sennit_gateway::KAFKA_GROUPS_TOPIC;
 use sennit_wire::{MAX_TOPIC_SHARDS, validate_configs};
 
 use super::settings;
@@ -62,6 +63,9 @@ async fn create_one(
     match client.create_topic_from(topic).await {
         Ok(topic) => Ok(topic.shard_count()),
         Err(TopicError::Exists { .. } | TopicError::OtherRetention { .. }) => Err(exists),
+        Err(error @ TopicError::BeingDeleted(_)) => {
+            Err(Failure::new(ResponseError::TopicAlreadyExists, error))
+        }
         Err(TopicError::Refused(refusal)) if refusal != Refusal::Forbidden => {
             Err(Failure::new(ResponseError::PolicyViolation, refusal))
         }
@@ -130,14 +134,29 @@ async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> R
     Ok(before)
 }
 
-pub fn refuse_deletion(request: DeleteTopicsRequest) -> DeleteTopicsResponse {
-    let refuse = |name| {
-        DeletableTopicResult::default()
-            .with_name(Some(name))
-            .with_error_code(ResponseError::TopicDeletionDisabled.code())
-            .with_error_message(Some("Sennit cannot delete a topic; delete its records instead".into()))
-    };
-    DeleteTopicsResponse::default().with_responses(request.topic_names.into_iter().map(refuse).collect())
+pub async fn delete(client: &Client, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+    let mut results = Vec::new();
+    for name in request.topic_names {
+        let failure = delete_one(client, &name).await.err();
+        results.push(
+            DeletableTopicResult::default()
+                .with_name(Some(name))
+                .with_error_code(failure.as_ref().map_or(0, Failure::code))
+                .with_error_message(failure.and_then(|failure| failure.message())),
+        );
+    }
+    DeleteTopicsResponse::default().with_responses(results)
+}
+
+async fn delete_one(client: &Client, name: &str) -> Result<(), Failure> {
+    if name == KAFKA_GROUPS_TOPIC {
+        return Err(Failure::new(
+            ResponseError::InvalidTopicException,
+            "that topic holds every group's commits",
+        ));
+    }
+    client.delete_topic(name).await?;
+    Ok(())
 }
 
 pub fn refuse_partitions(request: CreatePartitionsRequest) -> CreatePartitionsResponse {

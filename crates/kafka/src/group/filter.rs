@@ -8,7 +8,7 @@ use kafka_protocol::messages::RequestHeader;
 use sennit::{Bookmark, Client};
 use sennit_wire::GROUP_PREFIX;
 
-use super::offsets::bookmark_unless_rewound;
+use super::offsets::{bookmark_unless_rewound, last_commit};
 use super::stored::PartitionName;
 use super::{Access, authorize, shard_of};
 use crate::broker::Caller;
@@ -30,6 +30,7 @@ pub async fn consumed_by(
     let unavailable = |error| Failure::new(ResponseError::NotLeaderOrFollower, error);
     authorize(caller, group, Access::Read).map_err(forbidden)?;
     let log = caller.broker.groups.visit(shard_of(group)).await.map_err(unavailable)?;
-    let last = log.and_then(|log| log.last_commit(group, partition));
+    let Some(log) = log else { return Ok(None) };
+    let last = last_commit(client, &log, group, partition).await.map_err(unavailable)?;
     bookmark_unless_rewound(client, partition, last, offset).await.map_err(unavailable)
 }

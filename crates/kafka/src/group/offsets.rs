@@ -16,10 +16,11 @@ use kafka_protocol::messages::{
     TopicName,
 };
 use sennit::{Bookmark, Client, ReadError, Shard};
-use sennit_wire::Wire;
+use sennit_wire::{Wire, has_shard};
 
 use super::coordinator::unavailable;
 use super::filter::group_named_by;
+use super::log::Log;
 use super::membership::{Identity, text};
 use super::stored::{Commit, PartitionName, Version};
 use super::{code_of, coordinator_of};
@@ -70,8 +71,10 @@ async fn store(
         request.topics.iter().flat_map(|topic| topic.partitions.iter().map(move |it| (&topic.name, it)));
     let prepare = async |(topic, asked): (&TopicName, &OffsetCommitRequestPartition)| {
         let name = (topic.to_string(), asked.partition_index as u32);
-        let last = coordinator.log.last_commit(group, &name);
-        let commit = prepare(&client, &name, asked, last, group_named_by(header) == Some(group)).await;
+        let commit = match last_commit(&client, &coordinator.log, group, &name).await {
+            Ok(last) => prepare(&client, &name, asked, last, group_named_by(header) == Some(group)).await,
+            Err(error) => Err(error),
+        };
         (name, commit)
     };
     let mut prepared = stream::iter(asked).map(prepare).buffered(CONCURRENT_LOOKUPS);
@@ -169,7 +172,9 @@ async fn load(
     names.dedup();
     let answer = async |name: &PartitionName| {
         let answer = uncommitted(name.1 as i32);
-        let Some((version, commit)) = coordinator.log.last_commit(group, name) else { return Ok(answer) };
+        let Some((version, commit)) = last_commit(&client, &coordinator.log, group, name).await? else {
+            return Ok(answer);
+        };
         let offset = offset_here(&client, name, version, &commit).await?;
         Ok(answer.with_committed_offset(offset as i64).with_metadata(Some(commit.metadata.into())))
     };
@@ -184,6 +189,29 @@ async fn load(
         );
     }
     Ok(topics)
+}
+
+/// None if its topic has been deleted since, or the group would skip the first records of a new one of that name.
+pub async fn last_commit(
+    client: &Client,
+    log: &Log,
+    group: &str,
+    partition: &PartitionName,
+) -> Result<Option<(Version, Commit)>, ResponseError> {
+    let last = log.last_commit(group, partition);
+    let Some(bookmark) = last.as_ref().and_then(|(_, commit)| commit.decode_bookmark()) else {
+        return Ok(last);
+    };
+    let present = Source::find(client, &partition.0, partition.1 as i32).await;
+    if present.is_ok_and(|source| source.shards.iter().all(|shard| has_shard(&bookmark.shards, *shard))) {
+        return Ok(last);
+    }
+    // The lookup may be out of date, so only the shards' own word counts.
+    match client.session().end_offset(bookmark.shards.iter().map(|(first, _)| *first)).await {
+        Err(ReadError::Deleted(_)) => Ok(None),
+        Ok(_) | Err(ReadError::Forbidden) => Ok(last),
+        Err(error) => Err(for_groups(error.into())),
+    }
 }
 
 /// The last commit's bookmark, unless that commit is beyond `offset`.
