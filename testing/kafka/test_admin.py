@@ -3,11 +3,12 @@
 import json
 
 import pytest
-from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from clients import CONFLUENT, java_tool
 from members import committed, new_name, poll_until, send
+from wire import Connection, batch
 
 
 @pytest.fixture
@@ -61,6 +62,20 @@ def test_a_deleted_topic_takes_its_records_and_commits_with_it(cluster, admin, t
     send(bootstrap, topic, range(10, 30))
     consumed = CONFLUENT.consume(bootstrap, topic, 20, group=group)
     assert [(it.offset, int(it.value)) for it in consumed] == list(enumerate(range(10, 30)))
+
+
+def test_no_offset_or_sequence_carries_over_to_a_new_topic_of_the_same_name(cluster, admin, topic):
+    broker = Connection(cluster.brokers()["east-1"])
+    first = batch([b"x"] * 3, broker.new_producer(), 0)
+    assert broker.produce(topic, first) == (0, 0)
+    assert broker.fetch(topic, {0: 0})[0].count == 3
+    outcome(admin.delete_topics([topic]))
+    poll_until(lambda: broker.fetch(topic, {0: 3})[0].error == KafkaError.UNKNOWN_TOPIC_OR_PART)
+
+    outcome(admin.create_topics([NewTopic(topic, 1)]))
+    send(cluster.bootstrap(), topic, range(5))
+    assert broker.produce(topic, first) == (0, 5)
+    assert broker.fetch(topic, {0: 3})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
 
 
 def test_what_is_not_supported_says_so(cluster, admin, topic):
