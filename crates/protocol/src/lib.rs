@@ -21,6 +21,7 @@
 //! | `lane::atomic` | How do several lanes agree on one stamp? |
 //! | `lane::head` | How does an append become a committed record? |
 //! | `lane::replica` | Which role does this node have in a lane, and how does a new generation take over? |
+//! | `lane::clocks` | What does a node tell a barrier of its lanes? |
 //! | `region::epoch` | When does a region admit another's entries? |
 //! | `region::settings` | What does a region keep, and where, and how does each node learn that? |
 //! | `region::rollback` | Has this region lost records that another holds? |

@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, RequestHeader,
     TopicName,
 };
-use sennit::{Bookmark, Client, ReadError, Shard};
+use sennit::{Bookmark, Client, ReadError, Shard, Start, Until};
 use sennit_wire::{Wire, has_shard};
 
 use super::coordinator::unavailable;
@@ -181,7 +181,11 @@ async fn load(
     let mut topics = Vec::new();
     for names in names.chunk_by(|one, other| one.0 == other.0) {
         let answers: Vec<_> = stream::iter(names).map(&answer).buffered(CONCURRENT_LOOKUPS).collect().await;
-        let partitions = answers.into_iter().collect::<Result<_, ResponseError>>()?;
+        let mut partitions = answers.into_iter().collect::<Result<Vec<_>, ResponseError>>()?;
+        partitions.retain(|it| request.topics.is_some() || it.committed_offset != NO_OFFSET);
+        if partitions.is_empty() {
+            continue;
+        }
         topics.push(
             OffsetFetchResponseTopic::default()
                 .with_name(TopicName(text(&names[0].0)))
@@ -206,8 +210,11 @@ pub async fn last_commit(
     if present.is_ok_and(|source| source.shards.iter().all(|shard| has_shard(&bookmark.shards, *shard))) {
         return Ok(last);
     }
-    // The lookup may be out of date, so only the shards' own word counts.
-    match client.session().end_offset(bookmark.shards.iter().map(|(first, _)| *first)).await {
+    // The lookup may be out of date, so it takes a reader of the old shards to show that they are gone.
+    let shards = bookmark.shards.iter().map(|(first, _)| *first);
+    let probe =
+        async { client.session().read(shards, Start::End, Until::End).await?.next().await.transpose() };
+    match probe.await {
         Err(ReadError::Deleted(_)) => Ok(None),
         Ok(_) | Err(ReadError::Forbidden) => Ok(last),
         Err(error) => Err(for_groups(error.into())),
