@@ -153,6 +153,11 @@ impl Scheduler {
         self.egress.is_overrun(self.is_link_thin) || self.ingress.is_overrun(self.is_link_thin)
     }
 
+    /// How far apart chance alone may put two messages that were sent here together.
+    pub fn inbound_spread(&self) -> Duration {
+        8 * self.ingress.jitter
+    }
+
     /// Whether appends leave little of a thin link.
     pub fn is_link_cramped(&self) -> bool {
         self.is_link_thin && (self.is_overrun() || self.ingress.is_near_least())

@@ -54,7 +54,7 @@ pub(super) struct Pacer {
     pub bytes_per_s: u64,
     /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
-    jitter: Duration,
+    pub jitter: Duration,
     /// The last readings, the newest first.
     readings: [Duration; READINGS],
     used_bytes_per_s: f64,

@@ -124,9 +124,11 @@ impl Flight {
         self.bytes as f64 / (self.arrived_at - self.began).max(RESOLUTION).as_secs_f64()
     }
 
-    fn burst_bytes_per_s(&self) -> f64 {
+    /// A thin link's own queues pass for jitter, so none is allowed for there.
+    fn burst_bytes_per_s(&self, ctx: &NodeContext) -> f64 {
         let (wait, first_bytes) = self.longest_wait;
-        let took = (self.arrived_at - self.began).saturating_sub(wait);
+        let spread = if ctx.scheduler.is_link_thin { Duration::ZERO } else { ctx.scheduler.inbound_spread() };
+        let took = (self.arrived_at - self.began).saturating_sub(wait + spread);
         (self.bytes - first_bytes) as f64 / took.max(RESOLUTION).as_secs_f64()
     }
 }
@@ -208,7 +210,7 @@ impl Inflow {
         self.flight.was_blocked |= tally.is_blocked;
         if self.received >= self.flight.end {
             if self.flight.was_blocked {
-                self.link_bytes_per_s = self.link_bytes_per_s.max(self.flight.burst_bytes_per_s());
+                self.link_bytes_per_s = self.link_bytes_per_s.max(self.flight.burst_bytes_per_s(ctx));
             }
             window_bytes = self.resize(ctx, key);
             self.flight = Flight::new(ctx.now, self.allowed.max(self.received.saturating_add(window_bytes)));
@@ -221,7 +223,7 @@ impl Inflow {
 
     fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
         let streams = ctx.layout.all_lanes().count() * ctx.remote_origins().count();
-        let burst_bytes_per_s = self.flight.burst_bytes_per_s();
+        let burst_bytes_per_s = self.flight.burst_bytes_per_s(ctx);
         let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
         let share = trust * self.demand.feeds as f64 / streams as f64;
         let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);

@@ -153,7 +153,7 @@ impl Mirror {
         }
         let is_due = ctx.is_period_start(PULL_INTERVAL) || self.chosen_in != placement.generation();
         if is_due && !ctx.may_exchange_with(stream.origin) && !ctx.map.retired.contains(&stream.origin) {
-            compare(ctx, stream);
+            compare(ctx, stream, self.receiver.as_ref().map(|it| it.source));
         }
         let mut reason = "it had no source";
         if let Some(receiver) = &mut self.receiver {
@@ -240,9 +240,10 @@ fn new_receiver(ctx: &mut NodeContext, stream: Stream, source: Source) -> Mirror
 }
 
 /// C6: asks the lane's replicas in the origin where their copies of this region end, and tells them the same.
-fn compare(ctx: &mut NodeContext, stream: Stream) {
+/// Pulls do that for the source in use, whose feed this would end.
+fn compare(ctx: &mut NodeContext, stream: Stream, in_use: Option<Source>) {
     let replicas = ctx.regions.replicas(stream.origin, stream.lane).to_vec();
-    for node in replicas {
+    for node in replicas.into_iter().filter(|node| in_use != Some((stream.origin, *node))) {
         new_receiver(ctx, stream, (stream.origin, node)).pull_nothing(ctx);
     }
 }
