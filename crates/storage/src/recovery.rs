@@ -260,7 +260,7 @@ fn read_opening(
             Item::MetaRecord(meta) => match *meta {
                 MetaRecord::Opening(label) => unbroken &= identity.check(label)?.is_some(),
                 MetaRecord::SnapshotApart { offset, bytes, .. } if unbroken => {
-                    unbroken = states::read(disk, id, offset, bytes)?.is_some()
+                    unbroken = states::read(disk, id, offset, bytes)?.is_ok()
                 }
                 MetaRecord::Opened if unbroken => return Ok(CheckpointState::Complete),
                 MetaRecord::Opened => return Ok(CheckpointState::Damaged),

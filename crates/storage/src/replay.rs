@@ -64,9 +64,13 @@ impl LogReplay {
             if self.keeps_records
                 && let Item::MetaRecord(meta) = &mut scanned.item
                 && let MetaRecord::SnapshotApart { lane, ref tip, offset, bytes } = **meta
-                && let Some(state) = states::read(disk, id, offset, bytes)?
             {
-                **meta = MetaRecord::Snapshot { lane, tip: tip.clone(), state: state.into() };
+                match states::read(disk, id, offset, bytes)? {
+                    Ok(state) => {
+                        **meta = MetaRecord::Snapshot { lane, tip: tip.clone(), state: state.into() }
+                    }
+                    Err(flaw) => self.damage += u64::from(flaw == states::Flaw::Damaged),
+                }
             }
             self.salvaged.extend(scanner.has_salvaged.then_some((id.number, scanned.location.offset)));
             self.apply(id, scanned);

@@ -110,8 +110,11 @@ impl Store {
 
     pub(super) fn plan_state_files(&mut self) -> Option<BackgroundJob> {
         let (segments, fallback) = (&self.catalog.segments, self.checkpoints.fallback);
-        let is_unused =
-            |id: &SegmentId, _: &mut u64| id.number < fallback || !segments.contains_key(&id.number);
+        let is_writing = matches!(self.state_files.progress, Progress::Writing(_));
+        let abandoned = self.state_files.unfinished.filter(|_| !is_writing);
+        let is_unused = |id: &SegmentId, _: &mut u64| {
+            id.number < fallback || !segments.contains_key(&id.number) || abandoned == Some(id.number)
+        };
         if let Some((id, _)) = self.state_files.files.extract_if(.., is_unused).next() {
             return Some(BackgroundJob::DeleteStates(id));
         }
