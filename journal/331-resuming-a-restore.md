@@ -11,3 +11,4 @@ A failed restore began again from nothing, under new names, and left its first o
 
 A second run downloads the backup again, and makes one small request for each object that it already has. With three regions, that is a seventh of the first run's traffic.
 At its end it deletes whatever else is in the streams' folders, since those objects would pass for stand-ins.
+Names from the id alone proved unsafe, so they now depend on the contents too ([BUG-2142](bug-2142-two-runs-of-a-restore-could-spoil-each-other.md)).

@@ -27,14 +27,16 @@ pub(crate) fn folder_id(path: &Path) -> io::Result<FolderId> {
 
 /// Like [`replace`], and makes any folder that is missing.
 pub fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<(), NodeError> {
-    let write = || {
-        let folder = std::path::absolute(folder_of(path))?;
-        let missing = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&folder)?;
-        folder.ancestors().take(missing).try_for_each(sync_folder_of)?;
-        replace(path, text, secrecy)
-    };
-    write().map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
+    let written = create_folder(folder_of(path)).and_then(|()| replace(path, text, secrecy));
+    written.map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
+}
+
+/// Durably makes the folder, and any above it, if they are missing.
+pub(crate) fn create_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().take(missing).try_for_each(sync_folder_of)
 }
 
 /// Replaces a file all at once, since another process may be reading it. A power cut cannot undo that afterwards.

@@ -172,13 +172,7 @@ async fn a_second_restore_to_one_prefix_is_refused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_that_is_run_again_uploads_only_what_is_missing() {
     let folder = Scratch::new();
-    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(&folder).await);
-    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
-    fs::create_dir(shell.path("new")).unwrap();
-    fs::create_dir(shell.path("cluster")).unwrap();
-    fs::write(shell.path("cluster/east-1"), "in the way").unwrap();
-    let restore = "restore --from old --bucket new --dir cluster east=127.0.0.1:1";
-    shell.run(restore).await.fails(1, "east-1");
+    let (shell, restore) = (folder.shell(), fail_a_restore(&folder).await);
 
     let within = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
     let objects = || {
@@ -191,10 +185,49 @@ async fn a_restore_that_is_run_again_uploads_only_what_is_missing() {
     let before = objects();
     assert!(before.len() > 1);
     fs::rename(&before[0].0, before[0].0.with_extension("0123456789abcdef")).unwrap();
-    fs::remove_file(shell.path("cluster/east-1")).unwrap();
     assert!(shell.run(restore).await.succeeds().contains("east: 1 entries"));
     let after = objects();
     assert_eq!((&after[0].0, &after[1..]), (&before[0].0, &before[1..]));
+}
+
+/// Runs a restore that fails after it has copied everything, and returns its command.
+async fn fail_a_restore(folder: &Scratch) -> &'static str {
+    let (shell, rig) = (folder.shell(), backed_up_to_a_folder(folder).await);
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+    fs::create_dir(shell.path("new")).unwrap();
+    fs::create_dir(shell.path("cluster")).unwrap();
+    fs::write(shell.path("cluster/east-1"), "in the way").unwrap();
+    let restore = "restore --from old --bucket new --dir cluster east=127.0.0.1:1";
+    shell.run(restore).await.fails(1, "east-1");
+    fs::remove_file(shell.path("cluster/east-1")).unwrap();
+    restore
+}
+
+/// BUG-2142. Each would delete the other's objects as leftovers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_is_refused_while_another_runs_in_its_folder() {
+    let folder = Scratch::new();
+    let (shell, restore) = (folder.shell(), fail_a_restore(&folder).await);
+    let other = fs::File::open(shell.path("cluster/restore-progress")).unwrap();
+    other.lock().unwrap();
+    shell.run(restore).await.fails(1, "another restore is running");
+    other.unlock().unwrap();
+    shell.run(restore).await.succeeds();
+}
+
+/// BUG-2142. The backup loses a whole stream between the runs, so all that the first made of it is beyond the cut.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_deletes_leftovers_of_a_stream_that_it_has_nothing_of() {
+    let folder = Scratch::new();
+    let (shell, restore) = (folder.shell(), fail_a_restore(&folder).await);
+    let objects = |bucket| {
+        let region = fs::read_dir(shell.path(bucket)).unwrap().next().unwrap().unwrap().path();
+        Vec::from_iter(fs::read_dir(region.join("1/0")).unwrap().map(|it| it.unwrap().path()))
+    };
+    assert!(!objects("new").is_empty());
+    objects("old").iter().for_each(|path| fs::remove_file(path).unwrap());
+    shell.run(&format!("{restore} --accept-loss")).await.succeeds();
+    assert_eq!(objects("new"), [] as [PathBuf; 0]);
 }
 
 /// BUG-339. The region lost every disk, and was founded again by mistake.

@@ -15,7 +15,7 @@ use sennit_wire::{Cluster, Epoch, Lane, Layout, Origin, Region, RegionSettings, 
 
 use self::resume::{Target, VerifiedObjects};
 use crate::error::NodeError;
-use crate::files::{Secrecy, sync_folder_of, write_file};
+use crate::files::{Secrecy, create_folder, sync_folder_of, write_file};
 use crate::provision::{self, DATA_FOLDER, Site};
 use crate::resources::random;
 use crate::timeouts::RESTORE_PROGRESS_INTERVAL;
@@ -88,9 +88,9 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     let mut backup = Backup::read_all(&*old).and_then(|all| choose(all, source)).map_err(about(from))?;
     let mut cluster = new_cluster(&backup, regions).map_err(|mistake| NodeError::mistake(folder, mistake))?;
     let unfinished = folder.join(UNFINISHED_FILE);
-    if !unfinished.exists() {
-        provision::expect_no_cluster(folder)?;
-    }
+    let expect_unfinished =
+        || if unfinished.exists() { Ok(()) } else { provision::expect_no_cluster(folder) };
+    expect_unfinished()?;
     let losses =
         if accepts_loss { leave_out_losses(&mut backup, &*old).map_err(about(from))? } else { Vec::new() };
     let explain = |error| explain_loss(error, backup.clone(), &*old);
@@ -100,9 +100,12 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
     let plan = plan.map_err(explain).map_err(about(from))?;
 
     let bucket = provision::bucket_url(bucket)?;
-    write_file(&folder.join(ID_FILE), &format!("{id}\n"), Secrecy::Public)?;
     let path = folder.join(VERIFIED_FILE);
-    let verified = VerifiedObjects::open(&path).map_err(|cause| NodeError::Unwritable { path, cause })?;
+    let verified = create_folder(folder).and_then(|()| VerifiedObjects::open(&path));
+    let verified = verified.map_err(|cause| NodeError::Unwritable { path, cause })?;
+    // Another run may have finished while this one read the backup.
+    expect_unfinished()?;
+    write_file(&folder.join(ID_FILE), &format!("{id}\n"), Secrecy::Public)?;
     let (settings, mut targets) = (plan.settings(&bucket), Vec::new());
     for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
         let location = settings.bucket_in(&region.name).expect("a restored region has a bucket");
@@ -113,7 +116,10 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         targets.push((origin, Target::new(location, new, &verified)));
     }
     let streams = copy(&plan, &*old, &targets, progress).map_err(explain).map_err(NodeError::Restore)?;
-    targets.iter().try_for_each(|(_, target)| target.delete_leftovers()).map_err(NodeError::Restore)?;
+    for (origin, target) in &targets {
+        let folders = streams.keys().map(|stream| plan.folder_of(*origin).of_stream(*stream));
+        target.delete_leftovers(folders).map_err(NodeError::Restore)?;
+    }
 
     let is_repeated = unfinished.exists();
     write_file(&unfinished, "Run `sennit restore` again. Do not start these nodes.\n", Secrecy::Public)?;

@@ -1,10 +1,10 @@
 //! Lets a restore that is run again keep the objects that it has already uploaded.
 //!
-//! A restore's id decides its objects' names, so the same backup gives the same objects again. A file lists the hash of each
+//! A restore's id and an object's contents decide its name, so the same backup gives the same objects again. A file lists the hash of each
 //! one that was read back whole. Such an object is neither sent nor read again, if the bucket still has it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
@@ -27,9 +27,14 @@ pub(super) struct VerifiedObjects {
 }
 
 impl VerifiedObjects {
+    /// Also keeps any other run out of the folder, since each would delete the other's objects as leftovers.
     pub fn open(path: &Path) -> io::Result<Self> {
         let (mut file, mut bytes) =
             (File::options().read(true).append(true).create(true).open(path)?, Vec::new());
+        file.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => io::Error::other("another restore is running in this folder"),
+        })?;
         file.read_to_end(&mut bytes)?;
         let (hashes, torn) = bytes.as_chunks();
         file.set_len((bytes.len() - torn.len()) as u64)?;
@@ -63,11 +68,10 @@ impl<'a> Target<'a> {
     }
 
     /// Deletes what earlier runs made of a backup that has changed since. A repair could take those for stand-ins.
-    pub fn delete_leftovers(&self) -> io::Result<()> {
+    pub fn delete_leftovers(&self, folders: impl Iterator<Item = String>) -> io::Result<()> {
         let objects = self.objects.lock();
-        let folders = BTreeSet::from_iter(objects.keys().filter_map(|path| Some(path.rsplit_once('/')?.0)));
         for folder in folders {
-            for name in self.bucket.list(folder, "~")? {
+            for name in self.bucket.list(&folder, "~")? {
                 let path = format!("{folder}/{name}");
                 if !objects.contains_key(&path) {
                     self.bucket.delete(&path)?;

@@ -300,7 +300,7 @@ impl RegionFolder {
         format!("{}/restores", self.name())
     }
 
-    fn of_stream(self, stream: Stream) -> String {
+    pub fn of_stream(self, stream: Stream) -> String {
         format!("{}/{}/{}", self.name(), stream.lane.0, stream.origin.0)
     }
 

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 
+use ring::digest::{Context, SHA256};
 use sennit_storage::{
     Archive, ArchiveReader, Bucket, Disk, Identity, Lost, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch,
     Store, claim, read_cutoffs, read_manifest, upload,
@@ -324,7 +325,7 @@ impl Backup {
         Ok(undone)
     }
 
-    /// `seed` must be random.
+    /// `seed` must be random, and the same if the restore is run again.
     pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
         let cut = self.cut(bucket)?;
         let undone_trims = self.undo_trims_after(bucket, cut[self.folder.region])?;
@@ -390,14 +391,12 @@ impl Restore {
         targets: &[(Origin, &dyn Bucket)],
         progress: impl Fn(u64),
     ) -> io::Result<RestoredStream> {
-        let salt = u64::from(stream.lane.0) << 8 | u64::from(stream.origin.0);
-        let (random, last) = (fastrand::Rng::with_seed(self.seed ^ salt), self.backup.trimmed(stream));
+        let last = self.backup.trimmed(stream);
         let (archive, generation_history, newest, waiting) = Default::default();
         let first = last.position.index + 1;
         let mut copier = Copier {
             restore: self,
             targets,
-            random,
             last,
             archive,
             generation_history,
@@ -656,7 +655,6 @@ impl RestoredStream {
 struct Copier<'a> {
     restore: &'a Restore,
     targets: &'a [(Origin, &'a dyn Bucket)],
-    random: fastrand::Rng,
     last: StreamState,
     archive: Archive,
     generation_history: GenerationHistory,
@@ -715,8 +713,18 @@ impl Copier<'_> {
         self.last = *record.stream_state();
     }
 
+    /// A hash of all that the next object is made of. So a restore that is run again gives an object the same name if, and
+    /// only if, it has the same bytes, and no upload of an earlier run can overwrite another object.
+    fn next_id(&self) -> u64 {
+        let mut hash = Context::new(&SHA256);
+        hash.update(&(self.restore.seed, self.archive.id()).to_bytes());
+        self.waiting.iter().for_each(|record| hash.update(record.bytes()));
+        u64::from_le_bytes(*hash.finish().as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+    }
+
     fn flush(&mut self) -> io::Result<()> {
-        let (records, id, mut object) = (std::mem::take(&mut self.waiting), self.random.u64(..), None);
+        let id = self.next_id();
+        let (records, mut object) = (std::mem::take(&mut self.waiting), None);
         for (region, bucket) in self.targets.iter().filter(|_| !records.is_empty()) {
             let (folder, stream) = (self.restore.folder_of(*region), records[0].header().stream);
             let reader = ArchiveReader::new(folder, stream, self.archive.clone());
