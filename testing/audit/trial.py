@@ -452,8 +452,8 @@ class Trial(Trespasses):
         self.mark_the_bucket()
 
     def rehearse_a_restore(self):
-        # The backup must be old enough to have the applications' topics.
-        time.sleep(max(0, self.topics_made + 30 - time.monotonic()))
+        # The backup must be old enough to have the applications' topics. It may be 40 s behind.
+        time.sleep(max(0, self.topics_made + 57 - time.monotonic()))
         backups.restore(self.recorder, self.folder, self.region, is_complete=False, has_applications=bool(self.consumers))
 
     def restore_everything(self):

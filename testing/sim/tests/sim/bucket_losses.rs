@@ -394,9 +394,9 @@ fn a_replacement_for_part_of_an_object_does_not_hide_the_rest() {
     assert_eq!(world.replay(EAST, &[0]), appends);
 }
 
-fn has_record(path: &str, record: u64) -> bool {
+fn records_of(path: &str) -> std::ops::RangeInclusive<u64> {
     let number = |place| path.rsplit(['/', '-', '.']).nth(place).unwrap().parse::<u64>().unwrap();
-    (number(1)..=number(2)).contains(&record)
+    number(1)..=number(2)
 }
 
 /// The disks replace the end of the stream at once, new objects follow, and only then does the other region supply the
@@ -422,10 +422,11 @@ fn a_lost_object_hides_no_replacement() {
             let bucket = world.bucket().clone();
             ObjectHarm::Delete.apply(&bucket, &path);
             let losses = backup.find_losses(&bucket, STREAM).unwrap();
-            for record in losses.iter().flat_map(|it| it.records.clone()) {
-                let holders = Vec::from_iter(objects(&world).into_iter().filter(|it| has_record(it, record)));
-                assert_eq!(holders, [path.as_str()], "{losses:?}");
-            }
+            let all = objects(&world);
+            let is_only_there =
+                |record: &u64| all.iter().filter(|it| records_of(it).contains(record)).eq([&path]);
+            let lost = Vec::from_iter(losses.iter().flat_map(|it| it.records.clone()));
+            assert_eq!(lost, Vec::from_iter(records_of(&path).filter(is_only_there)), "without {path}");
         }
     }
 }
