@@ -247,6 +247,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
 | [2120](bug-2120-a-buckets-requests-cost-too-much.md) | medium | fixed | A region's requests to S3 cost $1,000 a month |
 | [2121](bug-2121-a-versioned-bucket-slowed-with-age.md) | high | fixed | A versioned bucket slowed down with age |
+| [2140](bug-2140-the-scrub-might-never-reach-an-object.md) | high | fixed | The bucket's scrub might never reach an object |
+| [2141](bug-2141-a-stale-part-passed-for-a-lanes-state.md) | high | fixed | A stale part of a file passed for a lane's state |
+| [2142](bug-2142-two-runs-of-a-restore-could-spoil-each-other.md) | high | fixed | Two runs of a restore could spoil each other's objects |
 
 <!-- end -->
 

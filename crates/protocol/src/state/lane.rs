@@ -80,6 +80,9 @@ pub(crate) struct LaneState {
     pub name_owners: NameOwners,
     #[wire(since = 6)]
     pub swept: Swept,
+    /// The first and last record that the present round of each stream's scrub has yet to read from the bucket.
+    #[wire(since = 6)]
+    pub unscrubbed: BTreeMap<Origin, Option<(Index, Index)>>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -132,6 +135,8 @@ pub(crate) enum Change {
     AcceptedLosses(Origin, RangeSet),
     #[wire(tag = 80)]
     Swept(Box<Swept>),
+    #[wire(tag = 81)]
+    Unscrubbed(Origin, Option<(Index, Index)>),
     /// That record of another lane was committed before this one was written.
     #[wire(tag = 20, since = 5)]
     Follows(Anchor),
@@ -241,6 +246,7 @@ impl LaneState {
             Change::ShardCount(topic, shards) => {
                 self.deleted_shards += self.shard_counts.raise(topic, ShardCount(shards))
             }
+            Change::Unscrubbed(origin, records) => drop(self.unscrubbed.insert(origin, records)),
             Change::LostInBucket(origin, records) => drop(self.lost_in_bucket.insert(origin, records)),
             Change::AcceptedLosses(origin, records) => {
                 self.archives.entry(origin).or_default().set_accepted(records)

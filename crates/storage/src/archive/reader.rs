@@ -63,6 +63,8 @@ pub struct Verified {
     pub read_bytes: u64,
     /// For the objects themselves, and not for the search that led to them.
     pub requests: u32,
+    /// How many it read, or tried to.
+    pub objects: u64,
     /// Some of the objects were found by listing, so their lane may never have committed them. That is not
     /// said of those that only an accepted loss named.
     pub has_listed: bool,
@@ -422,6 +424,7 @@ impl ArchiveReader {
                 break;
             }
             let place = reader.find(bucket, found.next)?;
+            found.objects += 1;
             found.has_listed |= place.listed_until.is_some();
             if let Err(error) = reader.verify_object(bucket, &place, *records.end(), &mut found) {
                 let Some(lost) = Lost::in_error(&error) else { return Err(error) };

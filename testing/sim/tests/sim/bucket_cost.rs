@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use sennit_protocol::restore::Backup;
 use sennit_sim::{BucketFault, ObjectHarm, Shape, World};
+use sennit_storage::MemoryBucket;
 use sennit_wire::{BucketRequests, Origin};
 
 const EAST: Origin = Origin(0);
@@ -121,4 +123,123 @@ fn a_region_that_was_cut_off_from_its_bucket_compares_it_at_once() {
         "{}",
         live.status()
     );
+}
+
+/// BUG-2140. At three objects for each new one, a round takes a third as long as its objects took to upload.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn the_scrub_outruns_the_uploads() {
+    let mut world = world_with(Shape::of(&[3], 1, 1));
+    trickle(&mut world, 1, 1, 3 * MINUTE);
+    world.harm_object(&objects(&world)[2], ObjectHarm::Flip);
+    assert!(world.rehearse_restore(EAST).is_err());
+    trickle(&mut world, 1, 1, 2 * MINUTE);
+    world.rehearse_restore(EAST).unwrap();
+}
+
+/// BUG-2140. Each head lasts for one step of the scrub, which reads 32 objects.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn the_scrub_reads_every_object_however_often_the_head_changes() {
+    let mut shape = Shape { entry_bytes: 3000, ..Shape::of(&[3], 1, 1) };
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND / 10);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    while objects(&world).len() < 160 {
+        world.append(session, &[0]);
+        world.run_for(SECOND / 10);
+    }
+    world.run_for(SECOND);
+    let all = objects(&world);
+    for path in [&all[1], &all[150], &all[2]] {
+        world.harm_object(path, ObjectHarm::Flip);
+        let mut heads = 0;
+        while !world.status().problems.iter().any(|it| it.contains("has lost")) {
+            assert!(heads <= all.len() / 32 + 1, "{heads} heads have missed {path}");
+            let disks = world.back_up_region(EAST);
+            world.roll_back(&disks);
+            world.run_for(6 * SECOND);
+            heads += 1;
+        }
+        world.run_for(12 * SECOND);
+        world.rehearse_restore(EAST).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_restore_loses_no_more_than_40_seconds() {
+    let mut world = world_with(Shape::of(&[3, 3], 2, 2));
+    let sessions = [0, 1].map(|region| world.new_session(Origin(region)));
+    let mut epochs = Vec::new();
+    for second in 0..150_usize {
+        let appends = sessions.map(|session| world.append(session, &[second as u32 % 2]));
+        epochs.push(appends.map(|append| world.await_append(append).unwrap().epoch()));
+        world.run_for(SECOND - Duration::from_nanos(world.now().0 % 1_000_000_000));
+        if let Some(then) = second.checked_sub(39) {
+            let backups = Backup::find_all(world.bucket()).unwrap();
+            let east = backups.into_iter().find(|it| it.folder().region == EAST).unwrap();
+            let cut = east.plan(world.bucket(), 0, 0).unwrap().cut();
+            assert!(cut[EAST] >= epochs[then][0] && cut[Origin(1)] >= epochs[then][1], "at {second} s");
+        }
+    }
+}
+
+/// BUG-2142. An upload of the first run can arrive late, so it must not be able to replace one of the second.
+#[test]
+fn a_restore_that_is_run_again_gives_no_name_to_other_bytes() {
+    let copies = [100, 200].map(|entry_bytes| {
+        let mut shape = Shape { entry_bytes, ..Shape::plain(1) };
+        (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND);
+        let mut world = World::healthy(shape);
+        trickle(&mut world, 1, 1, 4 * SECOND);
+        let restore = Backup::find_all(world.bucket()).unwrap().remove(0).plan(world.bucket(), 7, 0).unwrap();
+        let target = MemoryBucket::default();
+        for stream in restore.backup().streams() {
+            restore.copy(stream, world.bucket(), &[(EAST, &target)], |_| {}).unwrap();
+        }
+        let (path, bytes) = target.objects().clone().into_iter().find(|it| it.0.contains("/0/0/")).unwrap();
+        let (records, id) = path.rsplit_once('/').unwrap().1.split_once('.').unwrap();
+        (records.to_owned(), id.to_owned(), bytes)
+    });
+    let [(records, id, bytes), (other_records, other_id, other_bytes)] = copies;
+    assert!(records == other_records && bytes != other_bytes, "{records} and {other_records}");
+    assert_ne!(id, other_id);
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn disks_that_would_fill_within_one_period_take_every_append() {
+    for retain_bytes in [None, Some(2 << 20)] {
+        let mut shape = Shape { entry_bytes: 6000, ..Shape::plain(1) };
+        (shape.storage.max_bytes, shape.storage.retain_bytes) = (Some(1 << 20), retain_bytes);
+        let mut world = world_with(shape);
+        world.run_for(SECOND);
+        let (session, began) = (world.new_session(EAST), world.now());
+        for _ in 0..1000 {
+            let append = world.append(session, &[0]);
+            world.await_append(append).unwrap();
+            world.run_for(SECOND / 50);
+        }
+        assert!(world.now() - began < 30 * SECOND);
+        world.rehearse_restore(EAST).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn an_idle_region_notices_a_rollback_to_before_where_its_listings_start() {
+    let mut world = world_with(Shape::of(&[3], 1, 1));
+    trickle(&mut world, 1, 1, MINUTE);
+    let earlier = world.bucket().clone();
+    trickle(&mut world, 1, 1, 5 * MINUTE);
+    world.run_for(MINUTE);
+    world.roll_back_bucket(EAST, &earlier);
+    let of_lane =
+        |world: &World| Vec::from_iter(world.paths_of(EAST).into_iter().filter(|it| it.contains("/0/")));
+    let before = of_lane(&world);
+    world.run_for(202 * SECOND);
+    assert_eq!(of_lane(&world), before);
+    let status = world.status();
+    assert!(status.problems.iter().any(|it| it.contains("old copy")), "{status}");
 }

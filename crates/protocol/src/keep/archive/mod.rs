@@ -19,6 +19,7 @@ mod losses;
 mod marker;
 pub mod restore;
 mod restored_totals;
+mod scrub_pace;
 mod scrubber;
 mod surveyor;
 mod uploader;
@@ -224,6 +225,7 @@ impl Archiver {
             if let Some(builder) = head.builder_if_active(ctx) {
                 archivist.tick(ctx, log, builder, &mut self.surveyor);
                 commit_losses(ctx, &self.scrubber, builder);
+                self.scrubber.commit_rounds(ctx, builder);
                 if lane == ctx.layout.epoch_lane() {
                     self.marker.follow_log(ctx, log, builder);
                 }

@@ -7,7 +7,7 @@
 //! | A stream's oldest object             | Its lane's head    | Each minute                        |
 //! | The oldest, once the marker is back  | Whoever missed it  | At once                            |
 //! | The objects after a lost one         | Whoever found that | At once                            |
-//! | Every object, round and round        | Its lane's head    | At a steady pace                   |
+//! | Every object, round and round        | Its lane's head    | At [a steady pace](super::scrub_pace) |
 //! | What seems to be lost                | Whoever found that, and the head | Every few seconds    |
 //!
 //! Where requests are [billed](super::cost), the routine reads are slower. The head then lists the names again and again,
@@ -16,21 +16,19 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use sennit_storage::{BucketOutcome, Marker, NAMES_PER_PAGE, Standing, Ticket, Unlisted};
+use sennit_storage::{Archive, BucketOutcome, Marker, NAMES_PER_PAGE, Standing, Ticket, Unlisted};
 use sennit_wire::{Index, Stream, Time};
 
 use super::cost::poll_scale;
+use super::scrub_pace::{ScrubPace, Sharing};
 use crate::context::{NodeContext, RangeMap};
+use crate::lane::log::RecordBuilder;
 use crate::lane::replica::Replica;
+use crate::state::Change;
 use crate::timeouts::{
-    BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_INTERVAL, BUCKET_SCRUB_REQUEST_TIME, BUCKET_SCRUB_RETRY_INTERVAL,
-    LOST_OBJECT_INTERVAL, OLDEST_OBJECT_INTERVAL,
+    BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL, OLDEST_OBJECT_INTERVAL,
 };
-
-/// For all of a node's streams together. Its disk is scrubbed as fast.
-const SCRUB_BYTES_PER_MS: u64 = 4096;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -53,10 +51,19 @@ struct StreamScrub {
     /// After the bucket has failed.
     retry_at: Time,
     lost: Cursor,
-    all: Cursor,
+    /// Only a head has one.
+    round: Option<Round>,
+    pace: ScrubPace,
     /// When this head began the present round at the oldest object, and when it began the last that it finished.
     round_began: Option<Time>,
     whole_round_began: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Round {
+    /// The first and last of the records that it has yet to read, or none between rounds. The last was the newest when it
+    /// began, so that it ends however fast the stream grows.
+    unread: Option<(Index, Index)>,
 }
 
 /// Where a check that goes round and round goes on, and when.
@@ -86,14 +93,25 @@ impl Scrubber {
                 ctx.store.forget_bucket_losses(stream);
                 self.streams.remove(&stream);
             } else {
-                let committed = committed_losses(replicas, stream);
                 self.streams.entry(stream).or_default().tick(
                     ctx,
                     stream,
                     archived,
-                    committed,
+                    replicas,
                     is_head(stream),
                 );
+            }
+        }
+    }
+
+    /// A lane may move more often than a scrub goes round, so the next head goes on from here.
+    pub fn commit_rounds(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        for origin in ctx.cluster.origins() {
+            let scrub = self.streams.get(&Stream { lane: builder.stream.lane, origin });
+            if let Some(Round { unread }) = scrub.and_then(|it| it.round)
+                && unread != builder.state.unscrubbed.get(&origin).copied().flatten()
+            {
+                builder.change(ctx, Change::Unscrubbed(origin, unread));
             }
         }
     }
@@ -131,10 +149,14 @@ impl Scrubber {
             scrub.listed = Marker::Unknown;
             scrub.suspect.get_or_insert(*first);
         }
-        let sharing = self.streams.values().filter(|scrub| scrub.all.next.is_some()).count() as u32;
-        for scrub in self.streams.values_mut() {
+        let sharing = Sharing {
+            poll_scale: poll_scale(ctx),
+            node_streams: self.streams.values().filter(|scrub| scrub.round.is_some()).count() as u32,
+            region_streams: super::streams(ctx).count() as u32,
+        };
+        for (stream, scrub) in &mut self.streams {
             if let Some((_, check)) = scrub.running.take_if(|(awaited, _)| *awaited == ticket) {
-                scrub.handle_outcome(ctx, check, outcome, sharing);
+                scrub.handle_outcome(ctx, *stream, check, outcome, sharing);
             }
         }
     }
@@ -146,13 +168,17 @@ pub(super) fn committed_losses(replicas: &[Replica], stream: Stream) -> &[(Index
     state.lost_in_bucket.get(&stream.origin).map_or(&[], Vec::as_slice)
 }
 
+fn uploads(ctx: &NodeContext, stream: Stream) -> u64 {
+    ctx.store.archive(stream).map_or(0, Archive::version)
+}
+
 impl StreamScrub {
     fn tick(
         &mut self,
         ctx: &mut NodeContext,
         stream: Stream,
         archived: RangeInclusive<Index>,
-        committed: &[(Index, Index)],
+        replicas: &[Replica],
         is_head: bool,
     ) {
         if ctx.store.marker().is_missing() {
@@ -163,17 +189,20 @@ impl StreamScrub {
         }
         self.unlisted
             .retain(|records| records.end() >= archived.start() && records.start() <= archived.end());
-        self.all.next = self.all.next.filter(|_| is_head);
+        self.round = self.round.filter(|_| is_head);
         if self.running.is_some() || ctx.now < self.retry_at || !ctx.store.marker().is_present() {
             return;
         }
         if is_head && self.listed != ctx.store.marker() {
             (self.round_began, self.whole_round_began) = (None, None);
+            let committed = committed_losses(replicas, stream);
             self.unlisted = committed.iter().map(|(first, last)| *first..=*last).collect();
             return self.running =
                 Some((ctx.store.find_unlisted(stream), Check::Listing(ctx.store.marker())));
         }
         if is_head && poll_scale(ctx) > 1 && ctx.now >= self.relist_at && self.unlisted.is_empty() {
+            // A listing that keeps failing must not take the place of every other check.
+            self.relist_at = ctx.now + BUCKET_LISTING_PAGE_TIME;
             return self.running = Some((ctx.store.find_unlisted(stream), Check::Listing(self.listed)));
         }
         let (check, records) = if let Some(suspect) = self.suspect {
@@ -184,22 +213,41 @@ impl StreamScrub {
             (Check::Oldest, 0..=*archived.start())
         } else if let Some(records) = self.next_lost(ctx, stream, is_head) {
             (Check::Lost, records)
-        } else if ctx.now >= self.all.at && is_head {
-            // A lane may move more often than a scrub goes round, so each head begins somewhere else.
-            let next = self.all.next.unwrap_or_else(|| ctx.random.u64(archived.clone()));
-            let first = if archived.contains(&next) { next } else { *archived.start() };
-            if next > *archived.end() {
-                self.whole_round_began = self.round_began.take().or(self.whole_round_began);
-            }
-            if first == *archived.start() {
-                self.round_began.get_or_insert(ctx.now);
-            }
-            (Check::All, first..=*archived.end())
+        } else if is_head && self.pace.is_due(ctx.now, uploads(ctx, stream)) {
+            let state = &replicas[usize::from(stream.lane.0)].log().state;
+            let inherited = state.unscrubbed.get(&stream.origin).copied().flatten();
+            (Check::All, self.continue_round(ctx.now, &archived, inherited)..=*archived.end())
         } else {
             return;
         };
         let records = *records.start().max(archived.start())..=*records.end();
         self.running = Some((ctx.store.verify_archive(stream, records), check));
+    }
+
+    /// Returns the next record to read, in a new round if the last has ended. `inherited` is what an earlier head left unread.
+    fn continue_round(
+        &mut self,
+        now: Time,
+        archived: &RangeInclusive<Index>,
+        inherited: Option<(Index, Index)>,
+    ) -> Index {
+        let (oldest, newest) = (*archived.start(), *archived.end());
+        let unread = self.round.map_or(inherited, |round| round.unread);
+        let unread = unread.map(|(first, last)| (first.max(oldest), last.min(newest)));
+        let (first, last) = unread.filter(|(first, last)| first <= last).unwrap_or((oldest, newest));
+        if (first, last) == (oldest, newest) {
+            self.round_began = Some(now);
+        }
+        self.round = Some(Round { unread: Some((first, last)) });
+        first
+    }
+
+    fn advance_round(&mut self, next: Index) {
+        let Some(round) = &mut self.round else { return };
+        round.unread = round.unread.map(|(_, last)| (next, last)).filter(|(first, last)| first <= last);
+        if round.unread.is_none() {
+            self.whole_round_began = self.round_began.take().or(self.whole_round_began);
+        }
     }
 
     /// A head replaces only what it has itself found to be lost, so it looks for what other nodes miss.
@@ -217,13 +265,20 @@ impl StreamScrub {
         self.lost.next.and_then(from).or_else(|| from(0)).map(|(first, last)| first..=last)
     }
 
-    /// `sharing` is how many streams this node scrubs.
-    fn handle_outcome(&mut self, ctx: &NodeContext, check: Check, outcome: &BucketOutcome, sharing: u32) {
+    fn handle_outcome(
+        &mut self,
+        ctx: &NodeContext,
+        stream: Stream,
+        check: Check,
+        outcome: &BucketOutcome,
+        sharing: Sharing,
+    ) {
         let (now, scale) = (ctx.now, poll_scale(ctx));
         if let (Check::Listing(marker), BucketOutcome::Unlisted(Unlisted { records, names })) =
             (check, outcome)
         {
             self.relist_at = now + BUCKET_LISTING_PAGE_TIME * scale * (1 + names / NAMES_PER_PAGE) as u32;
+            self.pace.record_listing(*names as u64, uploads(ctx, stream));
             self.unlisted.extend(records.iter().cloned());
             self.unlisted.sort_by_key(|records| Reverse(*records.start()));
             return self.listed = marker;
@@ -244,12 +299,8 @@ impl StreamScrub {
             Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL * scale,
             Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
             Check::All => {
-                let for_bytes = Duration::from_millis(verified.read_bytes / SCRUB_BYTES_PER_MS);
-                // The bill is the region's, however many nodes it has.
-                let sharing_requests = if scale > 1 { super::streams(ctx).count() as u32 } else { sharing };
-                let for_requests = BUCKET_SCRUB_REQUEST_TIME * scale * verified.requests;
-                let pause = (for_bytes * sharing).max(for_requests * sharing_requests);
-                self.all = Cursor { next, at: now + pause.max(BUCKET_SCRUB_INTERVAL * scale) };
+                self.advance_round(verified.next);
+                self.pace.record_step(now, verified, uploads(ctx, stream), sharing);
             }
         }
     }
