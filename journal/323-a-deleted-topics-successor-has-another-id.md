@@ -21,7 +21,13 @@ Both were designed, and the second was built.
 For grants, a later topic's id differs from the first only in its low ten bits, and a grant covers all 1,024. A region refuses a second name in that family.
 That leaves 41 bits to tell names apart, where there were 51. So one cluster in 44,000 that has 10,000 names will see one refused.
 Someone who can choose the name that an administrator grants could search for one in another's family. That took about 2^51 hashes, and now takes 2^41.
-Ids that are hashed whole would keep the 51, but a node would need the catalogue, or a proof from the client, to judge a request.
+Two topics that 0.4 stored in one family now share their grants, with the same odds as a refusal.
+
+| To close that | Why it was not done |
+|---|---|
+| Hash each later id whole, and have a node derive all 1,024 for each granted name | A search takes 2^51 again. But a grant still covers 1,024 ids, so accidents are as likely, and no region could refuse them. |
+| Put later ids in a range of their own | It protects only topics that were never deleted. |
+| Have the client show the node the name and the number, on each connection | This closes it, with hashed ids. It needs a step before a connection's first request for the topic, and was not built. It changes stored ids, so it must come before format 6 is released. |
 
 ## What raising a count can share
 

@@ -1,12 +1,11 @@
 """Snapshots, and the state machine."""
 
 import asyncio
+import contextlib
 import hashlib
 import os
 import pickle
 import time
-from concurrent.futures import ThreadPoolExecutor
-import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

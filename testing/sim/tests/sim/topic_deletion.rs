@@ -143,6 +143,32 @@ fn followers_groups_bookmarks_and_snapshots_of_a_deleted_topic_fail_and_never_ge
     });
 }
 
+#[test]
+fn a_region_that_joins_later_has_only_the_last_topic_of_a_name() {
+    let mut world = World::with_regions(1, Shape::plain(2), 1);
+    world.run_for(Duration::from_secs(3));
+    let east = world.new_process(EAST);
+    run(&mut world, &east, async |client| {
+        fill(client.clone(), 4, "old").await;
+        client.delete_topic("orders").await.unwrap();
+        fill(client, 2, "n").await
+    });
+    let region = world.add_region();
+    // They read the new cluster file as they start.
+    for node in world.nodes_of(EAST) {
+        world.crash(node);
+        world.start(node);
+    }
+    world.run_for(Duration::from_secs(10));
+    let west = world.new_process(region);
+    run(&mut world, &west, async |client| {
+        let [topic] = &client.topics().await.unwrap()[..] else { panic!("it has other topics") };
+        assert_eq!(read(&client, topic, Start::Beginning).await, Ok("nn".into()));
+        client.delete_topic("orders").await.unwrap();
+        fill(client, 1, "third").await
+    });
+}
+
 /// BUG-2100.
 #[test]
 fn an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again() {
