@@ -1,12 +1,6 @@
 # BUG-369: many readers from bookmarks starved
 
-2027-01-02. Severity: high. Status: fixed, but not on very slow disks.
-
-**Kind.** Outages and stalls.
-
-**What happens.** Over a hundred reads with backlogs can time out if the disks give only 0.5 MB/s.
-
-**How to avoid it.** Retry them from their bookmarks, or start fewer at once.
+2027-01-02. Severity: high. Status: **fixed**.
 
 **How it showed.** Among thousands of readers on a busy machine, one read waited 89 s. In the simulator, 600 reads of 400 KB behind slow links were sent nine times over, and 39 had ended well after two minutes.
 
@@ -25,8 +19,18 @@ or the replica's. And a reader that is a second behind is a replay, for which th
 **Cost.** A replay can now take as much of a node as two tails of its shards, whatever that does to appends. A read that is lost while earlier ones are being answered is repeated later. No message has changed.
 
 **What is left.** A replay from the bucket has no least speed. An SDK of 0.3.0 gets only the replica's half of the fix.
-From disks of 0.5 MB/s or less, 150 reads of 400 KB are sent about two thirds of their bytes, and then all fail with `Unavailable`, which can be retried (`open_bug_reads_end_well_from_very_slow_disks`). The cause was not traced.
-It may be that reads near their end are tails, of which 64 go to the disk at once. Reminding those too, while earlier ones finish, let 40 end well at 0.5 MB/s and none at 0.4, so it was not kept.
+
+**Very slow disks,** 2027-01-08. From disks of 0.5 MB/s or less, 150 reads of 400 KB all failed with `Unavailable`. Reminding the reads at the disk had let 40 end well at 0.5 MB/s, and none at 0.4. It took four more changes
+(`reads_end_well_from_very_slow_disks`). The figures are the reads that ended well at 0.4 MB/s, and how many times their bytes were sent, with each added to the last:
+
+| Change | Ended well | Sent |
+|---|--:|--:|
+| A reminder (`Nearer`) counts as progress against the reader's timeout | 144 | 1.23 |
+| The disk gets no more tails' reads than it finished in the last 100 ms, from 4 to 64 | 150 | 1.49 |
+| A read that has moved on cancels itself at a node that reminds it, and a long read gets no large first page | 150, but 19 under one salt of four | under 1.1 |
+| A read keeps its place when the lane's replicas change, as they do every few seconds on such disks | 150 | under 1.1 |
+
+Sharing one page's bytes among the reads at the disk, in place of the second change, let only 8 end well.
 
 **Review.** An independent review reran the case that first showed it, 1,000 polling readers on real processes, unchanged, with release builds on four cores. From 5 s after their pause they ended 952 to 994 reads a second, so it did not show.
 That was one run, and the case depends on noise. It was not run there without the fix. From reading, the shared window and the wait for earlier pages leave every cursor a page, and hold up no read for ever.

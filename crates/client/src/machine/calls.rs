@@ -352,7 +352,9 @@ impl Calls {
         let from = answered.node;
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
         if matches!(&answered.answer, ReadAnswer::Page(page) if page.bytes() > LARGE_PAGE_BYTES) {
-            let delivery = Delivery { asked: call.sent_at, arrived: now };
+            // The page of a read that has since been repeated is old. Taken for new, it would have all others repeated too.
+            let asked = if id.serial == call.read_stream.serial { call.sent_at } else { Time::default() };
+            let delivery = Delivery { asked, arrived: now };
             let last = self.deliveries.entry(from).or_insert(delivery);
             if delivery.asked <= last.asked || now - last.arrived >= view.tuning.resend_after / 2 {
                 *last = delivery;
@@ -476,7 +478,13 @@ impl Calls {
     }
 
     pub fn reroute(&mut self, now: Time, lane: Lane, view: &mut View) {
-        self.resend(now, view, |call| [Target::Head(lane), Target::Replica(lane)].contains(&call.target));
+        // A read keeps its place in the queue of a node that is still a replica.
+        let replicas = view.replicas(lane).to_vec();
+        let is_queued =
+            |call: &Call| now < call.patient_until && call.sent_to.is_some_and(|it| replicas.contains(&it));
+        self.resend(now, view, |call| {
+            [Target::Head(lane), Target::Replica(lane)].contains(&call.target) && !is_queued(call)
+        });
         self.subscriptions.reroute(lane);
         self.wake_members(view);
     }
@@ -510,10 +518,11 @@ impl Calls {
             }
             for call in self.calls.values_mut().filter(|call| call.due <= now) {
                 // As TCP restarts its timer: this read's page is queued behind those of earlier ones, which are still coming.
+                // A delayed page may also have been overtaken by smaller ones that were asked for soon after it.
                 let delivery = call.sent_to.and_then(|node| self.deliveries.get(&node));
                 if let (Some(Request::Read(_)), Some(last)) = (&call.request, delivery)
                     && !call.is_turned_away
-                    && last.asked <= call.sent_at
+                    && last.asked <= call.sent_at.max(call.patient_until)
                     && now < last.arrived + view.tuning.resend_after
                 {
                     call.due = last.arrived + view.tuning.resend_after;
