@@ -13,6 +13,7 @@ use sennit_wire::{
     Time,
 };
 
+use super::ids::rank;
 pub use super::ids::{CallId, Mailbox};
 use super::read_stream::{AnswerFate, Answered, ReadStream};
 use super::shared_ends::{Flight, SharedEnds};
@@ -432,8 +433,8 @@ impl Calls {
         }
     }
 
-    /// How many places after `present` is the replica with the fewest of the same reader's other cursors. Ties go by the
-    /// cursor's number, so that readers of one lane spread too.
+    /// How many places after `present` is the replica with the fewest of the same reader's other cursors. Ties go by a
+    /// hash of the cursor, so that readers of one lane spread too.
     fn quietest_turn(&self, id: CallId, replicas: &[NodeId], present: NodeId) -> usize {
         let siblings = self.owners.get(&self.calls[&id].mailbox).into_iter().flat_map(|owner| &owner.calls);
         let others = siblings.filter(|it| **it != id).map(|it| &self.calls[it]);
@@ -444,8 +445,7 @@ impl Calls {
             nodes.iter().filter(|it| **it == replicas[(start + turn) % replicas.len()]).count()
         };
         (0..replicas.len())
-            .map(|step| (id.0 as usize + step) % replicas.len())
-            .min_by_key(cursors)
+            .min_by_key(|turn| (cursors(turn), rank(id.0, replicas[(start + turn) % replicas.len()])))
             .unwrap_or(0)
     }
 

@@ -223,7 +223,7 @@ impl Subscriptions {
                 }
             }
         }
-        let spacing = self.spacing(ctx);
+        let (spacing, outputs) = (self.spacing(ctx), ctx.outputs.len());
         while let Some(&(updated, connection)) = self.due.first() {
             if ctx.now < updated + spacing {
                 self.wake_at = Some(updated + spacing);
@@ -231,6 +231,10 @@ impl Subscriptions {
             }
             self.due.pop_first();
             self.send_update(ctx, connection, spacing);
+        }
+        // One round's updates could not have shared a write, however many they are.
+        if ctx.outputs.len() > outputs {
+            ctx.interval.record_background(ctx.now);
         }
     }
 
@@ -314,7 +318,6 @@ impl Subscriptions {
         }
         update.spacing_us = (spacing + ctx.interval.delay()).as_micros().try_into().unwrap_or(u32::MAX);
         update.is_crowded = self.is_crowded();
-        ctx.interval.record_background(ctx.now);
         ctx.respond(connection, Response::Update(Box::new(update)));
     }
 
