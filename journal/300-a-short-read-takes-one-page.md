@@ -26,4 +26,4 @@ A poll now takes one read for each origin, one for the admissions, and two `End`
 | None | 20,000 | | 18 | 6.7 |
 
 **A wrong guess** was that small polls would be the cheap ones. Each still looked in about 1,000 records, at several cache misses each, and that search was the engine's largest cost. So each block of 64 cached
-records gets a mask for each hash of a shard, when a narrow read first passes through it.
+records gets a mask for each hash of a shard, when a narrow read first passes through it. The figures above are without that, and its gain has not been measured.

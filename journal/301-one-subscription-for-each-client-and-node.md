@@ -34,4 +34,5 @@ So it saves the servers nothing measurable in the main job, where it had been ex
   The first guess at that fault was that the node had yet to hear of an admission. Telling it changed nothing, and was removed.
 - **A lost wake-up.** A reader is woken by the first chunk to gather, and chunks that it had already read for itself stayed gathered.
 - **Renewals had hidden a race in groups.** They woke a member every 50 ms. Without them it dropped its work only as it sent a heartbeat, could not write its plan, and took new work first.
-- **Spread subscribers counted as their lane's load.** The runs above with many clients had 2 to 10 changes of head.
+- **Skipping merges and exchanges that have no news** showed no gain on a noisy machine: 0.69 cores before and 0.78 after, for 2,000 narrow tails. Their profile is flat, and looks like cache misses. It is still in.
+- **Spread subscribers counted as their lane's load.** The runs above with many clients had 2 to 10 changes of head, perhaps for that reason. They no longer count, which has not been measured by itself.

@@ -32,5 +32,8 @@ or the replica's. And a reader that is a second behind is a replay, for which th
 
 Sharing one page's bytes among the reads at the disk, in place of the second change, let only 8 end well.
 
+`queued_reads_are_served_once` then sent 1.11 to 1.14 times its bytes. Ties between replicas went by the cursor's number, which steps evenly, so 87% of the pages came from one. They go by a hash now.
+Waiting longer for a delayed page had taken 1.14 to 1.11, and treating a repeated read's page as old changed nothing.
+
 **Review.** An independent review reran the case that first showed it, 1,000 polling readers on real processes, unchanged, with release builds on four cores. From 5 s after their pause they ended 952 to 994 reads a second, so it did not show.
 That was one run, and the case depends on noise. It was not run there without the fix. From reading, the shared window and the wait for earlier pages leave every cursor a page, and hold up no read for ever.

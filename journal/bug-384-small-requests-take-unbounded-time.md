@@ -31,7 +31,7 @@ No test fails without the inbox's charge or its 10 ms. `waiting_reads` and `wait
 replica sets changed (`testing/open_bugs/bug_384.py`). Each tick looks at every waiting read, and a connection's are dropped in one step. A stream has at most 16,384 of one token's.
 
 **Bounds over time,** 2027-01-08. While another token appends, a token's reads get 2.5 million lookups a second (`the_time_of_many_rounds_while_another_appends`). A node takes 20,000 reads a second from each
-token's sockets, and no test fails without that. A shortened run of the script, on five cores of a heavily loaded machine, then changed no replica set, but appends still fell from 252 to 93. Its flood and its appender
+token's sockets, and no test fails without that. A shortened run of the script, on five cores of a heavily loaded machine, then changed no replica set, but appends still fell from 252 to 93. The script itself, on a debug build, gave 384 to 129. Its flood and its appender
 share one Python interpreter, which may be part of that. It has not been run on a quiet machine.
 
 **Review.** The fix had deleted that script, and called the bug fixed. An independent review ran it unchanged: appends fell from 615 to 109, and from 631 to 158 in a release build, with 6 and 4 changes of replica sets.

@@ -68,7 +68,28 @@ async fn is_forbidden(client: &mut Raw, request: &Request) -> bool {
         Response::Receipt { receipt: Receipt::Refused(Refusal::Forbidden), .. }
             | Response::Read { answer: ReadAnswer::Forbidden, .. }
             | Response::Refused { refusal: Refusal::Forbidden, .. }
+            | Response::Unsubscribed { .. }
     )
+}
+
+#[tokio::test]
+async fn a_subscription_needs_the_grant_to_read_its_shards() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let clerk = fixture.add_token("clerk", "none", "0,4");
+    let fixture = fixture.started();
+    fixture.client("east", &fixture.admin).await.session().append(0, b"the lanes are up").await.unwrap();
+    let mut client = Raw::client(&fixture, Some(&clerk)).await.unwrap();
+    let only = |shard| Selection::Only(vec![Shard(0), Shard(shard)]);
+    for (selection, is_granted) in [(only(2), false), (Selection::All, false), (only(4), true)] {
+        let changes = vec![(Stream::default(), sennit_wire::SubscriptionChange::Add(selection))];
+        let request = Request::Subscribe(Box::new(sennit_wire::Subscribe {
+            id: 1,
+            serial: 1,
+            changes,
+            ..Default::default()
+        }));
+        assert_eq!(is_forbidden(&mut client, &request).await, !is_granted, "{request:?}");
+    }
 }
 
 #[tokio::test]
