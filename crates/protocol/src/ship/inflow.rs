@@ -78,6 +78,10 @@ pub(super) struct Inflow {
     /// None while the window is fixed.
     window_bytes: Option<u64>,
     max_bytes: u64,
+    /// The least window. It is larger for an idle source, whose next load must not wait a round trip for credit.
+    floor_bytes: u64,
+    /// Since when it has had all that its source has.
+    level_since: Time,
     flight: Flight,
     /// The speed of the fastest burst that used up its credit, or zero if there has been none.
     pub link_bytes_per_s: f64,
@@ -159,6 +163,8 @@ impl Inflow {
             held_bytes: 0,
             window_bytes: (region != ctx.origin && !key.is_backfill).then_some(first_bytes),
             max_bytes: OWN_BYTES,
+            floor_bytes: MIN_WINDOW_BYTES,
+            level_since: ctx.now,
             flight: Flight::new(ctx.now, first_bytes),
             link_bytes_per_s: 0.0,
             backlog_bytes: 0,
@@ -174,7 +180,7 @@ impl Inflow {
     }
 
     pub fn window_bytes(&self) -> u64 {
-        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(MIN_WINDOW_BYTES, self.max_bytes))
+        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes, self.max_bytes))
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -260,6 +266,12 @@ impl Inflow {
         self.bytes_per_s =
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
         self.max_bytes = max_bytes + OWN_BYTES;
+        let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
+        if !is_level || !ctx.regions.is_stable(ctx.now, self.region) {
+            self.level_since = ctx.now;
+        }
+        let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
+        self.floor_bytes = if is_settled { share_of(ctx, LIVE_BYTES, self.demand) } else { MIN_WINDOW_BYTES };
         let has_new_rate =
             self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
         if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {

@@ -37,7 +37,8 @@ fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
         readers.push((world.read(reader, &Vec::from_iter(0..SHARDS), Start::Oldest, Until::Forever), 0));
         sessions.extend([(); 8].map(|()| world.new_session(region)));
     }
-    world.run_for(Duration::from_millis(500));
+    // Regions that have only just met ship as after a split. Here the load meets a cluster that has gone idle.
+    world.run_for(Duration::from_secs(3));
 
     let before = (world.costs(), records(&world));
     let (mut sent_at, mut delays) = (BTreeMap::new(), Vec::new());
@@ -73,12 +74,12 @@ fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
 
 #[test]
 fn a_trickle_costs_no_more_than_it_did() {
-    judge(&[3, 3, 3], 60, 200, [23_000, 45_000, 16_500, 6400, 4000]);
+    judge(&[3, 3, 3], 60, 200, [19_500, 15_000, 14_500, 5800, 3900]);
 }
 
 #[test]
 fn a_steady_load_costs_no_more_than_it_did() {
-    judge(&[3, 3, 3], 30_000, 15_000, [105, 165, 70, 16, 42]);
+    judge(&[3, 3, 3], 30_000, 15_000, [93, 66, 64, 14, 42]);
 }
 
 #[test]
