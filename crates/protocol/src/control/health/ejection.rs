@@ -54,6 +54,24 @@ impl<'a> Outliers<'a> {
         self.usual_sync().is_some_and(|usual| !is_outlier(wait, usual, SLOW_DISK_SLACK))
     }
 
+    /// Whether the node sends much, as to many readers, and its messages are seen to queue behind that.
+    pub fn is_busy_sending(&self, node: NodeId) -> bool {
+        let ctx = self.view.ctx;
+        let is_seen_late = ctx.links.may_be_queued(ctx.now, node)
+            || self.nodes.values().any(|it| it.late_senders.contains(&node));
+        let is_near = |vitals: &Vitals| {
+            vitals.round_trip_us.is_some_and(|us| Duration::from_micros(us) < SLOW_LINK_SLACK)
+        };
+        self.nodes
+            .get(&node)
+            .is_some_and(|it| it.work.sent > LIGHT_WORK.sent && (is_seen_late || !is_near(it)))
+    }
+
+    /// Whether the node has much work, and too little CPU for it.
+    pub fn is_busy_computing(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| is_short_of_cpu(it) && it.work.exceeds(1.0, LIGHT_WORK))
+    }
+
     /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have.
     fn usual_sync(&self) -> Option<Duration> {
         let longest = |(node, vitals): (&NodeId, &&Vitals)| {
@@ -69,7 +87,8 @@ impl<'a> Outliers<'a> {
             Some(self.view.disk_busy_for(node)).filter(|it| *it >= self.view.ctx.tuning.failure_timeout)
         };
         let is_slow = |node: &NodeId| {
-            let floor = self.nodes[node].sync.map(|it| Duration::from_micros(it.floor_us));
+            // A burst that has just ended is still in the floor, and no longer in the work.
+            let floor = self.nodes[node].sync.map(|it| Duration::from_micros(it.floor_us.min(it.latest_us)));
             floor.max(hung_for(*node)).is_some_and(|took| is_outlier(took, usual, SLOW_DISK_SLACK))
         };
         let (mut slow, quick): (Vec<_>, Vec<_>) = self.nodes.keys().copied().partition(is_slow);
@@ -78,8 +97,9 @@ impl<'a> Outliers<'a> {
             2 * self.nodes.values().filter(|it| is_short_of_cpu(it)).count() > self.nodes.len();
         let waits_for_cpu = |it: &Vitals| it.sync.is_some_and(|sync| sync.floor_us <= 2 * it.lag_us);
         let is_overloaded = |node| {
-            (is_region_starved && waits_for_cpu(self.nodes[&node]))
-                || self.nodes[&node].work.exceeds(OVERLOAD_FACTOR, proven)
+            let vitals = self.nodes[&node];
+            (waits_for_cpu(vitals) && (is_region_starved || vitals.work.exceeds(1.0, LIGHT_WORK)))
+                || vitals.work.exceeds(OVERLOAD_FACTOR, proven)
                 || is_overloaded_without(self.view, node)
         };
         slow.retain(|node| {

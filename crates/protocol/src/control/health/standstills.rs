@@ -79,8 +79,11 @@ fn may_be_queueing(
     named: &[NodeId],
 ) -> bool {
     let is_suspect = |node: &NodeId| set_aside.contains(node) || view.is_disk_slow(*node);
+    let outliers = Outliers::new(view, set_aside);
     let is_busy = !set_aside.is_empty()
-        || placement.nodes().any(|node| view.is_link_full(node))
-        || Outliers::new(view, set_aside).is_usual(view.ctx.tuning.failure_timeout);
+        || placement.nodes().any(|node| {
+            view.is_link_full(node) || outliers.is_busy_sending(node) || outliers.is_busy_computing(node)
+        })
+        || outliers.is_usual(view.ctx.tuning.failure_timeout);
     named.iter().all(|node| is_overloaded_without(view, *node)) || (is_busy && !named.iter().any(is_suspect))
 }

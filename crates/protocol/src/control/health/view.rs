@@ -48,9 +48,10 @@ impl ClusterView<'_> {
         self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.is_cramped)
     }
 
-    /// How long its present write has taken.
+    /// How long its present write has taken, less what it may have waited for the CPU.
     pub fn disk_busy_for(&self, node: NodeId) -> Duration {
-        Duration::from_millis(self.heartbeat(node).map_or(0, |heartbeat| heartbeat.health.disk_busy_ms))
+        let busy_ms = |it: &Heartbeat| it.health.disk_busy_ms.saturating_sub(it.health.vitals.lag_us / 1000);
+        Duration::from_millis(self.heartbeat(node).map_or(0, busy_ms))
     }
 
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
