@@ -35,6 +35,7 @@ A head's complaint remains only for a lane that commits nothing, as when two mem
 - **Remembering a backlog for 400 ms.** Small messages that trailed a large one made a healthy link seem slow, after the traffic that excused it had ended.
 - **Timing a link on a node that waits for a core.** Twelve real nodes on four busy cores changed heads 111 times in 14 s, mostly for slow links, though the simulator showed none of it.
   A node now reports how late its ticks run, and a link is judged only if both ends are punctual.
+- **Counting sent bytes only as they are queued.** A node whose card or CPU was still busy with them looked idle and late. The count now decays over seconds.
 - **Probing a node as soon as it is set aside.** The probes took 40% of a thin link while a lane waited for that node to join.
 - **Letting the best move always go next.** One lane moved four times in a second. Each now moves once for each imbalance.
 

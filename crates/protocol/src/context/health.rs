@@ -19,10 +19,14 @@ use super::NodeContext;
 use super::state_writes::StateWrites;
 use super::sync_times::SyncTimes;
 use crate::messages::{ReplicaStatus, Vitals, Work};
-use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, LAG_HALF_LIFE, MIN_BACKLOG_AGE};
+use crate::timeouts::{
+    DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, LAG_HALF_LIFE, MIN_BACKLOG_AGE, SENT_HALF_LIFE,
+};
 
 pub(crate) struct HealthMonitor {
     sync_times: SyncTimes,
+    /// A decaying maximum of the rate at which it sends. Bytes are counted as they are queued, and leave later.
+    peak_sent: (u64, Time),
     /// A decaying maximum of how late its ticks run, and when the last one did.
     lag: (Duration, Time),
     /// Of `sync_times`. Every append asks for it.
@@ -40,6 +44,7 @@ impl HealthMonitor {
     pub fn new(layout: Layout) -> Self {
         Self {
             sync_times: SyncTimes::default(),
+            peak_sent: Default::default(),
             lag: Default::default(),
             quickest_sync: Duration::ZERO,
             work: VecDeque::new(),
@@ -110,10 +115,13 @@ impl NodeContext {
             let (since, before) = health.work[health.work.partition_point(|(at, _)| now - *at > window)];
             total.rate_since(before, (now - since).max(DELAY_SAMPLE_PERIOD))
         };
+        let work = work_within(DELAY_FLOOR_WINDOW);
+        let kept = 0.5_f64.powf((now - health.peak_sent.1).div_duration_f64(SENT_HALF_LIFE));
+        health.peak_sent = (work.sent.max((health.peak_sent.0 as f64 * kept) as u64), now);
         Vitals {
             sync: health.sync_times.report(now),
             lag_us: health.lag.0.as_micros() as u64,
-            work: work_within(DELAY_FLOOR_WINDOW),
+            work: Work { sent: health.peak_sent.0, ..work },
             latest_work: work_within(MIN_BACKLOG_AGE),
             ..links.vitals(now, &self.map)
         }

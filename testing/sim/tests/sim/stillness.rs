@@ -49,7 +49,7 @@ impl Scene {
     #[track_caller]
     fn finish_with_no_ejection(self, case: &str) {
         let marks = ["a slow node was set aside", "a member was blamed for holding up its lane"];
-        assert_eq!(marks.map(Transcript::times_reached), [0, 0], "{case}");
+        assert_eq!(marks.map(Transcript::times_reached), [0, 0], "a node was ejected: {case}");
         self.world.finish();
     }
 }
@@ -75,13 +75,19 @@ fn under_steady_load_no_lane_moves_after_the_first_minute() {
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn overload_ejects_no_node() {
-    let slow_cpu = CpuCost { per_kib: Duration::from_micros(300), ..CpuCost::SERVER };
-    let bottlenecks = [
-        Limits { node_bytes_per_s: Some(4 * MB), ..servers() },
-        Limits { disk_bytes_per_s: Some(4 * MB), ..servers() },
-        Limits { cpu: slow_cpu, ..servers() },
-    ];
-    for (limits, seed) in bottlenecks.into_iter().flat_map(|it| (1..=3).map(move |seed| (it, seed))) {
+    assert_overload_ejects_no_node(Limits { node_bytes_per_s: Some(4 * MB), ..servers() });
+    assert_overload_ejects_no_node(Limits { disk_bytes_per_s: Some(4 * MB), ..servers() });
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn an_overload_of_the_cpu_ejects_no_node() {
+    let cpu = CpuCost { per_kib: Duration::from_micros(300), ..CpuCost::SERVER };
+    assert_overload_ejects_no_node(Limits { cpu, ..servers() });
+}
+
+fn assert_overload_ejects_no_node(limits: Limits) {
+    for seed in 1..=3 {
         let mut scene = Scene::new(&[3 + seed as u16], limits, seed);
         scene.load(SECOND, 100, 4000);
         scene.load(3 * SECOND, 3000, 4000);
