@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
+    Bookmark, BookmarkPart, Lane, PerOrigin, Request, Response, Selection, Shard, ShardSet,
     SharedCutoff, Stamp, has_shard,
 };
 
 use super::calls::{CallId, Target};
 use super::read::{EndSearch, FindCutoffs, Scope, place_of, skip_cutoffs};
 use super::view::View;
-use super::{FindTopics, Follow, OpContext, Operation, SessionState};
+use super::{Follow, OpContext, Operation, SessionState};
 use crate::{ReadError, TrimError};
 
 const MAX_SHARDS_TO_FIND: usize = 1 << 20;
@@ -31,8 +31,6 @@ pub struct TrimShards {
 enum TrimStage {
     /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
     Following(Box<Follow>),
-    /// Looking up a topic that the client has not heard of. A lane that lacks one could only say to retry.
-    FindingTopic(Shard, Box<FindTopics>),
     /// Bringing every lane up to the region's end.
     FindingEnd(Box<EndSearch>),
     Trimming(Vec<(Lane, CallId)>),
@@ -65,15 +63,6 @@ impl TrimShards {
         origins.chain([view.origin]).map(|origin| view.layout.stream_of(lane, origin).lane).collect()
     }
 
-    fn next_check(&self, view: &View, lanes: &[(Lane, Selection)]) -> TrimStage {
-        let unknown =
-            |shard: &Shard| Some((*shard, shard.topic().filter(|id| view.topics.get(id).is_none())?));
-        match self.shards.iter().flatten().find_map(unknown) {
-            Some((shard, topic)) => TrimStage::FindingTopic(shard, Box::new(FindTopics::fresh(topic))),
-            None => TrimStage::FindingEnd(Box::new(EndSearch::new(lanes, self.before.context().seen, true))),
-        }
-    }
-
     /// Returns whether every lane has committed it.
     fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TrimError> {
         if self.lanes.is_empty() {
@@ -90,15 +79,8 @@ impl TrimShards {
             && follow.poll(ctx).transpose().map_err(TrimError::Bookmark)?.is_some()
         {
             ctx.cancel_all();
-            self.stage = self.next_check(ctx.view, &lanes);
-        }
-        while let TrimStage::FindingTopic(shard, find) = &mut self.stage
-            && let Some(found) = find.poll(ctx)
-        {
-            if found.map_err(|_| TrimError::Unavailable(ctx.view.layout.epoch_lane()))?.is_empty() {
-                return Err(Refusal::UnknownShard(*shard).into());
-            }
-            self.stage = self.next_check(ctx.view, &lanes);
+            self.stage =
+                TrimStage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
         }
         if let TrimStage::FindingEnd(search) = &mut self.stage
             && search.poll(ctx, &lanes)?
@@ -158,7 +140,6 @@ impl Operation for TrimShards {
     fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         Err(TrimError::Unavailable(match &mut self.stage {
             TrimStage::Following(follow) => return follow.timeout_error(ctx).map_err(TrimError::Bookmark),
-            TrimStage::FindingTopic(..) => ctx.view.layout.epoch_lane(),
             TrimStage::FindingEnd(search) => search.awaited(ctx),
             TrimStage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
         }))

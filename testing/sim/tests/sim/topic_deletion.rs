@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sennit::{Client, GroupError, ReadError, Refusal, Start, Topic, TopicError, TrimError, Until};
+use sennit::{Client, GroupError, ReadError, Refusal, Start, Topic, TopicError, Until};
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::{Lane, Origin, Response, TopicId};
@@ -188,20 +188,6 @@ fn an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again() {
             assert_eq!(outcome.err().map(|error| error.is_retryable()), (!has_heard).then_some(true));
         });
     }
-}
-
-/// BUG-1082.
-#[test]
-fn a_trim_that_names_an_unknown_topic_is_refused_and_trims_nothing() {
-    let mut world = World::healthy(Shape::plain(1));
-    let process = world.new_process(EAST);
-    run(&mut world, &process, async |client| {
-        let (topic, unknown) = (fill(client.clone(), 1, "a").await, TopicId::of("other").unwrap().shard(0));
-        let (session, shards) = (client.session(), [topic.id().shard(0), unknown]);
-        let end = session.read(shards, Start::End, Until::End).await.unwrap().bookmark();
-        assert_eq!(session.trim(shards, &end).await, Err(TrimError::from(Refusal::UnknownShard(unknown))));
-        assert_eq!(read(&client, &topic, Start::Beginning).await, Ok("a".into()));
-    });
 }
 
 /// Three regions create, fill, read and delete one name at random, with counts of their own. Each entry says which topic it was for.
