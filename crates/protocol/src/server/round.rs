@@ -30,7 +30,7 @@ impl Server {
     /// **No role wakes another.** None is told of an fsync or a commit, and each looks when its turn comes. Work for a later
     /// step is done in this round. A role that needs another round gives a deadline, which [`Self::wake_at`] includes.
     ///
-    /// Lanes are the exception, since there are many: a round visits those on its [agenda](super::agenda).
+    /// Lanes are the exception, since there are many: a round visits those on its agenda.
     ///
     /// **A round runs on one thread, and never blocks.** The driver's other threads only move bytes, and run the jobs
     /// for the disk and the bucket. They reach the server as inputs, and share no state with it.

@@ -80,7 +80,7 @@ pub fn possible_shards(topics: &[TopicId]) -> Ranges {
     union(topics.iter().map(|topic| topic.shard_range()))
 }
 
-/// One that has been polled must be [closed](Self::close).
+/// One that has been polled must be closed.
 pub struct Subscription {
     /// By id, so their shards ascend.
     topics: Vec<Followed>,

@@ -31,7 +31,7 @@ pub struct Counted {
     pub may_have_uncounted: bool,
     /// The last record that the shard's local stream has dropped. The region's order is known from there on.
     pub last_dropped: StreamState,
-    /// The next entry, if that [was asked for](CountEntries::finding_following).
+    /// The next entry, if that was asked for.
     pub following: PerOrigin<sennit_wire::Following>,
 }
 

@@ -25,7 +25,7 @@ use crate::{
 
 const MAX_DESCRIBED_AT_ONCE: usize = 64;
 
-/// One member of a consumer group. Members read some topics in the group's [order](GroupOrder), in one region at a time.
+/// One member of a consumer group. Members read some topics in the group's [order](crate::GroupOrder), in one region at a time.
 /// They store their places in the log, and take over from one that dies.
 ///
 /// ```no_run
