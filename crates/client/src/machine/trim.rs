@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, PerOrigin, Request, Response, Selection, Shard, ShardSet,
-    SharedCutoff, Stamp, has_shard,
+    Bookmark, BookmarkPart, Lane, PerOrigin, Request, Response, Selection, Shard, ShardSet, SharedCutoff,
+    Stamp, has_shard,
 };
 
 use super::calls::{CallId, Target};
