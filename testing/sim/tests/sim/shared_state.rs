@@ -1,8 +1,12 @@
 //! Many tasks update one replica of a state machine at once.
 
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::task::Poll;
 use std::time::Duration;
 
-use sennit::{Entry, SharedStateMachine, StateOptions};
+use sennit::{Entry, Functions, SharedStateMachine, StateMachine, StateOptions};
 use sennit_sim::{Process, Shape, World};
 use sennit_wire::{Origin, Response};
 
@@ -86,4 +90,48 @@ fn each_update_lands_once_though_its_receipt_is_lost_and_another_task_applies_it
         world.run_for(sennit::Tuning::default().timeout + Duration::from_secs(1));
         world.clear_filter();
     });
+}
+
+/// BUG-2180.
+#[test]
+fn a_slow_task_is_not_shown_a_state_that_another_has_half_restored() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(Origin(0));
+    let (session, applied) = (process.client().session(), Arc::new(AtomicU32::new(0)));
+    let calls = applied.clone();
+    let functions = Functions {
+        apply: Box::new(move |count: &mut u8, _| {
+            *count += 1;
+            if calls.fetch_add(1, SeqCst) == 100 { Err("it fails once".into()) } else { Ok(()) }
+        }),
+        encode: Box::new(|count| Ok(vec![*count])),
+        decode: Box::new(|bytes| Ok(bytes[0])),
+    };
+    let shown = world.block_on(&process, async move {
+        let topic = session.client().create_topic("count", 1).await.unwrap();
+        for _ in 0..100 {
+            session.append(&topic, vec![0; 50_000]).await.unwrap();
+        }
+        let machine = StateMachine::open(&session, "count", &topic, 0, functions, StateOptions::default());
+        let machine = machine.await.unwrap().into_shared();
+        let count = || machine.catch_up(|count| *count);
+
+        // Another call makes the read that the slow one waits for.
+        let (mut first, mut slow) = (pin!(count()), pin!(count()));
+        assert!(futures::poll!(&mut first).is_pending() && futures::poll!(&mut slow).is_pending());
+        first.await.unwrap();
+        count().await.unwrap();
+
+        session.append(&topic, "").await.unwrap();
+        count().await.unwrap_err();
+        let mut restoring = Box::pin(count());
+        std::future::poll_fn(|context| {
+            assert!(restoring.as_mut().poll(context).is_pending());
+            if applied.load(SeqCst) > 101 { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        drop(restoring);
+        slow.await.unwrap()
+    });
+    assert!(shown >= 100, "100 entries were acknowledged before the call, and it showed {shown}");
 }

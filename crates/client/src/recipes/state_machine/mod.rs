@@ -52,6 +52,8 @@ pub struct StateMachine<S> {
     reader: Option<Reader>,
     /// The reader has caught up, and waits for more.
     is_following: bool,
+    /// The state has been restored, and has yet to reach the end. So it may be older than one that was shown before.
+    is_replaying: bool,
     /// How often the state has been restored, and from which snapshot last.
     restores: u64,
     restored_from: Option<Stamp>,
@@ -157,6 +159,7 @@ impl<S> StateMachine<S> {
             options,
             reader: None,
             is_following: false,
+            is_replaying: false,
             restores: 0,
             restored_from: None,
             schedule: Schedule::default(),
@@ -263,11 +266,15 @@ impl<S> StateMachine<S> {
         let mut tried = None;
         loop {
             if self.reader.is_none() {
+                self.is_replaying = true;
                 self.restore().await?;
             }
             match self.apply_batch().await {
                 Ok(true) => {}
-                Ok(false) => return Ok(()),
+                Ok(false) => {
+                    self.is_replaying = false;
+                    return Ok(());
+                }
                 // A trim has overtaken it, so there is a newer snapshot. If not, those entries are lost.
                 Err(StateError::Read(ReadError::Trimmed { .. })) if tried != Some(self.restored_from) => {
                     tried = Some(self.restored_from)

@@ -156,8 +156,8 @@ impl<S> Replica<S> for SharedStateMachine<S> {
         loop {
             self.await_read(true).await?;
             let machine = self.read().await;
-            // A later read may have failed, and left the state to be restored.
-            if machine.reader.is_some() {
+            // A later read may have failed, and left the state to be restored, or half restored.
+            if machine.reader.is_some() && !machine.is_replaying {
                 return Ok(look(&machine));
             }
         }
