@@ -103,7 +103,6 @@ fn a_backlog_that_must_be_found_flows_within_a_second_of_a_heal_while_lanes_move
 
 #[test]
 fn a_backlog_on_former_members_crosses_once() {
-    Transcript::begin(false);
     let mut world = World::healthy(Shape::of(&[6, 3], 1, 1));
     let (writer, reading) = (world.new_session(EAST), world.new_session(CENTRAL));
     world.isolate(EAST);
@@ -113,6 +112,11 @@ fn a_backlog_on_former_members_crosses_once() {
     let members = world.replicas(EAST, LANE);
     replace(&mut world, EAST, &members);
     world.run_for(SECOND);
+    for node in world.replicas(EAST, LANE) {
+        let first =
+            world.server(node).unwrap().store().first_held(sennit_wire::Stream { lane: LANE, origin: EAST });
+        assert_ne!(first, Some(1), "a new member has the backlog");
+    }
 
     let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
     let sent_bytes = Rc::new(Cell::new(0));
@@ -129,7 +133,7 @@ fn a_backlog_on_former_members_crosses_once() {
     let reader = world.read(reading, &[0], Start::Beginning, Until::Forever);
     world.run_until("the backlog", |it| it.reading(reader).delivered.len() == 64);
     world.run_for(SECOND);
-    assert!(sent_bytes.get() < 65 * (16 << 10), "64 entries took {} bytes", sent_bytes.get());
+    assert_eq!(sent_bytes.get() / (16 << 10), 64, "64 entries took {} bytes", sent_bytes.get());
     world.finish();
 }
 
