@@ -105,7 +105,8 @@ impl NodeContext {
         let (now, links, health) = (self.now, &self.links, &mut self.health);
         let total = Work {
             received: links.received_bytes,
-            sent: lanes.iter().map(|lane| lane.sent_bytes).sum(),
+            // The lanes leave out the pages that a move would not move. To count the others twice only errs toward patience.
+            sent: lanes.iter().map(|lane| lane.sent_bytes).sum::<u64>() + self.totals.read_bytes,
             written: self.store.given_bytes(),
             messages: links.received_messages,
         };
