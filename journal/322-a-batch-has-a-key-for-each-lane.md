@@ -14,7 +14,7 @@ These were reasoned about, and only the last was built.
 |---|---|
 | A derived key for each entry | Each takes the atomic path, and 300,000 a second would fill the region's 12 million keys in 40 s. |
 | Runs of an idempotent producer, whose id comes from the key | An id has 31 free bits in each second. At 1,000 batches a second two would meet about once an hour, and one be lost. A late repeat would be appended again. |
-| **A derived key for each lane's part, kept by that lane** | One new kind of request. Dates, restores and overrules work as for any key. A key that is reused for other entries is noticed only on lanes that both batches touch. |
+| **A derived key for each lane's part, kept by that lane** | One new kind of request. Dates, restores and overrules work as for any key. A key that is reused for other entries was noticed only on lanes that both batches touch, until [326](326-what-a-name-or-key-carries-over.md). |
 
 A repeat is logged as a refusal that carries the first stamp. Answered from the key alone, it would leave a gap in its writer's serials, and the writer's next batch would wait for a resend.
 A head hashes a batch's key apart from an atomic append's, since a batch does not pass the coordinator that guards those while they are under way.

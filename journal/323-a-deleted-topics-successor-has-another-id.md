@@ -18,6 +18,8 @@ Both were designed, and the second was built.
 | Late entries from a split | Must be told from the new topic's by stamp | Are trimmed whenever they come |
 | Grants, which are ranges of ids inside tokens | Unchanged | Must cover the new id |
 
+The next paragraphs describe the first design of ids, which [326](326-what-a-name-or-key-carries-over.md) replaced before any release. It also moved Kafka's offsets.
+
 For grants, a later topic's id differs from the first only in its low ten bits, and a grant covers all 1,024. A region refuses a second name in that family.
 That leaves 41 bits to tell names apart, where there were 51. So one cluster in 44,000 that has 10,000 names will see one refused.
 Someone who can choose the name that an administrator grants could search for one in another's family. That took about 2^51 hashes, and now takes 2^41.

@@ -15,6 +15,7 @@ from real_kafka import real_kafka
 from wire import LATEST, Connection
 
 KEYS = "Kafka takes a key on any partition. So does Sennit, unless the topic was created natively."
+RECREATED = "In Kafka, a topic that takes a deleted one's name begins at offset 0."
 DIFFERENCES = {
     "test_a_retry_is_known_whichever_broker_it_reaches": "In Kafka, only a partition's leader takes its records.",
     "test_a_time_finds_the_first_record_that_was_logged_since": "Kafka searches the producers' timestamps.",
@@ -24,6 +25,9 @@ DIFFERENCES = {
     "test_a_batch_of_many_runs_keeps_its_order_and_offsets[none]": "Kafka limits a batch to 1 MiB, and Sennit a record.",
     "test_a_batch_that_is_too_large_or_damaged_is_refused_whole": "Kafka does not limit what a batch decompresses to.",
     "test_a_request_that_is_too_large_ends_its_connection": "Kafka takes requests of up to 100 MiB.",
+    "test_a_deleted_topic_takes_its_records_and_commits_with_it": RECREATED,
+    "test_no_offset_or_sequence_carries_over_to_a_new_topic_of_the_same_name": RECREATED,
+    "test_a_consumer_that_missed_the_deletion_skips_nothing": RECREATED,
     "test_what_is_not_supported_says_so": "Kafka supports most of those, and words its refusals differently.",
 }
 

@@ -3,12 +3,15 @@
 import json
 
 import pytest
-from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from clients import CONFLUENT, java_tool
-from members import committed, new_name, poll_until, send
+from members import ask_coordinator, committed, new_name, poll_until, send
 from wire import Connection, batch
+
+# The first offset of a name's second topic.
+SECOND_BASE = 1 << 43
 
 
 @pytest.fixture
@@ -61,7 +64,7 @@ def test_a_deleted_topic_takes_its_records_and_commits_with_it(cluster, admin, t
     poll_until(lambda: not admin.create_topics([NewTopic(topic, 1)])[topic].exception())
     send(bootstrap, topic, range(10, 30))
     consumed = CONFLUENT.consume(bootstrap, topic, 20, group=group)
-    assert [(it.offset, int(it.value)) for it in consumed] == list(enumerate(range(10, 30)))
+    assert [(it.offset, int(it.value)) for it in consumed] == list(enumerate(range(10, 30), SECOND_BASE))
 
 
 def test_no_offset_or_sequence_carries_over_to_a_new_topic_of_the_same_name(cluster, admin, topic):
@@ -74,8 +77,30 @@ def test_no_offset_or_sequence_carries_over_to_a_new_topic_of_the_same_name(clus
 
     outcome(admin.create_topics([NewTopic(topic, 1)]))
     send(cluster.bootstrap(), topic, range(5))
-    assert broker.produce(topic, first) == (0, 5)
+    assert broker.produce(topic, first) == (0, SECOND_BASE + 5)
     assert broker.fetch(topic, {0: 3})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
+
+
+def test_a_consumer_that_missed_the_deletion_skips_nothing(cluster, admin, topic):
+    bootstrap, group = cluster.bootstrap(), new_name()
+    send(bootstrap, topic, range(3))
+    beyond = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0, 7)])
+    ask_coordinator(lambda: admin.alter_consumer_group_offsets([beyond])[group])
+    assert committed(bootstrap, group) == {0: 7}
+    outcome(admin.delete_topics([topic]))
+    outcome(admin.create_topics([NewTopic(topic, 1)]))
+    send(bootstrap, topic, range(10))
+
+    assert [int(it.value) for it in CONFLUENT.consume(bootstrap, topic, 10, group=group)] == list(range(10))
+    assert committed(bootstrap, group) == {0: SECOND_BASE + 10}
+    broker = Connection(cluster.brokers()["east-1"])
+    poll_until(lambda: broker.list_offsets(f"_merged.{topic}", -1)[0][0] == 0)
+    for name in topic, f"_merged.{topic}":
+        assert broker.fetch(name, {0: 3})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
+        assert [broker.list_offsets(name, time)[0][1] - SECOND_BASE for time in (-2, 0, -1)] == [0, 0, 10]
+        fetched = broker.fetch(name, {0: SECOND_BASE + 3})[0]
+        assert (fetched.count, fetched.high_watermark) == (7, SECOND_BASE + 10)
+    assert outcome(admin.delete_records([TopicPartition(topic, 0, SECOND_BASE + 4)])).low_watermark == SECOND_BASE + 4
 
 
 def test_what_is_not_supported_says_so(cluster, admin, topic):

@@ -44,8 +44,6 @@ const UNKNOWN_END: i64 = -1;
 pub struct Fetcher {
     readers: Rc<Readers>,
     feeds: HashMap<PartitionName, Feed>,
-    /// Where it was in each partition that was deleted under it.
-    deleted_at: HashMap<PartitionName, u64>,
 }
 
 type PartitionName = (Arc<str>, i32);
@@ -73,7 +71,7 @@ struct Charged {
 
 impl Fetcher {
     pub fn new(readers: Rc<Readers>) -> Self {
-        Self { readers, feeds: HashMap::new(), deleted_at: HashMap::new() }
+        Self { readers, feeds: HashMap::new() }
     }
 
     pub async fn fetch(&mut self, caller: &Arc<Caller>, request: &Request) -> Result<Bytes> {
@@ -140,7 +138,7 @@ impl Fetcher {
         let mut partitions = vec![PartitionData::default(); feeds.len()];
         for (position, mut feed) in feeds {
             let index = feed.name.1;
-            let data = match self.take(&mut feed, max_bytes.saturating_sub(sent_bytes), sent_bytes == 0) {
+            let data = match feed.take(max_bytes.saturating_sub(sent_bytes), sent_bytes == 0) {
                 Ok((records, end)) => {
                     sent_bytes += records.len();
                     let sent_at = if records.is_empty() { feed.sent_at } else { Some(now) };
@@ -155,25 +153,6 @@ impl Fetcher {
             partitions[position] = data.with_partition_index(index);
         }
         partitions
-    }
-
-    /// Topics have no ids, so a consumer would carry its offset over to a new topic of the same name, and skip records.
-    fn take(
-        &mut self,
-        feed: &mut Feed,
-        spare_bytes: usize,
-        needs_one: bool,
-    ) -> Result<(Bytes, i64), Failure> {
-        let FeedState::Open(cursor) = &feed.state else { return feed.take(spare_bytes, needs_one) };
-        let offset = cursor.offset();
-        if self.deleted_at.remove(&feed.name) == Some(offset) {
-            return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
-        }
-        let taken = feed.take(spare_bytes, needs_one);
-        if offset > 0 && taken.as_ref().is_err_and(|it| it.kind == ResponseError::UnknownTopicOrPartition) {
-            self.deleted_at.insert(feed.name.clone(), offset);
-        }
-        taken
     }
 }
 
@@ -258,6 +237,9 @@ fn open(
     let (caller, readers, group) = (caller.clone(), readers.clone(), group.cloned());
     let cursor = in_background(async move {
         let mut source = Source::find(&client, &topic, index).await?;
+        if offset < source.base {
+            return Err(Failure::new(ResponseError::OffsetOutOfRange, "the offset is a deleted topic's"));
+        }
         if let Some(group) = group {
             let partition = (topic.to_string(), index as u32);
             source.consumed = consumed_by(&caller, &client, &group, &partition, offset).await?;

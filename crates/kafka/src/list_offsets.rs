@@ -11,7 +11,7 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use sennit::{Client, ReadError, Session, Shard, Start, Until};
+use sennit::{Client, ReadError, Session, Start, Until};
 use tokio::time::timeout;
 
 use crate::broker::Caller;
@@ -66,15 +66,15 @@ async fn find(
     let shards = source.shards.iter().copied();
     let (session, nothing) = (client.session(), ListOffsetsPartitionResponse::default());
     match asked.timestamp {
-        LATEST => Ok(nothing.with_offset(session.end_offset(shards).await? as i64)),
-        EARLIEST => Ok(nothing.with_offset(session.offsets(shards).await?.first as i64)),
+        LATEST => Ok(nothing.with_offset((source.base + session.end_offset(shards).await?) as i64)),
+        EARLIEST => Ok(nothing.with_offset((source.base + session.offsets(shards).await?.first) as i64)),
         ..0 => Err(Failure::new(ResponseError::UnsupportedVersion, "that kind of offset is not supported")),
         ms => {
             let time = SystemTime::UNIX_EPOCH + Duration::from_millis(ms as u64);
-            match first_from(&session, &source.shards, Start::Time(time)).await {
+            match first_from(&session, &source, Start::Time(time)).await {
                 Err(ReadError::Trimmed { .. }) => {
                     let oldest = Start::Offset(session.offsets(shards).await?.first);
-                    Ok(first_from(&session, &source.shards, oldest).await?)
+                    Ok(first_from(&session, &source, oldest).await?)
                 }
                 found => Ok(found?),
             }
@@ -84,7 +84,7 @@ async fn find(
 
 async fn first_from(
     session: &Session,
-    shards: &[Shard],
+    Source { shards, base, .. }: &Source,
     start: Start,
 ) -> Result<ListOffsetsPartitionResponse, ReadError> {
     let nothing = ListOffsetsPartitionResponse::default();
@@ -94,5 +94,5 @@ async fn first_from(
     };
     let offset =
         session.offset_of(shards.to_vec(), entry.stamp).await?.ok_or(ReadError::Uncounted(shards[0]))?;
-    Ok(nothing.with_offset(offset as i64).with_timestamp(timestamp_ms(&entry)))
+    Ok(nothing.with_offset((base + offset) as i64).with_timestamp(timestamp_ms(&entry)))
 }

@@ -18,7 +18,7 @@ use crate::broker::Caller;
 use crate::compression::decompress;
 use crate::failure::Failure;
 use crate::frame::{Answer, Request};
-use crate::partition::Partition;
+use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
 
 /// In one request. Each costs memory, however small it is.
@@ -32,6 +32,7 @@ const NO_OFFSET: i64 = -(1 << 32);
 
 struct Submitted {
     index: i32,
+    base: u64,
     runs: Result<Vec<PendingRun>, Failure>,
 }
 
@@ -49,13 +50,13 @@ pub async fn begin(caller: &Caller, request: Request, client: Client, barrier: P
             Ok(_) => find_topic(&submitter.client, &topic.name).await,
             Err(failure) => Err(failure.clone()),
         };
-        let mut partitions = Vec::new();
+        let (base, mut partitions) = (found.as_ref().map_or(0, offset_base), Vec::new());
         for data in &topic.partition_data {
             let runs = match &found {
                 Ok(found) => submitter.submit(found, data).await,
                 Err(failure) => Err(failure.clone()),
             };
-            partitions.push(Submitted { index: data.index, runs });
+            partitions.push(Submitted { index: data.index, base, runs });
         }
         topics.push((topic.name, partitions));
     }
@@ -173,16 +174,16 @@ async fn finish_topic(
     partitions: Vec<Submitted>,
 ) -> TopicProduceResponse {
     let (mut responses, mut lookups) = (Vec::with_capacity(partitions.len()), Vec::new());
-    for Submitted { index, runs } in partitions {
+    for Submitted { index, base, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
         responses.push(match async { receipts(runs?).await }.await {
             Ok(receipts) => {
                 let offset = if let [only] = &receipts[..] { only.known_offset() } else { None };
                 if offset.is_none() {
-                    lookups.push(base_offset(session, receipts).map(move |offset| (position, offset)));
+                    lookups.push(base_offset(session, receipts).map(move |offset| (position, base, offset)));
                 }
-                response.with_base_offset(offset_or_none(offset))
+                response.with_base_offset(offset_or_none(base, offset))
             }
             Err(failure) => response
                 .with_base_offset(-1)
@@ -190,14 +191,14 @@ async fn finish_topic(
                 .with_error_message(failure.message()),
         });
     }
-    for (position, offset) in join_all(lookups).await {
-        responses[position].base_offset = offset_or_none(offset);
+    for (position, base, offset) in join_all(lookups).await {
+        responses[position].base_offset = offset_or_none(base, offset);
     }
     TopicProduceResponse::default().with_name(name).with_partition_responses(responses)
 }
 
-fn offset_or_none(offset: Option<u64>) -> i64 {
-    offset.map_or(NO_OFFSET, |offset| offset as i64)
+fn offset_or_none(base: u64, offset: Option<u64>) -> i64 {
+    offset.map_or(NO_OFFSET, |offset| (base + offset) as i64)
 }
 
 /// Waits for every run of a batch.

@@ -79,7 +79,8 @@ impl ReadAhead {
     ) -> Result<Self, ReadError> {
         let (abort, eviction) = AbortHandle::new_pair();
         let (holder, shards) = (Holder { principal, abort }, source.shards.clone());
-        let end = session.end_offset(&shards).await?;
+        let base = source.base;
+        let end = base + session.end_offset(&shards).await?;
         let reservation = match offset < end {
             true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
             false => None,
@@ -95,7 +96,9 @@ impl ReadAhead {
             let refresh_end = async {
                 loop {
                     tokio::join!(sleep(END_INTERVAL), shared.taken.notified());
-                    shared.end.set(session.end_offset(&shards).await.unwrap_or(shared.end.get()));
+                    shared
+                        .end
+                        .set(session.end_offset(&shards).await.map_or(shared.end.get(), |end| base + end));
                 }
             };
             tokio::select! {
@@ -192,7 +195,10 @@ impl Reservation {
 async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(Reader, u64), ReadError> {
     let (max_early, mut early) = (source.shards.len().min(MAX_ATOMIC_SHARDS) as u64 - 1, 0);
     loop {
-        match session.read(source.shards.clone(), Start::Offset(offset - early), Until::Forever).await {
+        match session
+            .read(source.shards.clone(), Start::Offset(offset - source.base - early), Until::Forever)
+            .await
+        {
             Err(ReadError::NoSuchOffset { offset, first, end })
                 if early < max_early && first < offset && offset < end =>
             {

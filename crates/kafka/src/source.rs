@@ -10,13 +10,15 @@ use sennit::{Bookmark, Client, Shard, Stamp, Topic, TopicError};
 use sennit_wire::MERGED_PREFIX;
 
 use crate::failure::Failure;
-use crate::partition::Partition;
+use crate::partition::{Partition, offset_base};
 
 const SEPARATOR: &str = "__";
 
 pub struct Source {
     /// Ascending.
     pub shards: Vec<Shard>,
+    /// The sum of its topics' [`offset_base`], which rises whenever one of them is created again.
+    pub base: u64,
     /// Empty unless it is a merged topic.
     merged: Vec<Topic>,
     /// What the consumer's group [has had already](crate::group::consumed_by).
@@ -30,8 +32,9 @@ pub fn is_merged(name: &str) -> bool {
 impl Source {
     pub async fn find(client: &Client, name: &str, index: i32) -> Result<Self, Failure> {
         let Some(names) = name.strip_prefix(MERGED_PREFIX) else {
-            let shard = Partition::find(client, name, index).await?.shard;
-            return Ok(Self { shards: vec![shard], merged: Vec::new(), consumed: None });
+            let Partition { topic, shard } = Partition::find(client, name, index).await?;
+            let base = offset_base(&topic);
+            return Ok(Self { shards: vec![shard], base, merged: Vec::new(), consumed: None });
         };
         if index != 0 {
             return Err(TopicError::NoSuchShard { name: name.into(), shards: 1 }.into());
@@ -48,7 +51,7 @@ impl Source {
         }
         let mut shards = Vec::from_iter(merged.iter().flat_map(Topic::shards));
         shards.sort();
-        Ok(Self { shards, merged, consumed: None })
+        Ok(Self { shards, base: merged.iter().map(offset_base).sum(), merged, consumed: None })
     }
 
     pub fn is_merged(&self) -> bool {

@@ -27,7 +27,8 @@ impl Topic {
         self.id
     }
 
-    pub(crate) fn incarnation(&self) -> u32 {
+    /// How many topics had its name before it, and were deleted.
+    pub fn incarnation(&self) -> u32 {
         self.listing.definition.options.incarnation
     }
 

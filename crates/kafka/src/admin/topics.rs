@@ -21,7 +21,7 @@ use super::settings;
 use crate::Options;
 use crate::failure::Failure;
 use crate::metadata::CREATED_PARTITIONS;
-use crate::partition::Partition;
+use crate::partition::{Partition, offset_base};
 
 /// In DeleteRecords, it stands for the partition's end.
 const HIGH_WATERMARK: i64 = -1;
@@ -116,12 +116,13 @@ pub async fn delete_records(client: &Client, request: DeleteRecordsRequest) -> D
 
 /// Returns the first offset that is left.
 async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> Result<u64, Failure> {
-    let (session, shards) =
-        (client.session(), [Partition::find(client, topic, asked.partition_index).await?.shard]);
+    let Partition { topic, shard } = Partition::find(client, topic, asked.partition_index).await?;
+    let (session, shards, base) = (client.session(), [shard], offset_base(&topic));
     let offsets = session.offsets(shards).await?;
-    let before = if asked.offset == HIGH_WATERMARK { offsets.end } else { asked.offset as u64 };
+    let before =
+        if asked.offset == HIGH_WATERMARK { offsets.end } else { (asked.offset as u64).saturating_sub(base) };
     if before <= offsets.first {
-        return Ok(offsets.first);
+        return Ok(base + offsets.first);
     }
     session.trim(shards, &session.bookmark_at(shards, before).await?).await.map_err(|error| {
         let kind = match error {
@@ -131,7 +132,7 @@ async fn trim(client: &Client, topic: &str, asked: &DeleteRecordsPartition) -> R
         };
         Failure::new(kind, error)
     })?;
-    Ok(before)
+    Ok(base + before)
 }
 
 pub async fn delete(client: &Client, request: DeleteTopicsRequest) -> DeleteTopicsResponse {

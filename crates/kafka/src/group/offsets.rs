@@ -15,7 +15,7 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, RequestHeader,
     TopicName,
 };
-use sennit::{Bookmark, Client, ReadError, Shard, Start, Until};
+use sennit::{Bookmark, Client, ReadError, Start, Until};
 use sennit_wire::{Wire, has_shard};
 
 use super::coordinator::unavailable;
@@ -109,9 +109,9 @@ async fn prepare(
     {
         return Ok(Commit { metadata: metadata.into(), ..last.clone() });
     }
-    let shards = Source::find(client, &partition.0, asked.partition_index).await.map_err(for_groups)?.shards;
+    let source = Source::find(client, &partition.0, asked.partition_index).await.map_err(for_groups)?;
     let mut bookmark =
-        bookmark_at(client, &shards, offset).await.map_err(|error| for_groups(error.into()))?;
+        bookmark_at(client, &source, offset).await.map_err(|error| for_groups(error.into()))?;
     if is_filtered
         && let Some(bookmark) = &mut bookmark
         && let Some(earlier) = bookmark_unless_rewound(client, partition, last, offset).await?
@@ -122,13 +122,10 @@ async fn prepare(
 }
 
 /// None if it is out of range, which Kafka allows. A merged topic's offset can be inside an atomic entry, which then comes again.
-async fn bookmark_at(
-    client: &Client,
-    shards: &[Shard],
-    mut offset: u64,
-) -> Result<Option<Bookmark>, ReadError> {
-    for _ in shards {
-        match client.session().bookmark_at(shards, offset).await {
+async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
+    let Some(mut offset) = offset.checked_sub(source.base) else { return Ok(None) };
+    for _ in &source.shards {
+        match client.session().bookmark_at(&source.shards, offset).await {
             Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
             Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
             outcome => return outcome.map(Some),
@@ -234,7 +231,7 @@ pub async fn bookmark_unless_rewound(
 }
 
 /// For another region's commit, it is the first offset here that the commit does not cover. If that cannot be told it is
-/// zero, which skips nothing, and is out of range if records have been dropped.
+/// the lowest, which skips nothing, and is out of range if records have been dropped.
 async fn offset_here(
     client: &Client,
     (topic, index): &PartitionName,
@@ -244,11 +241,15 @@ async fn offset_here(
     if version.origin == client.origin() {
         return Ok(commit.offset);
     }
-    let Some(bookmark) = commit.decode_bookmark() else { return Ok(0) };
-    let shards = Source::find(client, topic, *index as i32).await.map_err(for_groups)?.shards;
-    match client.session().offset_of_bookmark(shards, &bookmark).await {
-        Err(ReadError::Trimmed { .. }) => Ok(0),
-        outcome => outcome.map_err(|error| for_groups(error.into())),
+    let source = match Source::find(client, topic, *index as i32).await.map_err(for_groups) {
+        Err(ResponseError::UnknownTopicOrPartition) if commit.bookmark.is_none() => return Ok(0),
+        found => found?,
+    };
+    let Some(bookmark) = commit.decode_bookmark() else { return Ok(source.base) };
+    match client.session().offset_of_bookmark(source.shards, &bookmark).await {
+        Ok(offset) => Ok(source.base + offset),
+        Err(ReadError::Trimmed { .. }) => Ok(source.base),
+        Err(error) => Err(for_groups(error.into())),
     }
 }
 
