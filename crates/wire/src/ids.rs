@@ -108,8 +108,8 @@ pub const MAX_TOPIC_SHARDS: u32 = 1 << SHARD_NUMBER_BITS;
 
 const SHARD_NUMBER_BITS: u32 = 10;
 
-/// Set in the shards of topics. It leaves the sign bit clear, and the varint at nine bytes.
-const TOPIC_BIT: u64 = 1 << (TopicId::BITS + SHARD_NUMBER_BITS);
+/// The lowest of topics' shards. Those of a name's first topic have the sign bit clear, and a varint of nine bytes.
+const FIRST_TOPIC_SHARD: u64 = 1 << (TopicId::BITS + SHARD_NUMBER_BITS);
 
 impl Shard {
     /// Not a real shard: in every lane, the list of its region's admissions. Each entry is stamped
@@ -133,14 +133,14 @@ impl Shard {
     /// The topic that it belongs to. None for a numbered shard.
     #[inline]
     pub fn topic(self) -> Option<TopicId> {
-        let id = (self.0 ^ TOPIC_BIT) >> SHARD_NUMBER_BITS;
-        (id >> TopicId::BITS == 0).then_some(TopicId(id))
+        let id = self.0.wrapping_sub(FIRST_TOPIC_SHARD) >> SHARD_NUMBER_BITS;
+        (id >> TopicId::BITS <= 1).then_some(TopicId(id))
     }
 
     /// Whether it is of a topic of snapshots. A node sees no name in an append, and checks grants by this.
     #[inline]
     pub fn holds_snapshots(self) -> bool {
-        self >= TopicId(TopicId::SNAPSHOT_BIT).shard(0)
+        self.topic().is_some_and(|topic| topic.0 & TopicId::SNAPSHOT_BIT != 0)
     }
 
     /// Its number within its topic, or among the numbered shards.
@@ -153,11 +153,13 @@ impl Shard {
 impl TopicId {
     pub const BITS: u32 = 52;
     pub(crate) const SNAPSHOT_BIT: u64 = 1 << (Self::BITS - 1);
+    /// The ids from here on are of topics that took a deleted one's name. No name's first id is among them.
+    pub const RECREATED: Self = Self(1 << Self::BITS);
 
     #[inline]
     pub fn shard(self, number: u32) -> Shard {
         assert!(number < MAX_TOPIC_SHARDS, "a topic has no shard {number}");
-        Shard(TOPIC_BIT | self.0 << SHARD_NUMBER_BITS | u64::from(number))
+        Shard(FIRST_TOPIC_SHARD.wrapping_add(self.0 << SHARD_NUMBER_BITS) | u64::from(number))
     }
 }
 

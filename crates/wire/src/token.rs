@@ -6,12 +6,16 @@
 //!
 //! See journal/41.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::{PoisonError, RwLock};
 
 use bytes::Bytes;
 
-use crate::{Bookmark, MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire, has_shard};
+use crate::{
+    Bookmark, MAX_INCARNATIONS, MAX_TOPIC_SHARDS, MAX_TOPICS, Malformed, Shard, TopicId, Wire, has_shard,
+};
 
 #[derive(Clone, Wire)]
 pub struct Token {
@@ -117,20 +121,41 @@ impl ShardRanges {
 
     /// The ranges, with each name standing for the topic of that name which the bookmark has.
     pub fn for_bookmark(&self, bookmark: &Bookmark) -> Vec<(Shard, Shard)> {
+        let held = bookmark.shards.iter().filter_map(|(first, _)| first.topic());
+        let recreated = Vec::from_iter(held.filter(|topic| *topic >= TopicId::RECREATED));
         let place = |range: &(Shard, Shard)| {
-            let first = range.0.topic()?.family().start().shard(0);
-            let held = bookmark.shards.get(bookmark.shards.partition_point(|(_, last)| *last < first))?;
-            Some(in_topic(*range, held.0.topic()?)).filter(|_| !has_shard(&bookmark.shards, range.0))
+            if recreated.is_empty() || has_shard(&bookmark.shards, range.0) {
+                return None;
+            }
+            let find = |ids: &[TopicId]| ids.iter().copied().find(|id| recreated.binary_search(id).is_ok());
+            Some(in_topic(*range, with_later_ids(range.0.topic()?, find)?))
         };
         self.0.iter().map(|range| place(range).unwrap_or(*range)).collect()
     }
 }
 
-/// Moves a range to this topic, if it is of another that had the same name.
+/// Moves a range to this topic, if it is of the first that had the same name.
 fn in_topic(range @ (first, last): (Shard, Shard), topic: TopicId) -> (Shard, Shard) {
-    let has_its_name =
-        first.topic() == last.topic() && first.topic().is_some_and(|it| topic.family().contains(&it));
+    let has_its_name = topic >= TopicId::RECREATED
+        && first.topic() == last.topic()
+        && first.topic().is_some_and(|it| with_later_ids(it, |ids| ids.binary_search(&topic).is_ok()));
     if has_its_name { (topic.shard(first.number()), topic.shard(last.number())) } else { range }
+}
+
+/// Shows `look` every id that a later topic of this one's name can have, ascending.
+/// They take a thousand hashes, and grants are checked for each entry, so they are cached: 8 KiB for a name.
+fn with_later_ids<T>(first: TopicId, look: impl FnOnce(&[TopicId]) -> T) -> T {
+    static CACHE: RwLock<BTreeMap<TopicId, Vec<TopicId>>> = RwLock::new(BTreeMap::new());
+    if let Some(ids) = CACHE.read().unwrap_or_else(PoisonError::into_inner).get(&first) {
+        return look(ids);
+    }
+    let mut ids = Vec::from_iter((1..MAX_INCARNATIONS).map(|number| first.incarnation(number)));
+    ids.sort_unstable();
+    let mut cache = CACHE.write().unwrap_or_else(PoisonError::into_inner);
+    if cache.len() >= MAX_TOPICS {
+        cache.pop_first();
+    }
+    look(cache.entry(first).or_insert(ids))
 }
 
 impl FromStr for ShardRanges {
@@ -193,5 +218,31 @@ impl fmt::Display for Grants {
 impl fmt::Debug for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Token").field("grants", &self.grants).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_grant_covers_the_later_topics_of_its_name_and_none_of_a_name_with_a_nearby_id() {
+        for name in ["orders", "_snapshot.orders"] {
+            let (granted, first) = (name.parse::<ShardRanges>().unwrap(), TopicId::of(name).unwrap());
+            for number in 0..MAX_INCARNATIONS {
+                let own = first.incarnation(number);
+                assert!(granted.contains_topic(own) && granted.contains(own.shard(7)));
+                assert_eq!((own.shard(7).topic(), own.shard(7).number()), (Some(own), 7));
+                assert_eq!(own.shard(7).holds_snapshots(), name != "orders");
+                for bit in 0..TopicId::BITS {
+                    let other = TopicId(first.0 ^ 1 << bit).incarnation(number);
+                    assert!(!granted.contains_topic(other) && !granted.contains(other.shard(7)));
+                }
+            }
+        }
+        let later = TopicId::of("orders").unwrap().incarnation(1);
+        assert_eq!(later, TopicId(0x1468d86daa9a1e));
+        let some: ShardRanges = "orders/0-3".parse().unwrap();
+        assert!(some.contains(later.shard(3)) && !some.contains(later.shard(4)));
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -340,23 +339,25 @@ impl TopicId {
             && !name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-')
             && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
             && !matches!(name, "all" | "none");
-        let hash = digest(&SHA256, name.as_bytes());
-        let word = u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer"));
         let kind = if name.starts_with(SNAPSHOT_PREFIX) { Self::SNAPSHOT_BIT } else { 0 };
-        let id = (word >> (u64::BITS - Self::BITS)) & !Self::SNAPSHOT_BIT | kind;
+        let id = Self::hash(name.as_bytes()) | kind;
         if is_valid { Ok(Self(id)) } else { Err(BadTopic::Name) }
     }
 
-    /// The id of a later topic of the name that has this id. The two differ only in their low ten bits.
+    /// The id of a later topic of the name whose first id this is. It is hashed whole, so that finding a name whose grant
+    /// covers it is as hard as for a first id.
     pub fn incarnation(self, number: u32) -> Self {
-        Self(self.family().start().0 + (self.0 + u64::from(number)) % u64::from(MAX_INCARNATIONS))
+        if number == 0 {
+            return self;
+        }
+        let hash = Self::hash([self.0, number.into()].map(u64::to_be_bytes).as_flattened());
+        Self(Self::RECREATED.0 | self.0 & Self::SNAPSHOT_BIT | hash)
     }
 
-    /// The ids of all the topics that can have this one's name.
-    #[inline]
-    pub fn family(self) -> RangeInclusive<Self> {
-        let low_bits = u64::from(MAX_INCARNATIONS) - 1;
-        Self(self.0 & !low_bits)..=Self(self.0 | low_bits)
+    fn hash(bytes: &[u8]) -> u64 {
+        let hash = digest(&SHA256, bytes);
+        let word = u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest is longer"));
+        (word >> (u64::BITS - Self::BITS)) & !Self::SNAPSHOT_BIT
     }
 
     /// The first and last shards that the topic could ever have.

@@ -32,10 +32,11 @@ impl KnownTopics {
         self.deleted > 0 && shard.topic().and_then(|id| self.get(&id)).is_some_and(Topic::is_deleted)
     }
 
-    /// A topic whose id is in this family, and which is not known or suspected to be deleted.
-    pub(super) fn live(&self, family_of: TopicId, is_wanted: impl Fn(&Topic) -> bool) -> Option<&Topic> {
-        let mut family = self.topics.range(family_of.family()).map(|(_, topic)| topic);
-        family.find(|it| is_wanted(it) && !it.is_deleted() && !self.unchecked.contains(&it.id()))
+    /// The topic of this id, or one that took a deleted one's name, if it is not known or suspected to be deleted.
+    pub(super) fn live(&self, id: TopicId, is_wanted: impl Fn(&Topic) -> bool) -> Option<&Topic> {
+        let recreated = self.topics.range(TopicId::RECREATED..).map(|(_, topic)| topic);
+        let mut candidates = self.get(&id).into_iter().chain(recreated);
+        candidates.find(|it| is_wanted(it) && !it.is_deleted() && !self.unchecked.contains(&it.id()))
     }
 
     /// `deleted_shards` is as it was when the topic was asked for.

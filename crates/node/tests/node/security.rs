@@ -425,3 +425,20 @@ async fn a_trim_at_a_bookmark_of_thousands_of_places_is_accepted() {
     let mut reader = session.read([last], Start::Beginning, Until::End).await.unwrap();
     assert!(matches!(reader.next().await, Some(Err(ReadError::Trimmed { .. }))));
 }
+
+#[tokio::test]
+async fn a_recreated_topic_is_granted_only_to_tokens_for_its_name() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens = ["orders", "payments"].map(|name| {
+        fixture.add_token_with(name, Grants { append: name.parse().unwrap(), ..Grants::default() })
+    });
+    let fixture = fixture.started();
+    let admin = fixture.client("east", &fixture.admin).await;
+    admin.create_topic("orders", 2).await.unwrap();
+    admin.delete_topic("orders").await.unwrap();
+    admin.create_topic("orders", 2).await.unwrap();
+    for (token, status) in tokens.iter().zip([200, 403]) {
+        let answer = Port::of(&fixture, "east-1", token).append("topic=orders", "entry").send().await;
+        assert_eq!(answer.unwrap().status(), status);
+    }
+}

@@ -68,8 +68,12 @@ impl Catalogue {
 
     /// The last topic that has had this one's name.
     pub fn latest(&self, id: TopicId) -> Option<(TopicId, &CatalogueEntry)> {
-        let name = &self.topics.get(&id)?.definition.name;
-        let all = self.topics.range(id.family()).filter(|(_, it)| it.definition.name == *name);
+        let asked @ (_, topic) = self.topics.get_key_value(&id)?;
+        if !topic.is_deleted() {
+            return Some((id, topic));
+        }
+        let all = self.topics.range(TopicId::RECREATED..).chain([asked]);
+        let all = all.filter(|(_, it)| it.definition.name == topic.definition.name);
         all.max_by_key(|(_, it)| it.definition.options.incarnation).map(|(id, it)| (*id, it))
     }
 

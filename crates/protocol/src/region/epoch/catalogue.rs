@@ -37,8 +37,7 @@ pub(crate) fn create_topic(
     let (first, mut definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
     let (catalogue, known) = (&builder.state.catalogue, &builder.state.catalogue.topics);
     let topic = match catalogue.latest(first) {
-        // A grant covers a whole family of ids, so no two names may share one.
-        None => known.range(first.family()).next().map_or(first, |(other, _)| *other),
+        None => first,
         Some((last, entry)) if entry.is_deleted() && is_settled(ctx, entry) => {
             definition.options.incarnation = entry.definition.options.incarnation + 1;
             definition.validate().unwrap_or(last)
