@@ -99,6 +99,8 @@ pub enum Body {
     Run(RunHeader, Bytes),
     /// A batch under a key, which its own lane remembers. A repeat is refused as [`Refusal::Repeated`].
     Keyed(Key, Bytes),
+    /// Appends nothing, and binds a key to the digest of entries that will follow on any lanes. Otherwise it is as `Keyed`.
+    Claim(Key, (u64, u64)),
 }
 
 impl Body {
@@ -108,7 +110,7 @@ impl Body {
 
     pub fn sequence(&self) -> Sequence {
         match self {
-            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) => Sequence::Batches,
+            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) | Self::Claim(..) => Sequence::Batches,
             Self::Atomic { .. } => Sequence::Atomics,
         }
     }
@@ -116,14 +118,14 @@ impl Body {
     pub fn key(&self) -> Option<Key> {
         match self {
             Self::Batch(_) | Self::Run(..) => None,
-            Self::Keyed(key, _) => Some(*key),
+            Self::Keyed(key, _) | Self::Claim(key, _) => Some(*key),
             Self::Atomic { key, .. } => *key,
         }
     }
 
     pub fn tagging(&self) -> Option<&Tagging> {
         match self {
-            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) => None,
+            Self::Batch(_) | Self::Run(..) | Self::Keyed(..) | Self::Claim(..) => None,
             Self::Atomic { tagging, .. } => tagging.as_deref(),
         }
     }

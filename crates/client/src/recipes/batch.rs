@@ -1,14 +1,16 @@
 //! Many entries in one call, which one idempotency key makes safe to repeat.
 //!
 //! The entries are cut into **parts**: those of one lane, up to a batch's limits, or one atomic entry. The same entries
-//! always make the same parts, and each has a key of its own that is derived from the caller's. See journal/322.
+//! always make the same parts, and each has a key of its own that is derived from the caller's.
+//! Other entries might share no lane with these, so the caller's key is first bound to all of them. See journal/322.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use ring::digest::{Context, SHA256};
 use sennit_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Shards, Stamp, put_batch_entry,
+    Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Shards, Stamp, Wire, put_batch_entry,
 };
 
 use crate::{Addressed, AppendError, AppendKey, AsEntry, BatchError, Refused, Session};
@@ -47,6 +49,19 @@ impl Parts {
         part.indexes.push(index);
         put_batch_entry(&mut part.encoded, shard, &payload);
     }
+
+    fn digest(&self) -> (u64, u64) {
+        let batched = self.lanes.values().flatten().map(|part| (Shards::new(), &part.encoded));
+        let atomic = self.atomic.iter().map(|(_, shards, payload)| (shards.clone(), payload));
+        let mut context = Context::new(&SHA256);
+        for (shards, bytes) in batched.chain(atomic) {
+            context.update(&(shards, bytes.len() as u64).to_bytes());
+            context.update(bytes);
+        }
+        let digest = context.finish();
+        let (words, _) = digest.as_ref().as_chunks();
+        (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+    }
 }
 
 impl Session {
@@ -55,14 +70,19 @@ impl Session {
     ///
     /// A mistaken entry fails the call before anything is sent. After any other failure, some entries may be appended and
     /// others not. With a `key`, repeat the call with the same entries: it appends only the rest, and returns every stamp.
+    /// A batch of other entries under that key is refused whole.
     pub async fn append_batch(
         &self,
         key: Option<&AppendKey>,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         entries: &[impl AsEntry],
     ) -> Result<Vec<Stamp>, BatchError> {
-        let Parts { lanes, atomic } =
-            self.cut(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
+        let parts = self.cut(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
+        if let Some(key) = key.filter(|_| !entries.is_empty()) {
+            let claimed = self.claim(key, parts.digest()).await;
+            claimed.map_err(|cause| BatchError { index: 0, cause, stamps: vec![None; entries.len()] })?;
+        }
+        let Parts { lanes, atomic } = parts;
         let mut submitted = Vec::new();
         for (index, shards, payload) in &atomic {
             let key = key.map(|key| key.for_part([ATOMIC, *index as u64]));
@@ -91,6 +111,19 @@ impl Session {
         match failures.min_by_key(|(index, error)| (!is_reuse(error), error.is_definite(), *index)) {
             Some((index, cause)) => Err(BatchError { index, cause, stamps }),
             None => Ok(stamps.into_iter().flatten().collect()),
+        }
+    }
+
+    async fn claim(&self, key: &AppendKey, digest: (u64, u64)) -> Result<(), AppendError> {
+        // Its stamp is no entry's, so it stays out of this session's context.
+        let apart = self.client().session();
+        let submit = self
+            .client()
+            .shared()
+            .submit(|machine, now| machine.submit_claim(now, apart.state(), key, digest));
+        match submit.await.await {
+            Err(error) if !matches!(error.refusal(), Some(Refusal::Repeated(_))) => Err(error),
+            _ => Ok(()),
         }
     }
 

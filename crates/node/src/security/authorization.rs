@@ -116,6 +116,7 @@ impl Permissions<'_> {
                     .take(checked)
                     .all(|(shard, _)| grants.may_append(shard))
             }
+            Body::Claim(..) => true,
             Body::Atomic { shards, .. } => shards.iter().all(|shard| grants.may_append(*shard)),
         }
     }
@@ -131,6 +132,7 @@ impl Permissions<'_> {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => batch_entries(batch)
                 .map_while(Result::ok)
                 .all(|(shard, payload)| is_allowed(&[shard], payload)),
+            Body::Claim(..) => true,
             Body::Atomic { shards, data, .. } => is_allowed(shards, data),
         }
     }

@@ -125,7 +125,9 @@ pub fn under_key(mut append: Append) -> Append {
 
 pub fn shards_of(append: &Append) -> Vec<Shard> {
     match &append.body {
-        Body::Batch(_) | Body::Run(..) | Body::Keyed(..) => vec![Shard(append.lane.0.into())],
+        Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => {
+            vec![Shard(append.lane.0.into())]
+        }
         Body::Atomic { shards, .. } => shards.to_vec(),
     }
 }

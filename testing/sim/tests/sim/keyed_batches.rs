@@ -77,3 +77,22 @@ fn a_mistaken_entry_or_a_reused_key_appends_nothing() {
         assert_eq!(read_all(client).await.len(), ENTRIES);
     });
 }
+
+#[test]
+fn a_key_that_is_reused_for_a_batch_on_other_lanes_appends_nothing() {
+    let mut world = World::healthy(Shape::plain(1));
+    let clerk = world.new_process(EAST);
+    let client = clerk.client();
+    world.block_on(&clerk, async move {
+        let topic = client.create_topic("orders", 6).await.unwrap();
+        let (key, session, shards) = (client.new_key(), client.session(), Vec::from_iter(topic.shards()));
+        let stamps = session.append_batch(Some(&key), &shards[..1], &["pay"]).await.unwrap();
+        for others in shards[1..].chunks(1).chain([&shards[..2]]) {
+            let reused = session.append_batch(Some(&key), others, &["pay"]).await.unwrap_err();
+            assert!(matches!(reused.cause.refusal(), Some(Refusal::KeyReused(_))), "{reused}");
+            assert_eq!(reused.stamps, [None]);
+        }
+        assert_eq!(session.append_batch(Some(&key), &shards[..1], &["pay"]).await.unwrap(), stamps);
+        assert_eq!(read_all(client).await, [("pay".into(), stamps[0])]);
+    });
+}

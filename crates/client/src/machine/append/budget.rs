@@ -104,7 +104,9 @@ impl BufferBudget {
             }
         };
         match &batch.body {
-            Body::Batch(_) | Body::Run(..) | Body::Keyed(..) => release(lane, Sequence::Batches),
+            Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => {
+                release(lane, Sequence::Batches)
+            }
             Body::Atomic { shards, .. } => {
                 lanes_of(layout, lane, shards).for_each(|lane| release(lane, Sequence::Atomics))
             }

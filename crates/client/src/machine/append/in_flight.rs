@@ -154,7 +154,9 @@ impl InFlight {
         {
             // A bookmark may come from another client, which has seen more than this one.
             let mut after = batch.body.tagging().map_or(view.after, |it| it.since().max(view.after));
-            if let Body::Atomic { key: Some(key), .. } | Body::Keyed(key, _) = &mut batch.body {
+            if let Body::Atomic { key: Some(key), .. } | Body::Keyed(key, _) | Body::Claim(key, _) =
+                &mut batch.body
+            {
                 if key.since == UNDATED {
                     key.since = view.after;
                 }

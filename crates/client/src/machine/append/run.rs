@@ -186,6 +186,21 @@ impl ClientCore {
         self.queue_whole(now, session, lane, body, (entries, encoded.len()))
     }
 
+    /// Binds a key to the digest of a whole batch, in the key's own lane.
+    pub(crate) fn submit_claim(
+        &mut self,
+        now: Time,
+        session: &SessionState,
+        key: &AppendKey,
+        digest: (u64, u64),
+    ) -> Result<Pending, NoRoom> {
+        let key = match key.for_client(self.view.origin, self.appends.token) {
+            Ok(key) => key,
+            Err(refused) => return Ok(Pending::failed(AppendError::Refused(refused))),
+        };
+        self.queue_whole(now, session, self.view.layout.home(key.hash.0), Body::Claim(key, digest), (1, 0))
+    }
+
     fn queue_whole(
         &mut self,
         now: Time,

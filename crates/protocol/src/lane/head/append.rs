@@ -145,7 +145,7 @@ impl Head {
             DedupStatus::OutOfOrder => return Err((BlockedOn::Clock, pending)),
             // The writer's next batch waits until this one has an outcome of its own.
             DedupStatus::Duplicate(Receipt::Stamped(first))
-                if matches!(append.body, Body::Keyed(..))
+                if matches!(append.body, Body::Keyed(..) | Body::Claim(..))
                     && self.builder.state.dedup.lookup(pending.principal, append) == DedupStatus::New =>
             {
                 Some(Refusal::Repeated(Some(first)))
@@ -154,7 +154,7 @@ impl Head {
                 reached!("a retry was answered from memory");
                 ctx.totals.duplicates += 1;
                 match append.body {
-                    Body::Batch(_) | Body::Run(..) | Body::Keyed(..) => {
+                    Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..) => {
                         self.builder.on_commit(pending.reply_to().on_commit(receipt))
                     }
                     Body::Atomic { .. } => {
@@ -178,6 +178,11 @@ impl Head {
                 Ok(Validated { count, .. }),
                 Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch),
             ) => self.write_batch(ctx, &pending, count, batch),
+            (Ok(_), Body::Claim(..)) => {
+                let stamp = self.builder.stamp(ctx.now, append.after, 1);
+                let receipt = pending.record_outcome(ctx, &mut self.builder, stamp, None);
+                self.builder.on_commit(pending.reply_to().on_commit(receipt));
+            }
             (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
                 return Err((BlockedOn::Lane, pending));
             }
@@ -225,6 +230,11 @@ impl Head {
                 }
                 require(run.is_none_or(|run| run.entries as usize == count))?;
                 batch.len()
+            }
+            Body::Claim(key, _) => {
+                require(layout.home(key.hash.0) == self.lane)?;
+                count = 1;
+                0
             }
             Body::Atomic { shards, key, tagging, data } => {
                 let tagging = tagging.as_deref();

@@ -29,6 +29,7 @@ impl PendingAppend {
     pub fn bytes(&self) -> usize {
         let body_bytes = match &self.append.body {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => batch.len(),
+            Body::Claim(..) => 0,
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
         };
         let gap_bytes = self.append.numbering.as_ref().map_or(0, |it| it.gaps() * size_of::<(u64, u64)>());

@@ -172,7 +172,7 @@ impl DedupTable {
         match &append.body {
             // An interrupted or fenced writer's batch is refused in any order. It must not wait, because
             // the refused one before it may have been forgotten, and will not be sent again.
-            Body::Batch(_) | Body::Run(..) | Body::Keyed(..)
+            Body::Batch(_) | Body::Run(..) | Body::Keyed(..) | Body::Claim(..)
                 if serial > receipts.map_or(0, Receipts::next).max(append.confirmed) =>
             {
                 match self.check_fence((principal, append.id.writer)) {

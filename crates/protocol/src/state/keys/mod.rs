@@ -70,6 +70,7 @@ impl KeyClaim {
         // D5. A batch does not pass the coordinator, so its key must never be that of an atomic append under way.
         let (kind, shards, data) = match &append.body {
             Body::Atomic { shards, data, .. } => ("", shards, data),
+            Body::Claim(_, digest) => ("claim", &Shards::new(), &digest.to_bytes()),
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
                 ("batch", &Shards::new(), batch)
             }
