@@ -203,8 +203,7 @@ impl Record {
 
     /// Each tombstone, with the last of the records that it stands for entries of.
     pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
-        let entries = self.may_have_tombstones().then(|| self.placed_entries()).into_iter().flatten();
-        entries.filter_map(|(index, shard, entry)| Some((index, entry.tombstone(shard)?)))
+        self.placed_entries().filter_map(|(index, shard, entry)| Some((index, entry.tombstone(shard)?)))
     }
 
     /// The same record or bundle, with entries from another copy in place of its tombstones. `copy` is consecutive records.

@@ -243,10 +243,6 @@ impl ChunksBuilder {
         self.data_bytes
     }
 
-    pub(crate) fn has_tombstones(&self) -> bool {
-        self.sources.iter().any(|source| source.is_tombstone)
-    }
-
     /// How many entries the shard has so far. It looks only at those that were added since the last call.
     pub fn count_of(&mut self, shard: Shard) -> u64 {
         fn count<K: Copy + Into<u128>>(keys: &[K], counts: &mut BTreeMap<Shard, u64>) {

@@ -188,8 +188,6 @@ struct Parsed {
     changes_at: usize,
     chunks_at: usize,
     topics_at: usize,
-    /// False if it was built with none. That travels with the record, and is not stored.
-    may_have_tombstones: bool,
     /// Each chunk's shard and offset. It is made for the first reader of only some shards, and serves the rest.
     directory: OnceLock<Box<[(Shard, u32)]>>,
 }
@@ -215,9 +213,7 @@ impl Record {
         total_of: impl TotalOf,
     ) -> Self {
         let now_ms = header.stream_state.wall_ms;
-        Self::encode_with(header, changes, chunks.size_hint(), chunks.has_tombstones(), |bytes| {
-            chunks.finish(now_ms, bytes, total_of)
-        })
+        Self::encode_with(header, changes, chunks.size_hint(), |bytes| chunks.finish(now_ms, bytes, total_of))
     }
 
     /// Like [`Self::build_with_totals`], and overwrites the last four bytes of the changes with a checksum of the chunks'
@@ -229,7 +225,7 @@ impl Record {
         total_of: impl TotalOf,
     ) -> Self {
         let now_ms = header.stream_state.wall_ms;
-        Self::encode_with(header, changes, chunks.size_hint(), chunks.has_tombstones(), |bytes| {
+        Self::encode_with(header, changes, chunks.size_hint(), |bytes| {
             let chunks_at = bytes.len();
             let topics_at = chunks.finish(now_ms, bytes, total_of);
             let sum = outline_sum(&bytes[chunks_at..]);
@@ -252,7 +248,7 @@ impl Record {
     /// Puts a record together again from chunks that were taken from it, in shard order.
     pub fn assemble(header: Header, changes: &[u8], chunks: &[ChunkParts]) -> Self {
         let size_hint = chunks.iter().map(|chunk| ChunkParts::MAX_HEADER_BYTES + chunk.entries.len()).sum();
-        Self::encode_with(header, changes, size_hint, true, |bytes| {
+        Self::encode_with(header, changes, size_hint, |bytes| {
             let mut topics_at = bytes.len();
             for chunk in chunks {
                 chunk.put(bytes, |bytes| bytes.extend_from_slice(chunk.entries));
@@ -267,7 +263,6 @@ impl Record {
         header: Header,
         changes: &[u8],
         size_hint: usize,
-        may_have_tombstones: bool,
         put_chunks: impl FnOnce(&mut Vec<u8>) -> usize,
     ) -> Self {
         let encoded = header.to_bytes();
@@ -286,17 +281,12 @@ impl Record {
             changes_at,
             chunks_at,
             topics_at,
-            may_have_tombstones,
             directory: OnceLock::new(),
         }))
     }
 
     /// Checks the record's structure. The frame or disk item around it vouches for its contents.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
-        Self::parse_with(bytes, true)
-    }
-
-    fn parse_with(bytes: Bytes, may_have_tombstones: bool) -> Result<Self, Malformed> {
         let mut input = &bytes[..];
         let header = Header::take_with(&mut input, |encoded| bytes.slice_ref(encoded))?;
         let length = take_u32(&mut input)? as usize;
@@ -313,13 +303,8 @@ impl Record {
             changes_at: chunks_at - length,
             chunks_at,
             topics_at,
-            may_have_tombstones,
             directory: OnceLock::new(),
         })))
-    }
-
-    pub(crate) fn may_have_tombstones(&self) -> bool {
-        self.0.may_have_tombstones
     }
 
     pub fn header(&self) -> &Header {
@@ -431,14 +416,14 @@ fn outline_sum(encoded_chunks: &[u8]) -> [u8; 4] {
     sum.to_le_bytes()
 }
 
+/// A bucket's objects store records in this encoding, so it cannot change.
 impl Wire for Record {
     fn encode(&self, out: &mut crate::Encoder) {
         self.0.bytes.encode(out);
-        self.0.may_have_tombstones.encode(out);
     }
 
     fn decode(input: &mut crate::Decoder) -> Result<Self, Malformed> {
-        Self::parse_with(Bytes::decode(input)?, bool::decode(input)?)
+        Self::parse(Bytes::decode(input)?)
     }
 }
 

@@ -67,7 +67,7 @@ fn what_applications_keep_means_the_same() {
 
 #[test]
 fn a_record_has_the_same_entries() {
-    let record = Record::parse(decode(recorded_frame("record-0"))).unwrap();
+    let record: Record = decode(recorded_frame("record-0"));
     assert_eq!(record.position(), Position { generation: Generation(20), index: 21 });
     assert_eq!((record.stream_state().clock, record.stream_state().wall_ms), (stamp(32), 1_800_000_000_000));
     assert_eq!(record.header().open_reservations, [OpenReservation { stamp: stamp(26), shard: Shard(19) }]);
