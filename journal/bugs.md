@@ -67,8 +67,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | **open** | A small disk that had filled never resumed after a trim |
 | [367](bug-367-a-forked-child-hung.md) | high | fixed | A forked Python child could hang for ever |
 | [368](bug-368-an-http-member-got-only-empty-batches.md) | high | fixed | An HTTP member that had gone back got only empty batches |
-| [369](bug-369-queued-readers-starve.md) | high | **open** | Many readers from bookmarks starved |
-| [370](bug-370-large-entries-and-full-disks-move-lanes.md) | high | **open** | Large entries and nearly full disks moved lanes needlessly |
+| [369](bug-369-queued-readers-starve.md) | high | fixed | Many readers from bookmarks starved |
+| [370](bug-370-large-entries-and-full-disks-move-lanes.md) | high | fixed | Large entries and nearly full disks moved lanes needlessly |
 | [371](bug-371-a-panic-in-a-clients-task-hangs-its-calls.md) | medium | fixed | After a panic in one of a client's tasks, its calls waited out their timeouts |
 | [381](bug-381-a-revocation-is-lost.md) | high | fixed | `sennit token revoke` was undone by another command |
 | [382](bug-382-a-refused-request-takes-gigabytes.md) | high | fixed | A token with no grants took gigabytes with requests that were refused |
@@ -243,6 +243,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1903](bug-1903-some-buckets-did-not-work.md) | medium | fixed | Three kinds of bucket did not work |
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |
 | [1905](bug-1905-commands-surprised-their-surroundings.md) | medium | fixed | Six ways in which the commands surprised their surroundings |
+| [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | **open** | The fixed interval made large regions on slow connections slower |
 | [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | **open** | A catch-up that fills the links or disks can more than double append p99 |
 | [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
 | [2120](bug-2120-a-buckets-requests-cost-too-much.md) | medium | fixed | A region's requests to S3 cost $1,000 a month |

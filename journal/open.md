@@ -38,8 +38,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [340](bug-340-uploads-stalled-for-good.md) | medium | Uploads stalled for good after a late new bucket, or a full one |
 | [361](bug-361-a-full-lane-state-stalls-the-region.md) | high | A region that had seen many writers failed over again and again |
 | [366](bug-366-a-small-full-disk-never-resumes.md) | high | A small disk that had filled never resumed after a trim |
-| [369](bug-369-queued-readers-starve.md) | high | Many readers from bookmarks starved |
-| [370](bug-370-large-entries-and-full-disks-move-lanes.md) | high | Large entries and nearly full disks moved lanes needlessly |
 | [384](bug-384-small-requests-take-unbounded-time.md) | high | Small requests took unbounded time |
 | [386](bug-386-each-trim-logged-every-shard.md) | medium | One token's million shards halved everybody's retention |
 | [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | Appends can stop in a long split, or when two of four nodes crash |
@@ -57,6 +55,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | A repair waits for an operator if the other regions have trimmed a shard |
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
+| [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | The fixed interval made large regions on slow connections slower |
 | [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links or disks can more than double append p99 |
 
 <!-- end -->
