@@ -25,6 +25,7 @@
 //! | `region::epoch` | When does a region admit another's entries? |
 //! | `region::settings` | What does a region keep, and where, and how does each node learn that? |
 //! | `region::rollback` | Has this region lost records that another holds? |
+//! | `region::deletions` | How do lanes and clients learn that a topic is deleted? |
 //! | `region::head` | What does the epoch lane's head do for its whole region? |
 //! | `keep::retention` | What may a lane drop? |
 //! | `keep::history` | Which nodes hold a lane's old records, and are there enough copies? |
