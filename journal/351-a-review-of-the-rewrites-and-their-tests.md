@@ -8,7 +8,7 @@ The list came from the diff, and from comparing the names of all tests. The chec
 
 | Change | Verdict |
 |---|---|
-| `a_nodes_feeds_never_hold_more_than_its_budget` was deleted with its function. | **Not restated, and its promise no longer held:** BUG-2181. |
+| `a_nodes_feeds_never_hold_more_than_its_budget` was deleted with its function. | **Not restated, and its promise no longer holds:** BUG-2181. |
 | `a_backlog_on_former_members_crosses_once` lost its mark. | **Weaker.** Nothing showed that only former members had the backlog. It now asserts that, and a lower bound on the bytes. |
 | Seed 75028585 left traced.txt. | It passes, but nothing ran it. It is now in regressions.txt. |
 | `a_feed_on_a_thin_link_leaves_the_budget_to_one_that_can_use_it` was deleted. | **Not restated.** Shares now follow backlogs alone. Each session has 64 MiB of its own, so it costs time only above 400 MB/s. |
@@ -22,6 +22,10 @@ The list came from the diff, and from comparing the names of all tests. The chec
 | The audit waits 57 s before a restore, not 30. | The same slack, over a promise that was loosened. |
 | Kafka: larger records in `test_partitions_take_turns`, and offsets in `test_old_commits_are_trimmed` | As strict |
 | Two halves of the new `pacing` tests became BUG-2040's. | A miss, recorded with its limit unchanged. |
+| `costs` waits 3 s before its load, not 0.5, since it failed. | **Weaker.** The first timing is back, as BUG-2182's test. |
+| `a_record_has_the_same_entries` was edited to suit a new encoding. | **Wrong:** it hid a break of stored data. Both were reverted. This review's first pass missed it. |
+| `the_model_meets_its_latency_targets_with_no_failover` became BUG-2000's. | A regression, with its limits unchanged. Its checks of failovers and of the history no longer run. |
+| A new test of trims that name an unknown topic went with its change. | Right. BUG-1082 is open again. |
 | The assertion D5 went. | It no longer describes the design. |
 
 ## Promises that were loosened

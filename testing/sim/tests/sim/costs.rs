@@ -25,6 +25,11 @@ fn records(world: &World) -> u64 {
 
 /// Offers appends at random times, of which 2% are atomic, while one reader in each region tails every shard.
 fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
+    judge_after(Duration::from_secs(3), region_sizes, per_s, appends, limits);
+}
+
+/// The load meets a new cluster that has been idle for so long.
+fn judge_after(idle: Duration, region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
     let shape = Shape {
         disk_job: Duration::from_micros(300),
         clocks_agree: true,
@@ -37,8 +42,7 @@ fn judge(region_sizes: &[u16], per_s: u32, appends: u32, limits: [u64; 5]) {
         readers.push((world.read(reader, &Vec::from_iter(0..SHARDS), Start::Oldest, Until::Forever), 0));
         sessions.extend([(); 8].map(|()| world.new_session(region)));
     }
-    // Regions that have only just met ship as after a split. Here the load meets a cluster that has gone idle.
-    world.run_for(Duration::from_secs(3));
+    world.run_for(idle);
 
     let before = (world.costs(), records(&world));
     let (mut sent_at, mut delays) = (BTreeMap::new(), Vec::new());
@@ -80,6 +84,13 @@ fn a_trickle_costs_no_more_than_it_did() {
 #[test]
 fn a_steady_load_costs_no_more_than_it_did() {
     judge(&[3, 3, 3], 30_000, 15_000, [93, 66, 64, 14, 42]);
+}
+
+#[test]
+#[ignore = "open bug: BUG-2182"]
+#[should_panic(expected = "deliveries took")]
+fn open_bug_a_load_that_begins_just_after_regions_meet_is_delivered_on_time() {
+    judge_after(Duration::from_millis(500), &[3, 3, 3], 30_000, 15_000, [105, 165, 70, 16, 42]);
 }
 
 #[test]
