@@ -34,13 +34,14 @@ impl CopyWindow {
         self.is_full[0] = true;
     }
 
-    pub fn record_sync(&mut self, took: Duration) {
+    /// A write during a catch-up may be long with no copy waiting. To take that for the usual would feed on itself.
+    pub fn record_sync(&mut self, took: Duration, has_backlog: bool) {
         if let Some(bytes) = &mut self.bytes
             && self.is_full.contains(&true)
         {
             let allowed = self.usual * 3 / 2 + SLACK;
             *bytes *= allowed.div_duration_f64(took).clamp(0.25, 1.25).sqrt();
-        } else {
+        } else if !has_backlog || took < self.usual {
             self.usual = (self.usual * (WRITES - 1) + took) / WRITES;
         }
         self.is_full = [false, self.is_full[0]];

@@ -107,7 +107,7 @@ impl Scheduler {
 
     pub fn record_sync(&mut self, took: Duration) {
         self.disk.record(took.as_micros() as i64);
-        self.copy_window.record_sync(took);
+        self.copy_window.record_sync(took, self.inbound_backlog_bytes > 0);
     }
 
     /// A larger batch takes longer to write, which is no queue until it takes twice as long.
