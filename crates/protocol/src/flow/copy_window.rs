@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// On a disk whose fsync costs nothing, writes must still be long enough to keep it busy between rounds.
 const SLACK: Duration = Duration::from_millis(2);
-const MIN_BYTES: u64 = 128 << 10;
+const MIN_BYTES: u64 = 160 << 10;
 /// The window begins at the setting divided by this, and grows to this many times the setting at most.
 const RANGE: u64 = 8;
 /// About how many writes the usual time is averaged over.

@@ -175,6 +175,14 @@ impl Inflow {
         }
     }
 
+    /// A stream that was keeping up until its lane moved may be far busier than those that were here.
+    pub fn set_demand(&mut self, ctx: &NodeContext, demand: Demand) {
+        if demand.feeds > self.demand.feeds && !demand.is_old && ctx.regions.is_stable(ctx.now, self.region) {
+            self.window_bytes = self.window_bytes.map(|it| it.max(FIXED_WINDOW_BYTES));
+        }
+        self.demand = demand;
+    }
+
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
     }
@@ -285,7 +293,9 @@ impl Inflow {
         } else if ctx.scheduler.is_overrun() && self.demand.is_old && !key.is_backfill {
             0
         } else {
-            ctx.scheduler.grant(self.backlog_bytes())
+            // A source may have a backlog a round trip before a grant can answer that.
+            let likely_bytes = if self.demand.is_old { 0 } else { ctx.scheduler.inbound_backlog_bytes / 4 };
+            ctx.scheduler.grant(self.backlog_bytes().max(likely_bytes))
         }
     }
 

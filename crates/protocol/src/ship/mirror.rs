@@ -15,7 +15,7 @@ use super::tombstones::MissedCutoffs;
 use crate::context::{NodeContext, RemoteRegions, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
-use crate::timeouts::{DIVERGED_SOURCE_DELAY, PULL_INTERVAL, SOURCE_STALE_TIMEOUT};
+use crate::timeouts::{DIVERGED_SOURCE_DELAY, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
 
 /// How many records of a hole are asked for at a time.
 const HOLE_STEP: Index = 1024;
@@ -166,7 +166,7 @@ impl Mirror {
                 let message = ReplicaMessage { generation: placement.generation(), body };
                 ctx.send_to_replica(placement.head().node, stream.lane, message);
             }
-            let is_busy = receiver.is_flowing && ctx.now - receiver.advanced < PULL_INTERVAL;
+            let is_busy = receiver.is_flowing && ctx.now - receiver.advanced < TICK;
             reason = match &receiver.fault {
                 Some(_) if receiver.is_ready() && receiver.is_trusted(ctx) => return,
                 None if is_busy && !is_due => return,

@@ -75,7 +75,8 @@ impl Sessions {
         {
             *live_bytes_per_s = inflow.bytes_per_s;
         }
-        (inflow.demand, inflow.held_bytes) = (demand, feeds.iter().map(|it| it.arrived_bytes).sum());
+        inflow.set_demand(ctx, demand);
+        inflow.held_bytes = feeds.iter().map(|it| it.arrived_bytes).sum();
         inflow.is_news |= has_new_path;
         if inflow.is_news && inflow.bytes_per_s > 0.0 {
             inflow.is_news = false;

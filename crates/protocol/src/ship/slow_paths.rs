@@ -155,7 +155,7 @@ impl SlowPath {
             Way::Direct | Way::ThirdRegion(_) => ctx.regions.paths.detours.remove(&node),
         };
         self.taken = (!matches!(way, Way::Direct)).then_some((way, lateness));
-        self.probe_at = ctx.now + self.interval;
+        self.probe_at = ctx.now + if self.taken.is_some() { 2 * SLOW_PATH_DELAY } else { self.interval };
         self.probes.clear();
     }
 }
