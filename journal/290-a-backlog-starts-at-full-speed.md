@@ -38,4 +38,4 @@ A backlog is admitted about 16 MiB at a time. Lanes report the size of their bac
 ## The disk
 
 A node stored 2 MiB of copies for each fsync, and slow fsyncs also braked the network's pacers. Now one window owns that signal, and is scaled until a write with copies takes 1.5 times the usual, and 2 ms more.
-On disks of 50 MB/s, a first window of 2 MiB raised append p99 by 2.7 to 4.3 times, and one of 256 KiB by 1.3 to 2.5. The backlog took 54% of the disk.
+On disks of 50 MB/s, a first window of 2 MiB raised append p99 by 2.7 to 4.3 times, and one of 256 KiB by 1.3 to 2.5. Long writes of copies also raised the usual time, which fed on itself. With that learned only outside a catch-up it rose by 1.2 to 2.2, and with a floor of 160 KiB, not 128, by 1.1 to 1.4. That last step may be chance. The backlog takes 54% of the disk.

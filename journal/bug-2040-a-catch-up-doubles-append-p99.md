@@ -1,15 +1,15 @@
-# BUG-2040: a catch-up that fills the links or disks can more than double append p99
+# BUG-2040: a catch-up that fills the links can more than double append p99
 
 2027-01-08. Severity: low. Status: open.
 
 **Kind.** Slow heals.
 
-**What happens.** While a backlog fills a region's links or disks, its own appends' p99 can rise to two and a half times the usual.
+**What happens.** While a backlog fills a region's links, its own appends' p99 can rise to two and a half times the usual.
 
-**How to avoid it.** Leave room on the links and disks.
+**How to avoid it.** Leave room on the links.
 
-**How it showed.** In the simulator, 200 MB drained through cards of 50 MB/s, and p99 went from 10 ms to 23. Through disks of 50 MB/s it rose by 1.3, 1.5 and 2.5 times in three seeds. The aim is less than double.
+**How it showed.** In the simulator, 200 MB drained through cards of 50 MB/s, and p99 went from 10 ms to 23. The aim is less than double.
 
 **The cause** was not traced. A backlog [starts at full speed](290-a-backlog-starts-at-full-speed.md), and a distant sender obeys a cut a round trip late. That is over 1% of so short a catch-up.
 
-**The tests** are the two `open_bug_` scripts in `testing/sim/tests/sim/pacing.rs`.
+**The test** is the `open_bug_` script in `testing/sim/tests/sim/pacing.rs`.

@@ -133,7 +133,9 @@ fn a_backlog_takes_most_of_the_spare_bandwidth_with_five_milliseconds_of_jitter(
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn a_backlog_takes_half_of_a_slow_disk() {
-    assert_takes(0.5, through_disks());
+    let runs = through_disks();
+    assert_takes(0.5, runs);
+    assert_spares_appends(runs);
 }
 
 #[test]
@@ -141,13 +143,6 @@ fn a_backlog_takes_half_of_a_slow_disk() {
 #[should_panic(expected = "append p99 doubled")]
 fn open_bug_a_backlog_on_quiet_links_less_than_doubles_append_p99() {
     assert_spares_appends(through_links(0));
-}
-
-#[test]
-#[ignore = "open bug: BUG-2040"]
-#[should_panic(expected = "append p99 doubled")]
-fn open_bug_a_backlog_on_slow_disks_less_than_doubles_append_p99() {
-    assert_spares_appends(through_disks());
 }
 
 /// One lane's records are held up, so that all of 60 MB becomes admissible at once.

@@ -1,0 +1,22 @@
+# BUG-2041: a drain on busy links delays remote entries by half a second
+
+2027-01-08. Severity: medium (late). Status: open. It is a regression since 0.4.0.
+
+**Kind.** Outages and stalls.
+
+**What happens.** If a node is drained while the links are half full, some remote entries take about 0.5 s, where 0.4.0 took under 0.35 s.
+
+**How to avoid it.** Drain at a quiet time.
+
+**How it showed.** After shipping was rebuilt ([291](291-one-window-for-each-pair.md), [292](292-one-table-of-paths.md)), `open_bug_moving_lanes_delays_remote_entries_by_one_round_trip` gave 372 to 790 ms over five seeds. Its limit is 350.
+With no move an entry takes 125 ms, and the aim is 50 more. Links and placement changed at the same time, and were not ruled out.
+
+**The cause** was not found. Just after the move, the pacers cut class 4 to between 1 and 130 MB/s, and a new feed makes up its lost round trip as class 4.
+
+| Tried | The slowest entry, over five seeds |
+|---|--:|
+| Choose a source again as soon as a copy stops growing, and give a session that gains a feed 8 MiB. This is kept. | 372 to 536 ms |
+| And turn at once to the new member, which fetches the few records that it lacks, as in 0.4.0 | 354 to 542 ms |
+| And let a new feed send 300 ms of the log unpaced | 471 to 570 ms |
+
+Starting the new member's feeds before the move has not been tried.
