@@ -27,6 +27,9 @@ const FIRST_BYTES: u64 = 96 << 10;
 /// They have this much together, at least, while there is no backlog.
 const LIVE_BYTES: u64 = 4 << 20;
 
+/// An idle session has no more, since its link may be thin.
+const MAX_IDLE_BYTES: u64 = 768 << 10;
+
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
 
 /// Any session may have this much, which is 400 MB a second over a round trip of 150 ms.
@@ -279,7 +282,11 @@ impl Inflow {
             self.level_since = ctx.now;
         }
         let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
-        self.floor_bytes = if is_settled { share_of(ctx, LIVE_BYTES, self.demand) } else { MIN_WINDOW_BYTES };
+        self.floor_bytes = if is_settled {
+            share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES)
+        } else {
+            MIN_WINDOW_BYTES
+        };
         let has_new_rate =
             self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
         if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {
