@@ -21,7 +21,8 @@ The list came from the diff, and from comparing the names of all tests. The chec
 | `a_lost_object_hides_no_replacement` | Stricter in its second form, which demands the exact records. |
 | The audit waits 57 s before a restore, not 30. | The same slack, over a promise that was loosened. |
 | Kafka: larger records in `test_partitions_take_turns`, and offsets in `test_old_commits_are_trimmed` | As strict |
-| Two halves of the new `pacing` tests became BUG-2040's. | A miss, recorded with its limit unchanged. |
+| `moving_lanes_delays_remote_entries_by_one_round_trip` and two tests of the pacer became BUG-2041's and BUG-2042's. | Regressions, with their limits unchanged. The pacer's stop at their first case, so the other three no longer run. |
+| Half of a new `pacing` test became BUG-2040's. | A miss, recorded with its limit unchanged. |
 | `costs` waits 3 s before its load, not 0.5, since it failed. | **Weaker.** The first timing is back, as BUG-2182's test. |
 | `a_record_has_the_same_entries` was edited to suit a new encoding. | **Wrong:** it hid a break of stored data. Both were reverted. This review's first pass missed it. |
 | `the_model_meets_its_latency_targets_with_no_failover` became BUG-2000's. | A regression, with its limits unchanged. Its checks of failovers and of the history no longer run. |
