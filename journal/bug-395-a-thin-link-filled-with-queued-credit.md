@@ -1,6 +1,12 @@
 # BUG-395: a catch-up queued seconds of records on a thin link, and restarts wasted them
 
-2027-01-02. Severity: medium. Status: fixed. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
+2027-01-02. Severity: medium. Status: partly fixed. It had two parts, the repeats and [a stall of local delivery](#the-stall-of-local-delivery). Code: `CreditWindow` in `shipping/receiver.rs`.
+
+**Kind.** Slow heals.
+
+**What happens.** A catch-up that fills a region's links can delay its own entries' delivery by over 0.3 s.
+
+**How to avoid it.** Leave room on the links.
 
 **How it showed.** With 16 s of entries to cross a link of 1 MB/s, and three restarts, the link was busy for over 24 s in about one seed of eight. `a_thin_link_is_not_filled_with_repeats` ran only a seed that passed, until other changes altered that seed.
 
@@ -61,4 +67,4 @@ of the open bug's. The test above is weaker, and guards only what was fixed.
 
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).
 
-**The rest, 2027-01-08.** On a thin link, a window now holds little more than a round trip, and all 32 seeds stay under 300 ms ([290](290-a-backlog-starts-at-full-speed.md#thin-links)). That was run under one salt.
+**The rest, 2027-01-08.** On a thin link, a window now holds little more than a round trip, and all 32 seeds stayed under 300 ms ([290](290-a-backlog-starts-at-full-speed.md#thin-links)). After later changes of timing, seed 11 took over 300 ms, so it is rarer, and not gone.
