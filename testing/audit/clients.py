@@ -254,7 +254,11 @@ class Role(Programs, Bookkeeping, Disputes):
             writer = adapter.client.writer(ledger)
             doubtful = range(max(1, writer.next_number - 4 * WRITER_WINDOW), writer.next_number + WRITER_WINDOW)
             told = {number: ask_writer(writer, number, shards_of(number)) for number in doubtful}
-        except sennit.WriterError:
+        except sennit.WriterError as error:
+            print(f"  {self.name}: {error}", file=sys.stderr)
+            # A name's first opening must be repeated if another region was out of reach.
+            if "has yet to say that it has not used it" in str(error) and self.running(1):
+                self.write_ledger(opening)
             return
         self.recorder.note("writer", ledger=ledger, opening=opening, told=list(told.items()), next=writer.next_number)
         print("ready", flush=True)
