@@ -83,6 +83,7 @@ fn every_recipe_works_as_it_is_written() {
         add,
         drain,
         restart,
+        renew,
         finalize,
         replace,
         relocate,
@@ -101,7 +102,7 @@ fn every_recipe_works_as_it_is_written() {
     operator
         .terminal
         .run("for disk in machines/central-{1..4}/disk; do install -D <(echo 48MiB) $disk; done");
-    for recipe in [deploy, add, drain, restart, finalize] {
+    for recipe in [deploy, add, drain, restart, renew, finalize] {
         operator.follow(&recipe);
     }
 
@@ -155,7 +156,7 @@ fn every_recipe_works_as_it_is_written() {
 #[test]
 #[ignore = "needs Linux, and runs six nodes twice"]
 fn a_cluster_that_is_lost_is_restored_from_one_regions_bucket() {
-    let [.., deploy, restore]: [_; 17] = snippets("docs/OPERATIONS.md", "sh");
+    let [.., deploy, restore]: [_; 18] = snippets("docs/OPERATIONS.md", "sh");
     let mut operator = Operator::new();
     operator.terminal.run("mkdir -p acme-{east,far}/{prod,restored}");
     let [deploy, restore] = [deploy, restore].map(|recipe| recipe.replace("s3://", "$PWD/"));
