@@ -9,12 +9,15 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 |---|---|---|
 | Losses and wrong answers | All that 0.4.0 listed, and BUG-1601 to 1610. Each had an independent attempt to break it ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)). | That attempt was only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that those attempts led to (BUG-1820 to 1886) have had none. |
 | Formats | One version on the wire, stores of formats 4 to 6, recordings of both releases, and an upgrade from the real 0.4.0 | Record format 6 when it is released. No test raises the peer version alone. |
-| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md) | `NodeContext` has 26 fields, and should have 12. `link` has only striping, since framing writes into the encoder's buffers. The pure part of groups is still in `client/src/machine`. |
-| Data path, links, shipping, placement, readers | Nothing but the seams | All of it. The main job is [as fast as it was](206-what-the-fixes-since-0.4.0-cost.md). |
-| Kafka | Produce, fetch, idempotence, the barrier, SASL, merged topics, admin, and groups with a home region. Five clients, Connect and Streams run in CI. | Speed, which is unmeasured: a node has one Kafka thread. The checker on Kafka's histories, the same scripts against a real Kafka, copying topics from one, kcat in CI, the fetch filter after a move, and planted bugs. Cursors are limited by count and not by bytes. |
-| Groups and topics | Orders, homes and exact lag | Several topics, steering, scale, and deleting or resizing a topic |
-| Operations | BUG-1611 to 1616, 1901 and 1903 to 1905 | A bucket's cost, resuming a failed restore, BUG-361, the chart and renewals. Turning TLS on or off cannot roll. |
-| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new ones were run in batches by hand, and some not at all. |
+| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md) | `NodeContext` has over 20 fields, and should have 12. The client has an import cycle of 12 files. The pure part of groups is still in `client/src/machine`. |
+| Data path | One interval, one message and one fsync for all lanes, fixed threads, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`. The engine's cost for each request and record, which a progress table and one request for all lanes were to cut. Touching copies once. Fair queues by shard. The idle mode. TLS, real disks, other sizes and a run of ten minutes are untimed. |
+| Links and placement | A meter for each link, resets, fixed connections between nodes, noise in the seeds, one rule of ejection, and balance by the minute | Starting feeds before a planned move. Frames have no priorities, so the parts of catch-ups and pages remain, as does widening for clients. A head's complaint is still a second rule. |
+| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, and the regressions among the bugs below. docs/FLOW_CONTROL.md is not yet one list of twelve mechanisms. |
+| Readers | Bounded reads, one subscription for each client and node, and both in the benchmark and the seeds | BUG-384, pages off the engine, and the targets. Five minutes of polls, and their pause, have not run. |
+| Kafka | Everything but speed and CreatePartitions. The checker judges its histories, and its tests have run against a real Kafka. | The speed targets with large batches, one partition and replays. A node has one Kafka thread. |
+| Groups and topics | Several topics, steering, large groups, concurrent updates, batches, and deleting a topic | Raising a topic's count, the console's pages, BUG-1084, deletions in the seeds, the speed targets, and a new user's trial |
+| Operations | BUG-1611 to 1616, a bucket's cost, resumed restores, states beside the log, the chart and renewals | BUG-361 for a joining member, and BUG-1480. Turning TLS on or off cannot roll. |
+| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new or mended ones were run in batches by hand, or not at all. Ejection, subscriptions, deletion and renewals have few or none. |
 
 A redesign must keep these:
 
@@ -22,7 +25,8 @@ A redesign must keep these:
 - Each node has one process: see `node/src/shared/processes.rs` (BUG-1611).
 - A record's `OutlineSum` lets start-up salvage it with its totals (BUG-1820).
 - A group's lease rests on its head's monotonic clock ([230](230-a-group-works-in-one-region.md)).
-- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. The script of BUG-395 fails under salt 2.
+- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. `replays_take_what_appends_leave_of_a_link` fails under salts 3 to 5, and the rewritten code has had few other salts.
+- `Record`'s encoding is stored in buckets ([264](264-threads-are-chosen-at-start-up.md#a-mistake)).
 
 ## Bugs
 
@@ -62,6 +66,15 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
+- When every node is short of CPU, heads' complaints set nodes aside again and again, at 3 to 20 moves a second. They can set aside more than a quarter of a region.
+- A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
+- Five or more clients of one node that each wait for every answer get one append in each interval. Up to 16 appends in an interval used to go at once.
+- With a bucket, retention by age leaves an idle stream's last records untrimmed. That was seen in the simulator, for 20 s with an age of 1 s.
+- An entry that overruns a subscription's window drops all of that client's readers of the stream to their own reads, for 50 ms to 3 s. Subscriptions' work is in no token's allowance.
+- A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
+- Until a client hears of a deletion, entries that share a batch with that topic's get a retryable refusal, and later ones can pass them.
+- For the 200 s until a rollback of an S3 bucket is noticed, a lane that the old copy accounts for goes on writing to it. A lost oldest object, or a damaged manifest, takes 40 minutes to notice. Those were 5 s and a minute.
+- By arithmetic, the scrub takes a region past $10 a month idle at about 400,000 objects, and past $100 under a light load at 4 million. Each move of a lane costs a few dozen requests. The cost with retention is unmeasured.
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
 - A region that fills takes its last entries on two replicas, and may have no room for their third copy (BUG-686). The process test of a full disk now adds two nodes before it demands every copy.
@@ -71,7 +84,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - If regions change a topic's configs concurrently, only one region's changes survive.
 - Once a Kafka group exists, a bucket keeps its objects for at least 31 days.
 - Each move of a lane in a heal makes its new gateway begin again, which costs a round trip. Four moves in a row fit in the second that is promised, and more may not. A gateway that first asks a node which has left the lane still spends another ([187](187-the-four-old-seeds.md#moves-in-a-heal)).
-- A forwarded pull can send one window twice, if the gateway's usual source is a holder. That is from reading, and only wastes bytes.
 - Bursts can make a disk of 24 MiB refuse appends at 14 MiB, until compaction frees the copies in its checkpoints. No test bounds for how long.
 - A split that cuts off a flood in mid-flight delayed a local append for 0.57 s, in 1 of 500 seeds that were each given a flood. It has no script ([188](188-changed-fault-tests-reviewed.md)).
 - A node spends over 100 bytes of memory on each shard that has entries. One token's 1,000 topics can have a million shards, and a full catalogue ten million, which takes 1.5 GB. A trim may name all 1,024 possible shards of any topic that exists.
@@ -83,9 +95,20 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Missed targets
 
-- The main job makes [about 58,000 appends a second for each core](206-what-the-fixes-since-0.4.0-cost.md), at a p99 of over 20 ms. The goal is 150,000 at 10 ms. 30,000 a second cost as much as a million.
-- With no fault, the balancer goes on moving lanes on noisy machines, and each move delays remote delivery everywhere.
-- Hundreds of narrow tails raise append p99 eightfold, and thousands of readers from bookmarks fall behind for good.
+These are short runs on a quiet machine, of code that was still changing. Only `main` was compared with 0.4.0 ([264](264-threads-are-chosen-at-start-up.md#the-data-path-as-a-whole)).
+
+| Scene | Now | Target |
+|---|---|---|
+| `main` | 107,000 a core, p99 13 to 14 ms, delivery 31 and 160 ms | 150,000, 10, 25 and 150 |
+| `full-load` | Holds 2 million, at a p99 of 51 ms | 3 million |
+| `trickle`, `light`, `many-nodes`, `many-clients` | 1.4, 3.5, 5.8 and about 4 cores | 0.8, 3, 5 and 3 |
+| `many-lanes` | 73,000 a core, p99 44 ms | 110,000 and 12 |
+| `catch-up` | 6.2 s, and a stall of 2.4 s that is not traced | 3.5 and 0.5 |
+| `tails`, `polls` | 5.3 cores and 41 ms; 27 ms | 5 and 40; 25 |
+| 15,000 narrow tails; 5,000 polls a second; one replay | 122 ms; 91 ms; 2.7 million a second | 40; 25; 4 million |
+| `hot-shard`, `overload`, `kill-at-peak`, `catch-up-long` | Not run on a quiet machine. The first three failed on a starved one, with no violation. | |
+| HTTP's batches; Python's updates | 130,000 to 214,000 and 2,200 a second, on a busy machine | 300,000 and 5,000 |
+
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.
 - A rebuild gets a quarter of the spare bandwidth, and a replay 6.6 million entries a second ([140](140-the-targets-for-history-measured.md)).
@@ -105,7 +128,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - `status` is healthy, with no upload lag, until the scrub or a new head finds a lost object. It shows how long ago the scrub last went round, which a change of head forgets. A restore was refused for up to 25 s meanwhile, with a small bucket.
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
-- The scrub of a bucket reads 4 MB/s for each node, so it takes three days for each terabyte that a node's lanes have. A new head begins at a random place.
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
 - A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
 - A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
@@ -116,12 +138,14 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - A former member's suspect end (`doubtful_end`) may be needless now that successions are saved. No script fails without it alone.
 - Replays of one lane pick a replica at random, so twelve of them can take twice as long as an even spread would.
 - A head whose link has always been slow, while the others' are fast, keeps its lane during a large entry: 1 MiB holds it for up to 8 s ([186](186-a-node-that-is-receiving-is-not-silent.md)).
-- Every member of a group reads every heartbeat. 256 members in one process take about three cores, and over 30 s to join one by one.
 - Each of a node's limits on clients' memory is fixed, and they add up to gigabytes: 256 HTTP followers of 1 MB entries took 2.1 GB, and 32 native connections that never read took 1.1 GB.
 - HTTP has one thread, and processor time is not metered. Each step is bounded, but a token with 256 readers of costly records still slows other tokens' requests. So do 600 splits of the largest bookmarks at once, by 4 s in a debug build.
 
 ## Not checked
 
+- No seed deletes a topic, sends a keyed batch, has a large group, takes a barrier, or has `upload_after` over 1 s. Only scripts do. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
+- The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. A planted bug in `RunReceipt::known_offset` survives the test of Kafka's histories.
+- `s3_lets_a_split_outlast_the_disks` timed out once, at a load average of 150.
 - [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
 - Object Lock and a bucket's redirect to its region have run only against mocks.
 - The audit of 0.4.0 checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.
@@ -140,7 +164,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 - No test fails if a real node stops sending large pages in parts, or interleaves two cursors' parts on a real socket. The client sets no limit on a page that it puts together.
 - In that audit, two of the 31 checks of `applications_retained` were stopped unfinished. Judging its 40 million deliveries takes over an hour.
 - The Docker image has never been built, nor the Grafana dashboard loaded. The check of advisories and the build with the minimum Rust have not run for this version.
-- Since 3175872, only [the main job at a third of its load](206-what-the-fixes-since-0.4.0-cost.md) has been benchmarked.
 - Journal 133's gain is by calculation only, and the losing designs of 134 and 135 were never committed.
 - The ledger's process test (in 0.3.0, so not by BUG-600), the S3 tests and a test of widening have each failed once on a machine with far more work than cores. Only the S3 failure has a likely cause.
 - Random seeds give each region its settings once. Only scripts change them later. A one-off run of 1,200 seeds that changed retention about twice a second passed.
