@@ -69,8 +69,9 @@ Older entries use earlier words:
 | 65 | [The balancer learned each machine's speed, and moved replicas early](65-machines-differ.md) | Succeeded by [98](98-the-range-map-is-what-disks-report.md), [99](99-slow-nodes-are-set-aside-and-probed.md) |
 | 99 | [A slow node loses all its lanes, and probes decide when it returns](99-slow-nodes-are-set-aside-and-probed.md) | Corrected by [134](134-fewer-and-cheaper-moves.md) |
 | 133 | [Each origin writes a shard in another lane](133-origins-are-staggered.md) | In use |
-| 134 | [A slightly late node gets less work, and moves are made together](134-fewer-and-cheaper-moves.md) | In use |
+| 134 | [A slightly late node gets less work, and moves are made together](134-fewer-and-cheaper-moves.md) | Succeeded by [281](281-one-rule-ejects-a-slow-node.md) |
 | 135 | [The first runs at full scale were limited by packets and by moves](135-first-runs-at-full-scale.md) | Open |
+| 281 | [One rule ejects a very slow node, and only bytes move load](281-one-rule-ejects-a-slow-node.md) | In use |
 
 ## Shipping between regions
 
@@ -79,8 +80,8 @@ Older entries use earlier words:
 | 51 | [One follower receives each remote region's records for its lane](51-gateways.md) | In use |
 | 61 | [A backlog of small records is shipped in bundles](61-catching-up.md) | In part: see [88](88-one-scheduler.md) |
 | 66 | [Retransmissions filled a slow link during a catch-up](66-full-links.md) | In part: see [88](88-one-scheduler.md) |
-| 291 | [One shipping window for each pair of nodes](291-one-window-for-each-pair.md) | |
-| 292 | [One table of paths](292-one-table-of-paths.md) | |
+| 291 | [One shipping window for each pair of nodes](291-one-window-for-each-pair.md) | In use |
+| 292 | [One table of paths](292-one-table-of-paths.md) | In use |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
@@ -94,20 +95,24 @@ Older entries use earlier words:
 | 52 | [Six feedback loops turned overload into an outage](52-overload-must-not-feed-itself.md) | In part: see [88](88-one-scheduler.md), [98](98-the-range-map-is-what-disks-report.md) |
 | 62 | [A client keeps a congestion window for each lane](62-the-front-door.md) | In use |
 | 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) | Corrected by [131](131-shipping-on-noisy-machines.md) |
-| 290 | [A backlog starts at full speed](290-a-backlog-starts-at-full-speed.md) | |
+| 290 | [A backlog starts at full speed](290-a-backlog-starts-at-full-speed.md) | In use |
 | 74 | [Tokens get max-min fair shares of a node, not quotas](74-fair-shares-not-quotas.md) | In use |
 | 11 | [Thread wake-ups cost more than the appends did](11-rounds.md) | Succeeded by [91](91-batch-once-at-the-head.md), [92](92-the-engine-sends-until-it-is-busy.md) |
-| 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) | In use |
-| 146 | [Atomic appends fill a batch interval by their count](146-atomic-appends-fill-a-batch-interval.md) | In use |
-| 92 | [The protocol's thread sends for itself until it is busy](92-the-engine-sends-until-it-is-busy.md) | In use |
+| 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) | In part: see [270](270-one-interval-for-all-lanes.md) |
+| 146 | [Atomic appends fill a batch interval by their count](146-atomic-appends-fill-a-batch-interval.md) | Succeeded by [270](270-one-interval-for-all-lanes.md) |
+| 92 | [The protocol's thread sends for itself until it is busy](92-the-engine-sends-until-it-is-busy.md) | Succeeded by [264](264-threads-are-chosen-at-start-up.md) |
 | 160 | [An idle server skips ticks, and its bulk links fall quiet](160-an-idle-server-skips-ticks.md) | In use |
-| 161 | [The engine moves between threads, and its sockets stay](161-the-engine-moves-between-threads.md) | In use |
+| 161 | [The engine moves between threads, and its sockets stay](161-the-engine-moves-between-threads.md) | Succeeded by [264](264-threads-are-chosen-at-start-up.md) |
 | 162 | [Clients aim for the group commit, which nodes align by the wall clock](162-clients-aim-for-the-group-commit.md) | In use |
 | 40 | [Each network thread has its own runtime, and links detect their own failure](40-threads-and-links.md) | In part: see [90](90-striped-streams.md), [92](92-the-engine-sends-until-it-is-busy.md) |
 | 14 | [Page faults caused the latency tail at 2 million appends a second](14-the-tail-was-fresh-memory.md) | In use |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) | In use |
 | 242 | [Clients find moved nodes, and name a lasting rejection](242-clients-find-moved-nodes-and-name-rejections.md) | In use |
 | 243 | [A stalled log, and a shortage of files](243-a-stalled-log-and-a-shortage-of-files.md) | In use |
+| 264 | [Threads are chosen at start-up](264-threads-are-chosen-at-start-up.md) | In use |
+| 270 | [One interval for all lanes](270-one-interval-for-all-lanes.md) | In use |
+| 271 | [Fewer empty records at a trickle](271-fewer-epochs-at-a-trickle.md) | In use |
+| 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
 
 ## Reading
 
@@ -160,6 +165,7 @@ Older entries use earlier words:
 | 330 | [A bucket's requests follow `upload_after`](330-what-a-bucket-costs.md) | In use |
 | 331 | [A restore resumes by making the same objects again](331-resuming-a-restore.md) | In use |
 | 332 | [A checkpoint's large states are written beside the log](332-states-beside-the-log.md) | In use |
+| 340 | [The bucket's scrub goes round within a week](340-a-scrub-that-ends.md) | In use |
 
 ## Topics, groups and snapshots
 
@@ -180,6 +186,17 @@ Older entries use earlier words:
 | 238 | [New topics place keys by murmur2, and a topic can be lax](238-murmur2-and-lax-topics.md) | In use |
 | 250 | [In a Kafka fetch, no partition waits for another](250-no-partition-waits-for-another.md) | In use |
 | 255 | [Kafka's groups share one topic, whose records are a join](255-kafka-groups-share-one-topic.md) | In use |
+| 310 | [Checking Kafka's clients, and checking the tests against Kafka](310-checking-kafka-clients.md) | In use |
+| 311 | [Kafka's consumers share a window of encoded batches](311-consumers-share-a-window.md) | In use |
+| 312 | [One barrier for each interval, and one request for each node](312-one-barrier-for-each-interval.md) | In use |
+| 313 | [A Kafka group that has moved can be spared what it consumed](313-a-fetch-filter-after-a-move.md) | In use |
+| 320 | [320: A group reads several topics, in classes of shards](320-a-group-reads-several-topics.md) | In use |
+| 321 | [321: A reset begins a generation, and a skip is a record of its own](321-steering-a-group.md) | In use |
+| 322 | [322: A batch's idempotency key becomes a key for each lane](322-a-batch-has-a-key-for-each-lane.md) | In use |
+| 323 | [323: The next topic of a deleted one's name has another id](323-a-deleted-topics-successor-has-another-id.md) | In use |
+| 324 | [324: A state machine's updates share their reads](324-updates-share-their-reads.md) | In use |
+| 325 | [325: A large group has a leader, whose digests spare the others its log](325-a-large-group-has-a-leader.md) | In use |
+| 326 | [326: A name or key that is used again carries nothing over by mistake](326-what-a-name-or-key-carries-over.md) | In use |
 
 ## Security
 
@@ -237,6 +254,7 @@ Older entries use earlier words:
 | 260 | [Breaking the fixes of disks, buckets and retirement](260-breaking-the-fixes-of-disks-buckets-and-retirement.md) | A review |
 | 261 | [An application's author reviews the fixes of wrong answers](261-an-applications-author-reviews-the-fixes.md) | A review |
 | 263 | [The audit of 0.5](263-the-audit-of-0.5.md) | A review |
+| 351 | [351: A review of the rewrites since 38cc8214, and of the fault tests that changed with them](351-a-review-of-the-rewrites-and-their-tests.md) | A review |
 
 ## Baselines
 

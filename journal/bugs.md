@@ -244,13 +244,18 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |
 | [1905](bug-1905-commands-surprised-their-surroundings.md) | medium | fixed | Six ways in which the commands surprised their surroundings |
 | [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | **open** | The fixed interval made large regions on slow connections slower |
-| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | **open** | A catch-up that fills the links or disks can more than double append p99 |
+| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | **open** | A catch-up that fills the links can more than double append p99 |
+| [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | **open** | A drain on busy links delays remote entries by half a second |
+| [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | **open** | Only its window holds background work back as it starts |
 | [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
 | [2120](bug-2120-a-buckets-requests-cost-too-much.md) | medium | fixed | A region's requests to S3 cost $1,000 a month |
 | [2121](bug-2121-a-versioned-bucket-slowed-with-age.md) | high | fixed | A versioned bucket slowed down with age |
 | [2140](bug-2140-the-scrub-might-never-reach-an-object.md) | high | fixed | The bucket's scrub might never reach an object |
 | [2141](bug-2141-a-stale-part-passed-for-a-lanes-state.md) | high | fixed | A stale part of a file passed for a lane's state |
 | [2142](bug-2142-two-runs-of-a-restore-could-spoil-each-other.md) | high | fixed | Two runs of a restore could spoil each other's objects |
+| [2180](bug-2180-a-shared-replica-showed-a-half-restored-state.md) | medium | fixed | A shared state machine showed a state that was half restored |
+| [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | **open** | Shipping's sessions can hold more than the node's shared credit |
+| [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | **open** | A load that begins just after regions meet waits for credit |
 
 <!-- end -->
 

@@ -60,7 +60,11 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | A stream of large entries hides a failed follower for over a second |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
 | [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | The fixed interval made large regions on slow connections slower |
-| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links or disks can more than double append p99 |
+| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links can more than double append p99 |
+| [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | A drain on busy links delays remote entries by half a second |
+| [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
+| [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | Shipping's sessions can hold more than the node's shared credit |
+| [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
 
 <!-- end -->
 
