@@ -28,6 +28,7 @@ use crate::lane::replica::Replica;
 use crate::state::Change;
 use crate::timeouts::{
     BUCKET_LISTING_PAGE_TIME, BUCKET_SCRUB_RETRY_INTERVAL, LOST_OBJECT_INTERVAL, OLDEST_OBJECT_INTERVAL,
+    QUICK_SCRUB_ROUND,
 };
 
 #[derive(Default)]
@@ -108,9 +109,12 @@ impl Scrubber {
     pub fn commit_rounds(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         for origin in ctx.cluster.origins() {
             let scrub = self.streams.get(&Stream { lane: builder.stream.lane, origin });
-            if let Some(Round { unread }) = scrub.and_then(|it| it.round)
-                && unread != builder.state.unscrubbed.get(&origin).copied().flatten()
-            {
+            let Some(scrub) = scrub.filter(|it| it.running.is_none()) else { continue };
+            let Some(round) = scrub.round else { continue };
+            // A quick round is cheap to repeat, and logging its steps would keep an idle lane writing for ever.
+            let is_quick = scrub.whole_round_began.is_some_and(|began| ctx.now - began < QUICK_SCRUB_ROUND);
+            let unread = if is_quick { None } else { round.unread };
+            if unread != builder.state.unscrubbed.get(&origin).copied().flatten() {
                 builder.change(ctx, Change::Unscrubbed(origin, unread));
             }
         }
