@@ -20,4 +20,4 @@
 With syncs of 40 ms it was still 0.55 s.
 
 **What is left.** [A full member now leaves](215-a-full-member-leaves.md) if `min_replicas` nodes have room, and syncs of up to 59 ms are then on time (`a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
-One that must stay still holds an append for too long (`open_bug_a_hovering_member_that_must_stay_holds_no_append_for_half_a_second`).
+One that must stay is on time in its script, but has missed with slightly different timing (`a_hovering_member_that_must_stay_holds_no_append_for_half_a_second`).

@@ -28,5 +28,4 @@ The tests leave out two small appends that those runs had, and there the slow li
 
 **What is left.** All of it. Undoing BUG-1120's fix would save 0.4 s here, and bring back stalls of 30 s with no fault at all. A head cannot tell a hung disk from an ack that is queued.
 
-**2027-01-08.** With [a new rule](281-one-rule-ejects-a-slow-node.md) a hung disk is replaced within a second, and so is a slow link. Both tests are ordinary ones.
-At 2 MB/s they have little margin: with slightly different timing a slow link took 1.12 s.
+**2027-01-08.** With [a new rule](281-one-rule-ejects-a-slow-node.md) a hung disk is replaced within a second. So is a slow link, except at 2 MB/s, where it takes 1.12 s.

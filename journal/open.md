@@ -10,9 +10,9 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 | Losses and wrong answers | All that 0.4.0 listed, and BUG-1601 to 1610. Each had an independent attempt to break it ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)). | That attempt was only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that those attempts led to (BUG-1820 to 1886) have had none. |
 | Formats | One version on the wire, stores of formats 4 to 6, recordings of both releases, and an upgrade from the real 0.4.0 | Record format 6 when it is released. No test raises the peer version alone. |
 | Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md) | `NodeContext` has over 20 fields, and should have 12. The client has an import cycle of 12 files. The pure part of groups is still in `client/src/machine`. |
-| Data path | One interval, one message and one fsync for all lanes, fixed threads, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`. The engine's cost for each request and record, which a progress table and one request for all lanes were to cut. Touching copies once. Fair queues by shard. The idle mode. TLS, real disks, other sizes and a run of ten minutes are untimed. |
+| Data path | One interval, one message and one fsync for all lanes, fixed threads, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`, and the regression BUG-2000. The engine's cost for each request and record, which a progress table and one request for all lanes were to cut. Touching copies once. Fair queues by shard. The idle mode. TLS, real disks, other sizes and a run of ten minutes are untimed. |
 | Links and placement | A meter for each link, resets, fixed connections between nodes, noise in the seeds, one rule of ejection, and balance by the minute | Starting feeds before a planned move. Frames have no priorities, so the parts of catch-ups and pages remain, as does widening for clients. A head's complaint is still a second rule. |
-| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, and the regressions among the bugs below. docs/FLOW_CONTROL.md is not yet one list of twelve mechanisms. |
+| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, and the regressions BUG-2041, 2042, 2181 and 2182. The pacer does not count the foreground's bytes, and `ship/` is no shorter. docs/FLOW_CONTROL.md is not yet one list of twelve mechanisms. |
 | Readers | Bounded reads, one subscription for each client and node, and both in the benchmark and the seeds | BUG-384, pages off the engine, and the targets. Five minutes of polls, and their pause, have not run. |
 | Kafka | Everything but speed and CreatePartitions. The checker judges its histories, and its tests have run against a real Kafka. | The speed targets with large batches, one partition and replays. A node has one Kafka thread. |
 | Groups and topics | Several topics, steering, large groups, concurrent updates, batches, and deleting a topic | Raising a topic's count, the console's pages, BUG-1084, deletions in the seeds, the speed targets, and a new user's trial |
@@ -25,7 +25,7 @@ A redesign must keep these:
 - Each node has one process: see `node/src/shared/processes.rs` (BUG-1611).
 - A record's `OutlineSum` lets start-up salvage it with its totals (BUG-1820).
 - A group's lease rests on its head's monotonic clock ([230](230-a-group-works-in-one-region.md)).
-- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. `replays_take_what_appends_leave_of_a_link` fails under salts 3 to 5, and the rewritten code has had few other salts.
+- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. The rewritten code has had few other salts. The scripts of BUG-395, 1020, 1551, 2040 and 2042 are so near their limits that any change of timing can flip them.
 - `Record`'s encoding is stored in buckets ([264](264-threads-are-chosen-at-start-up.md#a-mistake)).
 
 ## Bugs
@@ -149,7 +149,8 @@ These are short runs on a quiet machine, of code that was still changing. Only `
 
 - No seed deletes a topic, sends a keyed batch, has a large group, takes a barrier, or has `upload_after` over 1 s. Only scripts do. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. A planted bug in `RunReceipt::known_offset` survives the test of Kafka's histories.
-- `s3_lets_a_split_outlast_the_disks` timed out once, at a load average of 150.
+- `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. Its catch-up filled disks of 32 MiB, and their lanes then moved again and again.
+- No test shows that a source on a thin link leaves the shared credit to a fast one. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
 - Object Lock and a bucket's redirect to its region have run only against mocks.
 - The audit of 0.4.0 checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.

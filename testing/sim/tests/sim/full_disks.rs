@@ -75,10 +75,10 @@ fn a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow() {
     assert_no_long_wait(2, 40..60);
 }
 
+/// BUG-1020.
 #[test]
-#[ignore = "open bug: BUG-1020"]
-#[should_panic(expected = "an append waited")]
-fn open_bug_a_hovering_member_that_must_stay_holds_no_append_for_half_a_second() {
+#[ignore = "long; .ci/run runs it"]
+fn a_hovering_member_that_must_stay_holds_no_append_for_half_a_second() {
     assert_no_long_wait(3, 40..60);
 }
 
