@@ -626,14 +626,14 @@ fn region_that_copies_nothing_in(seed: u64) -> (World, ShardSet, Vec<AppendId>) 
         // A node that copies through an exhausted one is sent nothing more, and would stop just short.
         if world.is_exhausted(EAST) {
             for node in world.nodes_of(EAST) {
-                if world.server(node).unwrap().store().space() == Space::Low {
+                if world.server(node).unwrap().store().space() != Space::Exhausted {
                     world.fill_disk(node, Some(reserve_bytes / 2));
                 }
             }
         }
         is_exhausted(&world)
     });
-    assert!(has_filled);
+    assert!(has_filled, "seed {seed}: {}", world.status());
     (world, orders, entries)
 }
 
