@@ -255,6 +255,7 @@ Older entries use earlier words:
 | 261 | [An application's author reviews the fixes of wrong answers](261-an-applications-author-reviews-the-fixes.md) | A review |
 | 263 | [The audit of 0.5](263-the-audit-of-0.5.md) | A review |
 | 351 | [351: A review of the rewrites since 38cc8214, and of the fault tests that changed with them](351-a-review-of-the-rewrites-and-their-tests.md) | A review |
+| 350 | [350: The audit after the rebuild](350-the-audit-after-the-rebuild.md) | A review |
 
 ## Baselines
 

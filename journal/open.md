@@ -147,6 +147,9 @@ These are short runs on a quiet machine, of code that was still changing. Only `
 
 ## Not checked
 
+- [The audit of the rebuilt code](350-the-audit-after-the-rebuild.md) found no loss or wrong answer, but missed its times for splits and heals, at load averages of 34 to 248. It needs free cores.
+  `bucket` reached 3 of its 17 faults. Steering groups, retention, TLS, the drills and the last commits were left out.
+- Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed deletes a topic, sends a keyed batch, has a large group, takes a barrier, or has `upload_after` over 1 s. Only scripts do. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. A planted bug in `RunReceipt::known_offset` survives the test of Kafka's histories.
 - `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. Its catch-up filled disks of 32 MiB, and their lanes then moved again and again.
