@@ -82,7 +82,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [392](bug-392-one-lane-catches-up-at-a-fixed-speed.md) | medium | fixed | One lane caught up at 215 MB/s, whatever the hardware |
 | [393](bug-393-the-pacer-takes-jitter-for-congestion.md) | medium | fixed | The pacer took jitter for congestion |
 | [394](bug-394-a-heal-is-late-if-a-node-goes-silent.md) | medium | fixed | A heal missed its second if a node went silent as the link returned |
-| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | fixed | A catch-up queued seconds of records on a thin link, and restarts wasted them |
+| [395](bug-395-a-thin-link-filled-with-queued-credit.md) | medium | **open** | A catch-up queued seconds of records on a thin link, and restarts wasted them |
 | [396](bug-396-appends-can-stop-in-a-split-or-without-two-nodes.md) | high | **open** | Appends can stop in a long split, or when two of four nodes crash |
 | [397](bug-397-a-catch-up-paused-once.md) | medium | **open** | A catch-up paused for 12 s, once |
 | [400](bug-400-a-new-variant-was-read-under-an-old-label.md) | low | fixed | A variant of version 5 was decoded in a message of version 4 |
