@@ -256,6 +256,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2180](bug-2180-a-shared-replica-showed-a-half-restored-state.md) | medium | fixed | A shared state machine showed a state that was half restored |
 | [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | **open** | Shipping's sessions can hold more than the node's shared credit |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | **open** | A load that begins just after regions meet waits for credit |
+| [2190](bug-2190-former-members-took-turns-to-refuse.md) | high | fixed | Former members took turns to refuse a copy for ever |
 
 <!-- end -->
 

@@ -121,6 +121,7 @@ These are short runs on a quiet machine, of code that was still changing. Only `
 
 ## Doubts
 
+- Of 1,005 new seeds on the rebuilt code, one failed (BUG-2190, fixed). More are needed.
 - Seed 82000921 has a late heal that has not been traced. In one audit on a saturated machine, local appends waited 4 s in a one-way split (journal 263).
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).

@@ -172,7 +172,7 @@ impl Mirror {
                 None if is_busy && !is_due => return,
                 None => "another source is now the best",
                 Some(fault) => {
-                    self.sources.handle_fault(ctx, receiver.source, fault);
+                    self.sources.handle_fault(ctx, placement, receiver.source, fault);
                     fault.describe()
                 }
             };

@@ -49,8 +49,21 @@ struct Rank {
 }
 
 impl Sources {
-    pub fn handle_fault(&mut self, ctx: &NodeContext, (region, node): Source, fault: &SourceFault) {
-        let delay = if region == ctx.origin { NEARBY_REFUSAL_DELAY } else { SOURCE_BEHIND_DELAY };
+    pub fn handle_fault(
+        &mut self,
+        ctx: &NodeContext,
+        placement: &Placement,
+        (region, node): Source,
+        fault: &SourceFault,
+    ) {
+        let delay = if region != ctx.origin {
+            SOURCE_BEHIND_DELAY
+        } else if matches!(fault, SourceFault::HeldBy(_)) && !placement.has_node(node) {
+            // A former member will not soon have them. If several took turns to refuse, no other source would be tried.
+            SOURCE_STALE_TIMEOUT + NEARBY_REFUSAL_DELAY * ctx.map.nodes.len() as u32
+        } else {
+            NEARBY_REFUSAL_DELAY
+        };
         self.refused.retain(|_, until| ctx.now < *until);
         if !matches!(fault, SourceFault::Silent) {
             self.refused.insert(node, ctx.now + delay);
