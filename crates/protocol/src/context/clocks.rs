@@ -11,6 +11,7 @@ use crate::timeouts::MAX_CLOCK_SKEW;
 
 #[derive(Default)]
 pub(crate) struct Clocks {
+    pub wall_ms: u64,
     /// What each other node's wall clock last read, and when this one heard that.
     pub others: BTreeMap<NodeId, Now>,
     /// The tick before this one, and this one, by a steady clock that began with the wall clock.
@@ -31,10 +32,11 @@ impl NodeContext {
         let others = self.clocks.others.iter().filter(|(node, _)| !self.map.is_forgotten(**node));
         let others =
             others.map(|(_, read)| read.wall_ms.saturating_add((self.now - read.time).as_millis() as u64));
-        let is_far_behind =
-            |theirs: &u64| Duration::from_millis(self.wall_ms.saturating_sub(*theirs)) > MAX_CLOCK_SKEW;
+        let is_far_behind = |theirs: &u64| {
+            Duration::from_millis(self.clocks.wall_ms.saturating_sub(*theirs)) > MAX_CLOCK_SKEW
+        };
         let mut behind = Vec::from_iter(others.filter(is_far_behind));
         behind.sort_unstable();
-        behind.get(self.map.present_nodes().count() / 2).copied().unwrap_or(self.wall_ms)
+        behind.get(self.map.present_nodes().count() / 2).copied().unwrap_or(self.clocks.wall_ms)
     }
 }

@@ -46,7 +46,7 @@ impl<'a> CommittedStream<'a> {
     pub fn admitted(self) -> Option<Epoch> {
         let Self { ctx, stream } = self;
         // A node outside the lane holds little that is not admitted, and does not hear of admissions.
-        (stream.origin != ctx.origin && !ctx.is_outside(stream.lane))
+        (stream.origin != ctx.setup.origin && !ctx.is_outside(stream.lane))
             .then(|| ctx.store.last_deps(stream.lane)[stream.origin])
     }
 

@@ -102,7 +102,7 @@ impl HealthMonitor {
 impl NodeContext {
     /// For a heartbeat. Its work covers the same time as its syncs do, so that a burst does not look like a sickness.
     pub fn measure_vitals(&mut self, lanes: &[ReplicaStatus]) -> Vitals {
-        let (now, links, health) = (self.now, &self.links, &mut self.health);
+        let (now, links, health) = (self.now, &self.flow.links, &mut self.health);
         let total = Work {
             received: links.received_bytes,
             // The lanes leave out the pages that a move would not move. To count the others twice only errs toward patience.

@@ -223,16 +223,17 @@ impl Links {
 
 impl NodeContext {
     pub fn send(&mut self, to: NodeId, message: Message) {
-        if to == self.me.node {
-            self.links.loopback.push_back(message);
+        if to == self.setup.me.node {
+            self.flow.links.loopback.push_back(message);
         } else {
             let timing = match self.map.nodes.contains_key(&to) {
-                true => self.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
+                true => self.flow.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
                 false => Timing::default(),
             };
-            let own = self.links.own_queues(self.now);
+            let own = self.flow.links.own_queues(self.now);
             let is_local = self.map.nodes.contains_key(&to);
-            let stamp = is_local.then(|| self.links.peers.entry(to).or_default().meter.stamp(self.now, own));
+            let stamp =
+                is_local.then(|| self.flow.links.peers.entry(to).or_default().meter.stamp(self.now, own));
             let message = PeerMessage {
                 version: self.peer_version(),
                 region_uuid: self.region_uuid(),
@@ -264,8 +265,8 @@ impl NodeContext {
     }
 
     pub fn send_to_remote_head(&mut self, origin: Origin, lane: Lane, message: HeadMessage) {
-        if let Some(&head) = self.regions.replicas(origin, lane).first()
-            && self.regions.is_reachable(self.now, origin)
+        if let Some(&head) = self.known.regions.replicas(origin, lane).first()
+            && self.known.regions.is_reachable(self.now, origin)
         {
             self.send(head, Message::Head(lane, message));
         }
@@ -273,7 +274,7 @@ impl NodeContext {
 
     pub fn respond(&mut self, to: ConnectionId, response: Response) {
         if matches!(response, Response::Receipt { .. }) {
-            self.interval.record_receipt(to);
+            self.flow.interval.record_receipt(to);
         }
         self.outputs.push_back(Output::Response { to, response });
     }

@@ -23,11 +23,11 @@ struct Gathered {
 impl NodeContext {
     /// Sends a lane's message with this round's others for the same node, and in their order.
     pub(super) fn gather(&mut self, to: NodeId, part: LaneMessage) {
-        if to == self.me.node {
+        if to == self.setup.me.node {
             return self.send(to, part.into());
         }
         let bytes = part.bytes().unwrap_or(MAX_GATHERED_BYTES);
-        let outbox = &mut self.links.outbox.0;
+        let outbox = &mut self.flow.links.outbox.0;
         let Some(gathered) = outbox.iter_mut().find(|it| it.to == to) else {
             return outbox.push(Gathered { to, parts: vec![part], bytes });
         };
@@ -41,7 +41,7 @@ impl NodeContext {
     }
 
     pub fn flush_outbox(&mut self) {
-        while let Some(gathered) = self.links.outbox.0.pop() {
+        while let Some(gathered) = self.flow.links.outbox.0.pop() {
             self.send_gathered(gathered);
         }
     }

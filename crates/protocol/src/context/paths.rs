@@ -200,26 +200,26 @@ impl Paths {
 impl NodeContext {
     /// Sends a small message at the end of the round, along the best path.
     pub fn ask_source(&mut self, source: NodeId, message: ShippingMessage) {
-        let paths = &mut self.regions.paths;
+        let paths = &mut self.known.regions.paths;
         let relays = paths.relays_to(self.now, source).unwrap_or_default();
         paths.outbox.entry((source, relays)).or_default().push(message);
     }
 
     /// The same, along the path that the receiver last used.
     pub fn answer_receiver(&mut self, receiver: NodeId, message: ShippingMessage) {
-        let paths = &mut self.regions.paths;
+        let paths = &mut self.known.regions.paths;
         paths.outbox.entry((receiver, paths.relays_back(receiver))).or_default().push(message);
     }
 
     pub fn send_batches(&mut self) {
-        while let Some(((to, relays), items)) = self.regions.paths.outbox.pop_first() {
+        while let Some(((to, relays), items)) = self.known.regions.paths.outbox.pop_first() {
             self.send_batch(to, relays, items);
         }
     }
 
     pub fn send_batch(&mut self, to: NodeId, [first, second]: Relays, items: Vec<ShippingMessage>) {
         let path = match first {
-            Some(_) => [Some(self.me.node), first, second, Some(to)].into_iter().flatten().collect(),
+            Some(_) => [Some(self.setup.me.node), first, second, Some(to)].into_iter().flatten().collect(),
             None => Vec::new(),
         };
         self.send(first.unwrap_or(to), Message::ShippingBatch(Batch { path, items }));

@@ -72,7 +72,7 @@ impl RangeMap {
 
     /// The nodes that are up, and not forgotten.
     pub fn live(ctx: &NodeContext) -> impl Iterator<Item = (NodeId, &NodeInventory)> {
-        let nodes = ctx.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
+        let nodes = ctx.known.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
         nodes.filter(|(node, holder)| ctx.now < holder.down_at && !ctx.map.is_forgotten(*node))
     }
 
@@ -83,7 +83,8 @@ impl RangeMap {
     /// The other nodes that can serve this record. Their order is random, to spread the work.
     pub fn holders(ctx: &mut NodeContext, stream: Stream, index: Index) -> Vec<NodeId> {
         let has_it = |holding: &Holding| holding.range_at(index).is_some_and(|it| it.1.is_verified());
-        let others = Self::holdings(ctx, stream).filter(|(node, it)| *node != ctx.me.node && has_it(it));
+        let others =
+            Self::holdings(ctx, stream).filter(|(node, it)| *node != ctx.setup.me.node && has_it(it));
         let mut nodes: Vec<_> = others.map(|(node, _)| node).collect();
         ctx.random.shuffle(&mut nodes);
         nodes
@@ -102,7 +103,7 @@ impl RangeMap {
             state.is_verified() && it.first <= *indexes.end() && reaches
         };
         let holders = Self::holdings(ctx, stream).filter(|(_, it)| it.ranges.iter().any(overlaps));
-        holders.map(|(node, _)| node).filter(|node| *node != ctx.me.node).collect()
+        holders.map(|(node, _)| node).filter(|node| *node != ctx.setup.me.node).collect()
     }
 
     /// How far any node knows the stream to be trimmed.
@@ -129,9 +130,9 @@ impl RangeMap {
 
     /// Whether any lane is known to have committed an object.
     pub fn has_archives(ctx: &NodeContext) -> bool {
-        let lanes = ctx.layout.all_lanes();
+        let lanes = ctx.setup.layout.all_lanes();
         let mut streams =
-            lanes.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin }));
+            lanes.flat_map(|lane| ctx.setup.cluster.origins().map(move |origin| Stream { lane, origin }));
         streams.any(|stream| ctx.store.archived(stream).max(Self::archived(ctx, stream)) > 0)
     }
 
@@ -154,7 +155,7 @@ impl RangeMap {
 
     /// O8: whether the lane accounts for the bucket, and no lane is known not to.
     fn is_accounted(ctx: &NodeContext, lane: Lane) -> bool {
-        let verdicts = &ctx.ranges.verdicts;
+        let verdicts = &ctx.known.ranges.verdicts;
         !Self::is_bucket_inherited(ctx)
             && verdicts.marker == ctx.store.marker()
             && verdicts.mismatch().is_none()
@@ -164,11 +165,11 @@ impl RangeMap {
     /// O8: whether every lane accounts for the bucket. A restore needs all lanes, so one lane's retention could destroy
     /// a backup of which only another lane lacks anything.
     pub fn may_change_bucket(ctx: &NodeContext) -> bool {
-        ctx.layout.all_lanes().all(|lane| Self::is_accounted(ctx, lane))
+        ctx.setup.layout.all_lanes().all(|lane| Self::is_accounted(ctx, lane))
     }
 
     pub fn may_evict(ctx: &NodeContext, lane: Lane) -> bool {
-        ctx.ranges.eviction_pause == 0 && Self::is_accounted(ctx, lane)
+        ctx.known.ranges.eviction_pause == 0 && Self::is_accounted(ctx, lane)
     }
 
     fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {
@@ -181,7 +182,7 @@ impl RangeMap {
     /// The newest epoch of a remote stream that the region is known to have admitted, though the stream's lane may
     /// have yet to adopt it. The members that were counted for it may have been replaced since.
     pub fn admitted(ctx: &NodeContext, Stream { lane, origin }: Stream) -> Epoch {
-        ctx.tip(lane).deps[origin].max(ctx.ranges.admitted[origin])
+        ctx.tip(lane).deps[origin].max(ctx.known.ranges.admitted[origin])
     }
 
     /// What a retired region had sent in part is never admitted, so it is no loss if nobody has some of that.
@@ -203,12 +204,12 @@ impl RangeMap {
     }
 
     pub fn update_admitted(ctx: &mut NodeContext) {
-        let (stream, mut admitted) = (ctx.local(ctx.layout.epoch_lane()), EpochVector::default());
+        let (stream, mut admitted) = (ctx.local(ctx.setup.layout.epoch_lane()), EpochVector::default());
         let ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
         ranges
             .filter(|(_, state)| *state == RangeState::Growing)
             .for_each(|(it, _)| admitted.merge(&it.end.deps));
-        ctx.ranges.admitted = admitted;
+        ctx.known.ranges.admitted = admitted;
     }
 
     /// Whether a seek that has been [narrowed](Self::narrow) begins in the bucket, and on no node that is up.
@@ -219,7 +220,7 @@ impl RangeMap {
             let from = seek.from.max(ctx.store.trim(stream).index() + 1);
             // A growing range counts only as far as it has got, since its node may be about to leap.
             let has_it = |(it, state): &(HeldRange, RangeState)| state.is_verified() && from <= it.last;
-            let mut others = Self::holdings(ctx, stream).filter(|(node, _)| *node != ctx.me.node);
+            let mut others = Self::holdings(ctx, stream).filter(|(node, _)| *node != ctx.setup.me.node);
             !ctx.store.holds(stream, from..=from)
                 && !others.any(|(_, it)| it.range_at(from).is_some_and(has_it))
         }
@@ -248,7 +249,8 @@ impl RangeMap {
             ctx.is_outside(stream.lane) || ctx.store.gaps(stream).any(|gap| *gap.end() >= seek.from);
         let Some(placement) = ctx.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
         // A range that the lane has since lost would say nothing of the records that took its place.
-        let holdings = ctx.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
+        let holdings =
+            ctx.known.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
         let holdings = holdings.filter(|it| it.verified >= placement.active);
         let falls_short = |end: &StreamState| !Seek { from: 0, ..seek }.is_reached_by(end);
         let is_passed = |(range, state): &&(HeldRange, RangeState)| {
@@ -305,6 +307,6 @@ impl RangeMap {
 
 /// The lost records that this one is among, if it is.
 pub(crate) fn damage_at(ctx: &NodeContext, stream: Stream, index: Index) -> Option<Damage> {
-    let mut damaged = ctx.damaged.get(&stream.lane)?.iter();
+    let mut damaged = ctx.known.damaged.get(&stream.lane)?.iter();
     damaged.find(|it| it.stream == stream && (it.first..=it.last).contains(&index)).copied()
 }

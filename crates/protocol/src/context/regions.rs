@@ -82,8 +82,9 @@ impl RemoteRegions {
     }
 
     fn unreachable(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-        ctx.remote_origins()
-            .filter(|origin| !ctx.map.retired.contains(origin) && !ctx.regions.is_reachable(ctx.now, *origin))
+        ctx.remote_origins().filter(|origin| {
+            !ctx.map.retired.contains(origin) && !ctx.known.regions.is_reachable(ctx.now, *origin)
+        })
     }
 
     /// The other region whose routes name the node, if any does.
@@ -110,12 +111,16 @@ impl RemoteRegions {
         if !ctx.is_period_start(REGION_PING_INTERVAL) {
             return;
         }
-        ctx.regions.paths.expire(ctx.now);
+        ctx.known.regions.paths.expire(ctx.now);
         Self::ping_home(ctx);
         for origin in ctx.remote_origins() {
-            let (turn, agreed) = (usize::from(ctx.me.node.0), Self::agreed_on(ctx, origin));
-            let region =
-                ctx.regions.regions.entry(origin).or_insert(RemoteRegion { turn, ..RemoteRegion::default() });
+            let (turn, agreed) = (usize::from(ctx.setup.me.node.0), Self::agreed_on(ctx, origin));
+            let region = ctx
+                .known
+                .regions
+                .regions
+                .entry(origin)
+                .or_insert(RemoteRegion { turn, ..RemoteRegion::default() });
             region.agreed = agreed
                 .map(|epoch| region.agreed.filter(|(known, _)| *known == epoch).unwrap_or((epoch, ctx.now)));
             region.turn +=
@@ -130,25 +135,26 @@ impl RemoteRegions {
     /// Pings the nodes that the region last said it had. While it is out of reach, this also pings
     /// the others that it is known to have had or gained, since it may have been replaced meanwhile.
     fn ping_region(ctx: &mut NodeContext, origin: Origin) {
-        let region = &ctx.regions.regions[&origin];
+        let region = &ctx.known.regions.regions[&origin];
         let routed: Vec<_> = region.routes.nodes.iter().map(|node| node.id).collect();
         let is_sought =
             |node: &NodeId| routed.is_empty() || (!region.is_reachable(ctx.now) && !routed.contains(node));
         let others: Vec<_> = ctx.known_nodes(origin).map(|node| node.id).filter(is_sought).collect();
         let (turn, known_routes) = (region.turn, region.routes.version);
         let mut nodes = BTreeSet::from_iter(some_of(&routed, turn).chain(some_of(&others, turn)));
-        nodes.extend(routed.iter().filter(|node| ctx.regions.paths.answers(ctx.now, **node)));
-        nodes.extend(own_lanes(ctx).flat_map(|(lane, _)| ctx.regions.replicas(origin, lane)));
+        nodes.extend(routed.iter().filter(|node| ctx.known.regions.paths.answers(ctx.now, **node)));
+        nodes.extend(own_lanes(ctx).flat_map(|(lane, _)| ctx.known.regions.replicas(origin, lane)));
         for node in nodes {
             Self::send_ping(ctx, origin, node, known_routes);
         }
     }
 
     fn send_ping(ctx: &mut NodeContext, region: Origin, to: NodeId, known_routes: (u64, u64)) {
-        let caller = ctx.address_of(ctx.me.node).expect("a node is in its own cluster file").clone();
+        let caller = ctx.address_of(ctx.setup.me.node).expect("a node is in its own cluster file").clone();
         let unreachable = Self::unreachable(ctx).collect();
-        let ping = RegionPing { origin: ctx.origin, caller, known_routes, unreachable, nanos: ctx.now.0 };
-        ctx.regions.paths.record_ping(ctx.now, to, region, region == ctx.origin);
+        let ping =
+            RegionPing { origin: ctx.setup.origin, caller, known_routes, unreachable, nanos: ctx.now.0 };
+        ctx.known.regions.paths.record_ping(ctx.now, to, region, region == ctx.setup.origin);
         ctx.send(to, Message::Shipping(ShippingMessage::Ping(Box::new(ping))));
     }
 
@@ -159,12 +165,12 @@ impl RemoteRegions {
             return;
         }
         let present = Vec::from_iter(ctx.map.present_nodes());
-        let mut nodes = BTreeSet::from_iter(some_of(&present, ctx.me.node.0.into()));
+        let mut nodes = BTreeSet::from_iter(some_of(&present, ctx.setup.me.node.0.into()));
         nodes.extend(own_lanes(ctx).flat_map(|(_, placement)| placement.nodes()));
-        nodes.extend(ctx.map.placement(ctx.layout.epoch_lane()).map(|placement| placement.head().node));
-        nodes.remove(&ctx.me.node);
+        nodes.extend(ctx.map.placement(ctx.setup.layout.epoch_lane()).map(|placement| placement.head().node));
+        nodes.remove(&ctx.setup.me.node);
         for node in nodes {
-            Self::send_ping(ctx, ctx.origin, node, ctx.map.routes_version());
+            Self::send_ping(ctx, ctx.setup.origin, node, ctx.map.routes_version());
         }
     }
 
@@ -183,21 +189,22 @@ impl RemoteRegions {
         if caller.id == from {
             ctx.learn_address(origin, &caller);
         }
-        for (_, region) in ctx.regions.regions.iter_mut().filter(|(it, _)| !unreachable.contains(it)) {
+        for (_, region) in ctx.known.regions.regions.iter_mut().filter(|(it, _)| !unreachable.contains(it)) {
             region.relayed = Some(ctx.now);
         }
-        let paths = &ctx.regions.paths;
+        let paths = &ctx.known.regions.paths;
         let offers = if ctx.may_exchange_with(origin) { paths.offers.clone() } else { Vec::new() };
         let advert =
-            Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.origin), offers };
+            Advert { ping_nanos: nanos, reaches: paths.reaches(ctx.now, origin == ctx.setup.origin), offers };
         Self::send_pong(ctx, from, known_routes, &unreachable, Some(advert));
     }
 
     /// Tells the other regions that lanes have moved. They may be pinging and pulling from a node that has been cut
     /// off from this region, which answers them but has nothing new.
     pub fn announce_routes(ctx: &mut NodeContext) {
-        let reachable = ctx.remote_origins().filter(|origin| ctx.regions.is_reachable(ctx.now, *origin));
-        for node in reachable.flat_map(|origin| ctx.regions.nodes(origin)).collect::<Vec<_>>() {
+        let reachable =
+            ctx.remote_origins().filter(|origin| ctx.known.regions.is_reachable(ctx.now, *origin));
+        for node in reachable.flat_map(|origin| ctx.known.regions.nodes(origin)).collect::<Vec<_>>() {
             Self::send_pong(ctx, node, (0, 0), &[], None);
         }
     }
@@ -211,12 +218,12 @@ impl RemoteRegions {
     ) {
         // Until a lane has committed something, a power cut could make the region forget its region UUID.
         if ctx.map.has_history() {
-            let routes =
-                supersedes(ctx.map.routes_version(), known_routes).then(|| ctx.map.routes(&ctx.cluster));
+            let routes = supersedes(ctx.map.routes_version(), known_routes)
+                .then(|| ctx.map.routes(&ctx.setup.cluster));
             let answer = RegionPong {
-                origin: ctx.origin,
+                origin: ctx.setup.origin,
                 region_uuids: ctx.map.region_uuids,
-                deps: admitted_by(ctx, ctx.origin),
+                deps: admitted_by(ctx, ctx.setup.origin),
                 routes,
                 retired: ctx.map.retired.clone(),
                 referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it, to)).collect(),
@@ -227,7 +234,7 @@ impl RemoteRegions {
     }
 
     fn referral(ctx: &NodeContext, origin: Origin, to: NodeId) -> Option<Referral> {
-        let region = ctx.regions.regions.get(&origin)?;
+        let region = ctx.known.regions.regions.get(&origin)?;
         let is_current = region.is_reachable(ctx.now) && !region.routes.nodes.is_empty();
         let nodes =
             if is_current { region.routes.nodes.clone() } else { ctx.known_nodes(origin).cloned().collect() };
@@ -237,12 +244,12 @@ impl RemoteRegions {
 
     fn handle_referral(ctx: &mut NodeContext, referral: &Referral, region_uuids: &RegionUuids) {
         let Referral { origin, nodes, is_current, deps, routes } = referral;
-        let Some(region) = ctx.regions.regions.get_mut(origin) else { return };
+        let Some(region) = ctx.known.regions.regions.get_mut(origin) else { return };
         if region.is_reachable(ctx.now) {
             return;
         }
         if ctx.map.region_uuids.is_same(region_uuids, *origin)
-            && ctx.map.region_uuids.is_same(region_uuids, ctx.origin)
+            && ctx.map.region_uuids.is_same(region_uuids, ctx.setup.origin)
         {
             region.deps.merge(deps);
             if let Some(routes) = routes.as_ref().filter(|it| supersedes(it.version, region.routes.version)) {
@@ -257,14 +264,14 @@ impl RemoteRegions {
     pub fn handle_pong(ctx: &mut NodeContext, from: NodeId, answer: RegionPong) {
         if !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
             if let Some(advert) = answer.advert {
-                ctx.regions.paths.handle_advert(ctx.now, from, advert);
+                ctx.known.regions.paths.handle_advert(ctx.now, from, advert);
             }
             answer.referrals.iter().for_each(|it| Self::handle_referral(ctx, it, &answer.region_uuids));
         }
-        if answer.origin == ctx.origin && !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
-            return ctx.regions.home_deps.merge(&answer.deps);
+        if answer.origin == ctx.setup.origin && !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
+            return ctx.known.regions.home_deps.merge(&answer.deps);
         }
-        let Some(region) = ctx.regions.regions.get_mut(&answer.origin) else { return };
+        let Some(region) = ctx.known.regions.regions.get_mut(&answer.origin) else { return };
         region.is_recreated = answer.region_uuids.conflicts_with(&ctx.map.region_uuids);
         if region.is_recreated {
             reached!("a re-created region was refused");
@@ -281,13 +288,13 @@ impl RemoteRegions {
             region.routes = routes;
             ctx.learn_region(answer.origin, &nodes);
         }
-        ctx.regions.region_uuids.fill_from(&answer.region_uuids);
+        ctx.known.regions.region_uuids.fill_from(&answer.region_uuids);
     }
 
     /// The regions that an operator has retired elsewhere. Retiring cannot be undone, so a region
     /// is not believed about one that still answers.
     pub fn retired_elsewhere(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-        let regions = &ctx.regions.regions;
+        let regions = &ctx.known.regions.regions;
         Self::said_to_be_retired(ctx)
             .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_pings >= MISSED_IF_RETIRED))
     }
@@ -306,22 +313,22 @@ impl RemoteRegions {
     pub fn is_home_retired(ctx: &NodeContext) -> bool {
         // If the map does not say which it was, it may be any that has yet to answer.
         let is_suspect = |origin: Origin| {
-            ctx.regions.regions.get(&origin).is_none_or(|it| !it.has_answered)
+            ctx.known.regions.regions.get(&origin).is_none_or(|it| !it.has_answered)
                 && Self::is_believed(ctx, origin)
         };
         Self::home_retired_by(ctx).next().is_some()
-            || ctx.map.is_retired_by_someone(ctx.origin) && ctx.remote_origins().any(is_suspect)
+            || ctx.map.is_retired_by_someone(ctx.setup.origin) && ctx.remote_origins().any(is_suspect)
     }
 
     /// Those that have told this node so, and those in the map, which outlasts a restart.
     pub fn home_retired_by(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-        let heard = ctx.regions.regions.iter().filter(|(_, it)| it.retired.contains(&ctx.origin));
+        let heard = ctx.known.regions.regions.iter().filter(|(_, it)| it.retired.contains(&ctx.setup.origin));
         let witnesses = heard.map(|(origin, _)| origin).chain(&ctx.map.retired_by).copied();
         witnesses.filter(|origin| Self::is_believed(ctx, *origin))
     }
 
     fn said_to_be_retired(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-        let regions = ctx.regions.regions.iter();
+        let regions = ctx.known.regions.regions.iter();
         let witnesses =
             regions.filter(|(origin, it)| !it.retired.is_empty() && Self::is_believed(ctx, **origin));
         witnesses.flat_map(|(_, it)| &it.retired).copied()
@@ -330,14 +337,14 @@ impl RemoteRegions {
     /// A region is not believed if anyone has retired it in turn.
     fn is_believed(ctx: &NodeContext, origin: Origin) -> bool {
         !ctx.map.retired.contains(&origin)
-            && ctx.regions.regions.values().all(|it| !it.retired.contains(&origin))
+            && ctx.known.regions.regions.values().all(|it| !it.retired.contains(&origin))
     }
 
     /// For each origin, the newest epoch that every living region has admitted. Retention goes no
     /// further.
     pub fn shipped(ctx: &NodeContext) -> EpochVector {
         let mut shipped = EpochVector::default();
-        ctx.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
+        ctx.setup.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
         for (region, mut admitted) in Self::survivors(ctx) {
             admitted[region] = Epoch(u64::MAX);
             shipped = shipped.lowest(&admitted);
@@ -350,32 +357,32 @@ impl RemoteRegions {
     }
 
     pub fn admitted_here(ctx: &NodeContext) -> EpochVector {
-        admitted_by(ctx, ctx.origin)
+        admitted_by(ctx, ctx.setup.origin)
     }
 
     /// Whether the origin is retired, and no more of it is expected to turn up.
     pub fn is_written_off(ctx: &NodeContext, origin: Origin) -> bool {
-        let agreed = ctx.regions.regions.get(&origin).and_then(|region| region.agreed);
+        let agreed = ctx.known.regions.regions.get(&origin).and_then(|region| region.agreed);
         agreed.is_some_and(|(_, since)| ctx.now - since >= REGION_WRITE_OFF_DELAY)
     }
 
     /// Each living region, and what it is known to have admitted.
     fn survivors(ctx: &NodeContext) -> impl Iterator<Item = (Origin, EpochVector)> {
-        let living = ctx.cluster.origins().filter(|region| !ctx.map.retired.contains(region));
+        let living = ctx.setup.cluster.origins().filter(|region| !ctx.map.retired.contains(region));
         living.map(|region| (region, Self::known_admitted(ctx, region)))
     }
 
     /// What a region has admitted, by its own word or by its streams on this node.
     fn known_admitted(ctx: &NodeContext, region: Origin) -> EpochVector {
         let mut admitted = admitted_by(ctx, region);
-        ctx.regions.regions.get(&region).inspect(|region| admitted.merge(&region.deps));
+        ctx.known.regions.regions.get(&region).inspect(|region| admitted.merge(&region.deps));
         admitted
     }
 
     /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
     fn agreed_on(ctx: &NodeContext, origin: Origin) -> Option<Epoch> {
-        let own = ctx.map.retired.contains(&origin).then(|| admitted_by(ctx, ctx.origin)[origin])?;
-        let answers = |region| region == ctx.origin || ctx.regions.is_reachable(ctx.now, region);
+        let own = ctx.map.retired.contains(&origin).then(|| admitted_by(ctx, ctx.setup.origin)[origin])?;
+        let answers = |region| region == ctx.setup.origin || ctx.known.regions.is_reachable(ctx.now, region);
         Self::survivors(ctx)
             .all(|(region, admitted)| answers(region) && admitted[origin] == own)
             .then_some(own)
@@ -383,18 +390,18 @@ impl RemoteRegions {
 
     pub fn reports(ctx: &NodeContext) -> Vec<RegionReport> {
         let is_relayed = |origin| {
-            let relayed = ctx.regions.regions.get(&origin).and_then(|it| it.relayed);
+            let relayed = ctx.known.regions.regions.get(&origin).and_then(|it| it.relayed);
             relayed.is_some_and(|at| ctx.now - at < REGION_UNREACHABLE_TIMEOUT)
         };
         let report = |origin| RegionReport {
             origin,
-            reachable: ctx.regions.is_reachable(ctx.now, origin),
-            admitted: Self::known_admitted(ctx, origin)[ctx.origin],
+            reachable: ctx.known.regions.is_reachable(ctx.now, origin),
+            admitted: Self::known_admitted(ctx, origin)[ctx.setup.origin],
             retired: ctx.map.retired.contains(&origin),
-            is_recreated: ctx.regions.regions.get(&origin).is_some_and(|region| region.is_recreated),
+            is_recreated: ctx.known.regions.regions.get(&origin).is_some_and(|region| region.is_recreated),
             met: ctx.map.region_uuids.is_known(origin),
-            has_no_path: !ctx.regions.is_reachable(ctx.now, origin) && !is_relayed(origin),
-            disagrees_about: ctx.regions.regions.get(&origin).and_then(|it| it.disagrees_about),
+            has_no_path: !ctx.known.regions.is_reachable(ctx.now, origin) && !is_relayed(origin),
+            disagrees_about: ctx.known.regions.regions.get(&origin).and_then(|it| it.disagrees_about),
         };
         ctx.remote_origins().map(report).collect()
     }
@@ -406,7 +413,7 @@ fn some_of(nodes: &[NodeId], turn: usize) -> impl Iterator<Item = NodeId> {
 }
 
 fn own_lanes(ctx: &NodeContext) -> impl Iterator<Item = (Lane, &Placement)> {
-    (0..).map(Lane).zip(&ctx.map.lanes).filter(|(_, placement)| placement.has_node(ctx.me.node))
+    (0..).map(Lane).zip(&ctx.map.lanes).filter(|(_, placement)| placement.has_node(ctx.setup.me.node))
 }
 
 /// Another incarnation is taken even if it is lower, as it can be once every disk that knew of the
@@ -417,7 +424,8 @@ fn supersedes(offered: (u64, u64), known: (u64, u64)) -> bool {
 
 /// What the streams on this node, or its own region's word, show a region to have admitted.
 fn admitted_by(ctx: &NodeContext, origin: Origin) -> EpochVector {
-    let mut deps = if origin == ctx.origin { ctx.regions.home_deps } else { EpochVector::default() };
-    ctx.layout.all_lanes().for_each(|lane| deps.merge(&ctx.store.tip(Stream { lane, origin }).deps));
+    let mut deps =
+        if origin == ctx.setup.origin { ctx.known.regions.home_deps } else { EpochVector::default() };
+    ctx.setup.layout.all_lanes().for_each(|lane| deps.merge(&ctx.store.tip(Stream { lane, origin }).deps));
     deps
 }

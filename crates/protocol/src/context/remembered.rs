@@ -26,7 +26,7 @@ impl NodeContext {
     /// C10: a head has said that this record is committed. A straggler from another controller may be of a lost history.
     pub fn hear_of_commit(&mut self, record: Anchor) {
         if ControllerEpoch::of(record.position.generation) == self.map.version.controller_epoch {
-            self.remembered.has_unsaved_commits |= self.remembered.commits.raise(record);
+            self.known.remembered.has_unsaved_commits |= self.known.remembered.commits.raise(record);
         }
     }
 
@@ -43,9 +43,9 @@ impl NodeContext {
     pub fn hear_from_client(&mut self, seen: Vec<SignedCommit>) {
         for SignedCommit { record, signature } in seen {
             // One session's forgery must not hide what other sessions of the batch have seen.
-            if Some(&record.position) > self.remembered.commits.get(&record.lane)
+            if Some(&record.position) > self.known.remembered.commits.get(&record.lane)
                 && self.sign_commit(record) == Some(signature)
-                && self.map.lanes.iter().any(|it| it.replica_set.members.contains(&self.me))
+                && self.map.lanes.iter().any(|it| it.replica_set.members.contains(&self.setup.me))
             {
                 self.hear_of_commit(record);
             }

@@ -63,14 +63,16 @@ impl NodeContext {
         let mut spans = Vec::new();
         for origin in self.remote_origins() {
             let (stream, admitted) = (Stream { lane, origin }, self.tip(lane).deps[origin]);
-            spans.extend(self.remembered.successions.of(stream).filter(|it| it.closed >= admitted).map(
-                |it| CopySpan {
-                    origin,
-                    controller_epoch: ControllerEpoch::of(it.succession.last.generation),
-                    closed: it.closed,
-                    is_final: it.is_exact,
-                },
-            ));
+            spans.extend(
+                self.known.remembered.successions.of(stream).filter(|it| it.closed >= admitted).map(|it| {
+                    CopySpan {
+                        origin,
+                        controller_epoch: ControllerEpoch::of(it.succession.last.generation),
+                        closed: it.closed,
+                        is_final: it.is_exact,
+                    }
+                }),
+            );
             // What has been copied bounds the last span.
             let controller_epoch = ControllerEpoch::of(self.copy_end(lane, origin).generation);
             spans.push(CopySpan { origin, controller_epoch, closed: Epoch(u64::MAX), is_final: false });

@@ -115,7 +115,11 @@ impl Controller {
         });
         let mut answering = nodes.clone();
         answering.retain(|node| !self.detector.is_overdue(ctx, *node, self.detector.began));
-        if may_exclude_automatically(&ctx.tuning, count - answering.len(), count) { answering } else { nodes }
+        if may_exclude_automatically(&ctx.setup.tuning, count - answering.len(), count) {
+            answering
+        } else {
+            nodes
+        }
     }
 
     /// The node with the lowest id asks, once every node has said that it knows of no leader.
@@ -133,14 +137,14 @@ impl Controller {
             self.required(ctx, self.bootstrap.as_ref().map_or(&ctx.map, |bootstrap| &bootstrap.newest));
         let is_leaderless =
             |node: &NodeId| self.detector.alive(ctx, *node).is_some_and(|heartbeat| heartbeat.leaderless);
-        if everyone.first() != Some(&ctx.me.node)
+        if everyone.first() != Some(&ctx.setup.me.node)
             || (self.bootstrap.is_none() && !everyone.iter().all(is_leaderless))
         {
             return;
         }
         if self.bootstrap.is_none() {
             let ready_since = *self.ready_since.insert(ready_since.unwrap_or(ctx.now));
-            let is_recent = |at| ctx.now - at < ctx.tuning.scaled(BOOTSTRAP_DELAY);
+            let is_recent = |at| ctx.now - at < ctx.setup.tuning.scaled(BOOTSTRAP_DELAY);
             if (is_recent(ready_since) && self.may_elect_leader(ctx)) || self.outbid_at.is_some_and(is_recent)
             {
                 return;
@@ -154,7 +158,7 @@ impl Controller {
         }
         // This node is asked each time, so that an answer comes even if the rest were forgotten.
         let promised_by = self.bootstrap.as_ref().map(Bootstrap::nodes).unwrap_or_default();
-        let me = ctx.me.node;
+        let me = ctx.setup.me.node;
         for node in everyone.into_iter().filter(|node| !promised_by.contains(node) || *node == me) {
             send(ctx, node, ControlMessage::Prepare(self.promised));
         }
@@ -171,8 +175,11 @@ impl Controller {
     }
 
     fn begin_round(&mut self, ctx: &mut NodeContext, last: Bootstrap) {
-        let controller_epoch =
-            self.promised.next(if ctx.tuning.numbers_controllers_alike { 0 } else { ctx.random.u16(..) });
+        let controller_epoch = self.promised.next(if ctx.setup.tuning.numbers_controllers_alike {
+            0
+        } else {
+            ctx.random.u16(..)
+        });
         assert!(controller_epoch > self.promised, "C1: a new controller epoch is above every promise");
         self.promise(ctx, controller_epoch);
         self.bootstrap =
@@ -206,14 +213,14 @@ impl Controller {
     fn finish_bootstrap(&mut self, ctx: &mut NodeContext, bootstrap: Bootstrap) {
         let (promised_by, mut map) = (&bootstrap.nodes(), bootstrap.newest);
         let mut ancestry = bootstrap.timeline.ancestry.with_child(self.promised);
-        if !map.region_uuids.is_known(ctx.origin) {
+        if !map.region_uuids.is_known(ctx.setup.origin) {
             // The one node that knew the region may have lost its disk since its heartbeat.
             if !self.pending.found {
                 return;
             }
             reached!("a region was founded");
             tracing::info!("founding the region");
-            map.region_uuids.0[ctx.origin] = RegionUuid(ctx.random.u64(1..));
+            map.region_uuids.0[ctx.setup.origin] = RegionUuid(ctx.random.u64(1..));
             // Otherwise a disk from an earlier founding would take this one for its ancestor, or its descendant.
             if bootstrap.timeline.committed == ControllerEpoch::default() {
                 ancestry = Ancestry::without_ancestors(self.promised);
@@ -225,14 +232,14 @@ impl Controller {
         }
         assert!(self.required(ctx, &map).is_subset(promised_by), "C1: only {promised_by:?} have promised");
         assert!(
-            map.region_uuids.is_known(ctx.origin),
+            map.region_uuids.is_known(ctx.setup.origin),
             "C8: a controller was formed for a region with no UUID"
         );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
         ancestry.draw_base(ctx.random.u32(..));
         map.ancestry = ancestry;
-        map.controllers = vec![ctx.me];
-        for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {
+        map.controllers = vec![ctx.setup.me];
+        for (_, info) in ctx.setup.cluster.nodes().filter(|(origin, _)| *origin == ctx.setup.origin) {
             map.nodes.entry(info.id).or_insert_with(|| (info.clone(), NodeState::Serving));
         }
         for (node, (info, service)) in map.nodes.iter_mut().filter(|(node, _)| !promised_by.contains(node)) {
@@ -260,11 +267,15 @@ impl Controller {
             map.inherited_buckets.extend(bootstrap.buckets);
         }
         // The disks may have been restored from a backup, which only the other regions can tell.
-        let is_retired = map.is_retired_by_someone(ctx.origin);
+        let is_retired = map.is_retired_by_someone(ctx.setup.origin);
         map.verified_regions.clear();
-        map.set_retired_by_someone(ctx.origin, is_retired);
-        self.consensus =
-            Some(Consensus::found(ctx.me.boot_id, ctx.tuning.failure_timeout, map, ctx.store.version()));
+        map.set_retired_by_someone(ctx.setup.origin, is_retired);
+        self.consensus = Some(Consensus::found(
+            ctx.setup.me.boot_id,
+            ctx.setup.tuning.failure_timeout,
+            map,
+            ctx.store.version(),
+        ));
         self.detector.mark_dirty();
     }
 }

@@ -65,7 +65,8 @@ pub(crate) struct Controller {
 
 impl Controller {
     pub fn new(ctx: &NodeContext, info: NodeInfo, folder: FolderId, promised: ControllerEpoch) -> Self {
-        let logged = ctx.layout.all_lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
+        let logged =
+            ctx.setup.layout.all_lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
         Self {
             location: Location { address: info.address.clone(), folder },
             info,
@@ -89,8 +90,9 @@ impl Controller {
     }
 
     fn leader(&self, ctx: &NodeContext) -> Option<NodeId> {
-        let recent =
-            |(_, heard): &(NodeId, Time)| ctx.now - *heard < LEADERLESS_AFTER * ctx.tuning.failure_timeout;
+        let recent = |(_, heard): &(NodeId, Time)| {
+            ctx.now - *heard < LEADERLESS_AFTER * ctx.setup.tuning.failure_timeout
+        };
         self.leader.filter(recent).map(|(node, _)| node)
     }
 
@@ -101,7 +103,12 @@ impl Controller {
 
     /// Every node of the region that the cluster file or the map knows of, less the forgotten.
     fn everyone(ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
-        let listed = ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin).map(|(_, node)| node.id);
+        let listed = ctx
+            .setup
+            .cluster
+            .nodes()
+            .filter(|(origin, _)| *origin == ctx.setup.origin)
+            .map(|(_, node)| node.id);
         let known = listed.chain(map.nodes.keys().copied());
         known.filter(|node| !map.is_forgotten(*node)).collect()
     }
@@ -122,17 +129,18 @@ impl Controller {
     /// Heartbeats go to every member, so that a new leader already knows who is alive.
     pub fn send_heartbeat(&mut self, ctx: &mut NodeContext, health: NodeHealth) {
         // The beat usually comes first.
-        let quarter = ctx.tuning.failure_timeout / 4;
+        let quarter = ctx.setup.tuning.failure_timeout / 4;
         self.heartbeat_at =
             ctx.now + if quarter < HEARTBEAT_INTERVAL { quarter } else { HEARTBEAT_INTERVAL + TICK };
         if health.disk_busy_ms > 0
             && let Some(left @ 1..) =
-                (ctx.tuning.failure_timeout.as_millis() as u64).checked_sub(health.disk_busy_ms)
+                (ctx.setup.tuning.failure_timeout.as_millis() as u64).checked_sub(health.disk_busy_ms)
         {
             self.send_heartbeat_by(ctx.now + Duration::from_millis(left));
         }
         // A new controller waits for every node that it hears. Silence lets this one be named, and excluded.
-        let is_disk_hung = Duration::from_millis(health.disk_busy_ms) >= ctx.tuning.scaled(HUNG_DISK_TIMEOUT);
+        let is_disk_hung =
+            Duration::from_millis(health.disk_busy_ms) >= ctx.setup.tuning.scaled(HUNG_DISK_TIMEOUT);
         if is_disk_hung && ctx.store.durable() < self.promise_lsn {
             return;
         }
@@ -140,10 +148,10 @@ impl Controller {
         let vitals = ctx.measure_vitals(&health.lanes);
         // A disk shows that it hangs only if it has a write, and lanes that wait for a slow message give it none.
         if health.is_transferring && !ctx.store.is_writing() {
-            ctx.remembered.is_stale = true;
+            ctx.known.remembered.is_stale = true;
         }
         let heartbeat = Heartbeat {
-            boot_id: ctx.me.boot_id,
+            boot_id: ctx.setup.me.boot_id,
             info: self.info.clone(),
             version: ctx.map.version,
             timeline: ctx.timeline(),
@@ -151,7 +159,7 @@ impl Controller {
             leaderless: leader.is_none(),
             founded: ctx.knows_of_records(),
             health: NodeHealth { passing_ms: self.prober.passing_ms(), vitals, ..health },
-            region_uuids: ctx.regions.region_uuids,
+            region_uuids: ctx.known.regions.region_uuids,
         };
         let members = ctx.map.controllers.iter().map(|member| member.node).chain(leader);
         let mut nodes = match leader {
@@ -193,21 +201,22 @@ impl Controller {
             ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(ctx, *map),
             ControlMessage::Leading(controller_epoch, replicas) if controller_epoch >= self.promised => {
-                ctx.ranges.wanted_copies = replicas;
+                ctx.known.ranges.wanted_copies = replicas;
                 (self.leader, self.has_met_controller) = (Some((from, ctx.now)), true);
                 self.pending = PendingCommands::default();
                 // O17: a map of this controller says whether the region has moved, and is saved with the location.
                 if controller_epoch == ctx.map.version.controller_epoch
-                    && ctx.remembered.location.as_ref() != Some(&self.location)
+                    && ctx.known.remembered.location.as_ref() != Some(&self.location)
                 {
-                    (ctx.remembered.location, ctx.remembered.is_stale) = (Some(self.location.clone()), true);
+                    (ctx.known.remembered.location, ctx.known.remembered.is_stale) =
+                        (Some(self.location.clone()), true);
                 }
             }
             ControlMessage::Raft(controller_epoch, message)
-                if controller_epoch >= self.promised && message.is_for(ctx.me.boot_id) =>
+                if controller_epoch >= self.promised && message.is_for(ctx.setup.me.boot_id) =>
             {
                 self.promise(ctx, controller_epoch);
-                let join = || Consensus::join(ctx.me.boot_id, ctx.tuning.failure_timeout);
+                let join = || Consensus::join(ctx.setup.me.boot_id, ctx.setup.tuning.failure_timeout);
                 self.consensus.get_or_insert_with(join).handle(from, *message);
             }
             ControlMessage::Prepare(controller_epoch) if controller_epoch >= self.promised => {
@@ -216,15 +225,15 @@ impl Controller {
                 if ctx.store.durable() >= self.promise_lsn {
                     assert_eq!(controller_epoch, self.promised, "C1: the promise that a node gives");
                     let (boot_id, map, timeline) =
-                        (ctx.me.boot_id, ClusterMap::clone(&ctx.map), ctx.timeline());
+                        (ctx.setup.me.boot_id, ClusterMap::clone(&ctx.map), ctx.timeline());
                     let promise = Promise {
                         controller_epoch,
                         boot_id,
-                        has_moved: ctx.remembered.location.as_ref().map(|it| *it != self.location),
+                        has_moved: ctx.known.remembered.location.as_ref().map(|it| *it != self.location),
                         bucket: ctx.store.settings().bucket.clone(),
                         map,
                         timeline,
-                        commits: ctx.remembered.commits.clone(),
+                        commits: ctx.known.remembered.commits.clone(),
                     };
                     send(ctx, from, ControlMessage::Promise(Box::new(promise)));
                 }
@@ -237,7 +246,7 @@ impl Controller {
             ControlMessage::ProbeAck { probe, sync_us } => {
                 self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
             }
-            ControlMessage::Receiving => ctx.links.handle_receiving(ctx.now, from),
+            ControlMessage::Receiving => ctx.flow.links.handle_receiving(ctx.now, from),
             ControlMessage::Leading(..) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
         }
     }
@@ -262,7 +271,7 @@ impl Controller {
         };
         !self.has_met_controller
             && !ctx.map.has_history()
-            && ctx.layout.all_lanes().all(is_unused)
+            && ctx.setup.layout.all_lanes().all(is_unused)
             && heartbeat.timeline.has_diverged_from(&ctx.timeline())
     }
 
@@ -271,7 +280,7 @@ impl Controller {
         if self.promise_lsn == Lsn::default() {
             self.promised = ControllerEpoch::default();
         }
-        (ctx.map, ctx.remembered.commits) = Default::default();
+        (ctx.map, ctx.known.remembered.commits) = Default::default();
         HardState::save(ctx, self.promised, ClusterMap::default());
         (self.consensus, self.bootstrap, self.detector) = (None, None, FailureDetector::new(ctx.now));
     }
@@ -287,7 +296,7 @@ impl Controller {
             return;
         }
         self.pending.cancel(from);
-        ctx.learn_address(ctx.origin, &heartbeat.info);
+        ctx.learn_address(ctx.setup.origin, &heartbeat.info);
         // A node that has promised can follow no older controller, so all must move on with it.
         self.promise(ctx, heartbeat.promised);
         let leads = self.consensus.as_ref().is_some_and(Consensus::is_leader);
@@ -298,7 +307,7 @@ impl Controller {
             send(ctx, from, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
         }
         if leads {
-            send(ctx, from, ControlMessage::Leading(self.promised, ctx.tuning.replicas));
+            send(ctx, from, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas));
         }
         self.detector.handle_heartbeat(ctx.now, from, heartbeat);
     }
@@ -312,7 +321,7 @@ impl Controller {
             if map.controllers != ctx.map.controllers {
                 self.send_heartbeat_by(ctx.now);
             }
-            if ctx.map.set_aside.contains(&ctx.me.node) {
+            if ctx.map.set_aside.contains(&ctx.setup.me.node) {
                 ctx.health.forget_syncs();
             }
             self.churn.record(ctx.now, &ctx.map, &map);
@@ -332,7 +341,7 @@ impl Controller {
             return ctx.follow_version(version);
         }
         if let AdminCommand::Forget(node) | AdminCommand::Exclude(node) = command
-            && (node == ctx.me.node || self.detector.alive(ctx, node).is_some())
+            && (node == ctx.setup.me.node || self.detector.alive(ctx, node).is_some())
         {
             return;
         }
@@ -369,7 +378,7 @@ impl Controller {
     }
 
     pub fn save_if_stale(&self, ctx: &mut NodeContext) {
-        if ctx.remembered.is_stale {
+        if ctx.known.remembered.is_stale {
             HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
         }
     }
@@ -384,7 +393,7 @@ impl Controller {
     pub fn hears_all(&self, ctx: &NodeContext) -> bool {
         let is_recent = |heard: Time| ctx.now - heard < HEARTBEAT_INTERVAL * 3 / 2;
         let is_heard = |node| self.detector.last_heard(node).is_some_and(is_recent);
-        ctx.tuning.failure_timeout >= 4 * HEARTBEAT_INTERVAL
+        ctx.setup.tuning.failure_timeout >= 4 * HEARTBEAT_INTERVAL
             && ctx.map.set_aside.is_empty()
             && self.leader.is_some_and(|(_, heard)| is_recent(heard))
             && (self.planner.is_none() || ctx.map.present_nodes().all(is_heard))
@@ -392,8 +401,9 @@ impl Controller {
 
     /// A node with an empty disk and an old cluster file may know of no living node to send a heartbeat to.
     fn send_map_to_silent_nodes(&self, ctx: &mut NodeContext) {
-        if self.leader(ctx).is_none_or(|leader| leader == ctx.me.node) {
-            let is_silent = |node: &NodeId| *node != ctx.me.node && self.detector.alive(ctx, *node).is_none();
+        if self.leader(ctx).is_none_or(|leader| leader == ctx.setup.me.node) {
+            let is_silent =
+                |node: &NodeId| *node != ctx.setup.me.node && self.detector.alive(ctx, *node).is_none();
             for node in ctx.map.present_nodes().filter(is_silent).collect::<Vec<_>>() {
                 send(ctx, node, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
             }
@@ -421,10 +431,10 @@ impl Controller {
         {
             consensus.map().assert_is_followed_by(
                 &map,
-                health::view::min_members(&ctx.tuning, &map).min(ctx.tuning.replicas.into()),
+                health::view::min_members(&ctx.setup.tuning, &map).min(ctx.setup.tuning.replicas.into()),
             );
             // A slow node is as slow to agree on a map, so it leaves its own ejection to the next leader.
-            let has_stepped_down = map.set_aside.contains(&ctx.me.node) && consensus.transfer_lead();
+            let has_stepped_down = map.set_aside.contains(&ctx.setup.me.node) && consensus.transfer_lead();
             if !has_stepped_down {
                 consensus.propose(&map, ctx.store.version());
             }
@@ -443,7 +453,7 @@ impl Controller {
             self.adopt(ctx, map.clone());
             for node in map.present_nodes().filter(|_| leads) {
                 send(ctx, node, ControlMessage::Map(Box::new(map.clone())));
-                send(ctx, node, ControlMessage::Leading(self.promised, ctx.tuning.replicas));
+                send(ctx, node, ControlMessage::Leading(self.promised, ctx.setup.tuning.replicas));
             }
         }
     }
@@ -451,7 +461,8 @@ impl Controller {
     pub fn report(&self, ctx: &NodeContext) -> ControllerReport {
         let leader = self.leader(ctx);
         let is_awaited = |node: &NodeId| leader.is_none() && self.detector.alive(ctx, *node).is_none();
-        let possible = ctx.map.present_nodes().count().max(health::view::min_members(&ctx.tuning, &ctx.map));
+        let possible =
+            ctx.map.present_nodes().count().max(health::view::min_members(&ctx.setup.tuning, &ctx.map));
         ControllerReport {
             leader,
             members: ctx.map.controllers.iter().map(|member| member.node).collect(),
@@ -467,7 +478,7 @@ impl Controller {
             regions_ahead: ctx.regions_ahead().collect(),
             is_retiring: RemoteRegions::is_home_retiring(ctx),
             churning_lanes: self.churn.lanes(ctx.now),
-            replicas_wanted: possible.min(ctx.tuning.replicas.into()) as u8,
+            replicas_wanted: possible.min(ctx.setup.tuning.replicas.into()) as u8,
         }
     }
 }
@@ -477,15 +488,15 @@ fn note_commits(ctx: &mut NodeContext) {
     if ctx.is_disk_full() {
         return;
     }
-    ctx.remembered.is_stale |= std::mem::take(&mut ctx.remembered.has_unsaved_commits);
-    for lane in ctx.layout.all_lanes() {
+    ctx.known.remembered.is_stale |= std::mem::take(&mut ctx.known.remembered.has_unsaved_commits);
+    for lane in ctx.setup.layout.all_lanes() {
         let ranges = RangeMap::holdings(ctx, ctx.local(lane)).flat_map(|(_, holding)| &holding.ranges);
         let ends = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| range.end.position);
         if let Some(end) =
-            ends.max().filter(|end| end.index > 0 && Some(end) > ctx.remembered.commits.get(&lane))
+            ends.max().filter(|end| end.index > 0 && Some(end) > ctx.known.remembered.commits.get(&lane))
         {
-            ctx.remembered.commits.raise(sennit_wire::Anchor { lane, position: end });
-            ctx.remembered.is_stale = true;
+            ctx.known.remembered.commits.raise(sennit_wire::Anchor { lane, position: end });
+            ctx.known.remembered.is_stale = true;
         }
     }
 }
@@ -496,8 +507,9 @@ fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
 
 impl HardState {
     pub(super) fn save(ctx: &mut NodeContext, promised: ControllerEpoch, map: ClusterMap) {
-        let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.remembered.addresses.clone());
-        let (boots, successions) = (ctx.remembered.boots.clone(), ctx.remembered.successions.clone());
+        let (baseline, addresses) = (ctx.flow.disk_quota.baseline, ctx.known.remembered.addresses.clone());
+        let (boots, successions) =
+            (ctx.known.remembered.boots.clone(), ctx.known.remembered.successions.clone());
         let state = Self {
             promised,
             map,
@@ -505,12 +517,12 @@ impl HardState {
             addresses,
             boots,
             successions,
-            location: ctx.remembered.location.clone(),
-            commits: ctx.remembered.commits.clone(),
-            peer_version: ctx.remembered.peer_version,
-            regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
+            location: ctx.known.remembered.location.clone(),
+            commits: ctx.known.remembered.commits.clone(),
+            peer_version: ctx.known.remembered.peer_version,
+            regions: ctx.setup.cluster.regions.iter().map(|region| region.name.clone()).collect(),
         };
         ctx.store.set_hard_state(state.to_versioned_bytes(ctx.store.version()));
-        ctx.remembered.is_stale = false;
+        ctx.known.remembered.is_stale = false;
     }
 }

@@ -54,7 +54,7 @@ impl Region {
             epochs: EpochAdvancer::new(ctx),
             old_leases: OldLeases::new(&head.draft().state),
             deletions: DeletionFence::default(),
-            announced: ctx.tip(ctx.layout.epoch_lane()).clock.epoch(),
+            announced: ctx.tip(ctx.setup.layout.epoch_lane()).clock.epoch(),
             may_have_lost_policy: head.opening().is_fork && !head.opening().is_overruled,
         })
     }
@@ -68,7 +68,7 @@ impl Region {
         principal: Principal,
         request: Request,
     ) {
-        let retry = Response::Retry { lane: ctx.layout.epoch_lane() };
+        let retry = Response::Retry { lane: ctx.setup.layout.epoch_lane() };
         if let Request::DeleteTopic { topic, .. } = request
             && let Some((region, head, log)) = self.head(ctx, lane)
             && let catalogue = &head.draft().state.catalogue
@@ -211,7 +211,7 @@ impl RegionHead {
     }
 
     fn advance_epochs(&mut self, ctx: &mut NodeContext, head: &mut Head, log: &Log) {
-        let may_open = ctx.interval.is_start() && !head.has_records_in_flight();
+        let may_open = ctx.flow.interval.is_start() && !head.has_records_in_flight();
         let has_opened = may_open && self.epochs.advance(ctx, head.builder());
         if has_opened {
             head.send_draft(ctx);
@@ -219,7 +219,7 @@ impl RegionHead {
         let committed = ctx.tip(log.lane).clock.epoch();
         if committed > self.announced {
             self.announced = committed;
-            for lane in (0..ctx.layout.lanes).map(Lane) {
+            for lane in (0..ctx.setup.layout.lanes).map(Lane) {
                 head.send_clock_update(ctx, log, lane, log.state.admissions.count().saturating_sub(2));
             }
         }
@@ -230,7 +230,7 @@ impl RegionHead {
             RegionAction::Respond(to, response) if self.old_leases.is_answering(to, &response) => {}
             RegionAction::Respond(to, response) => ctx.respond(to, response),
             RegionAction::SendShardCount(topic, shards) => {
-                for lane in (0..ctx.layout.lanes).map(Lane) {
+                for lane in (0..ctx.setup.layout.lanes).map(Lane) {
                     ctx.send_to_head(lane, HeadMessage::ShardCounts(vec![(topic, shards)]));
                 }
             }
@@ -241,7 +241,7 @@ impl RegionHead {
                 self.old_leases.respond(ctx, log.lane, subject, to, response)
             }
             RegionAction::SendShardUnknown(to, lane, shard, asked) => {
-                let region = ctx.origin;
+                let region = ctx.setup.origin;
                 send_to_region(ctx, to, lane, HeadMessage::ShardUnknown { region, shard, asked })
             }
         }

@@ -41,7 +41,7 @@ impl Verification {
         if place.is_some_and(|place| points.iter().any(|it| it.has_kept(place, position))) {
             reached!("a place was inside a restore's cut, and its anchor beyond");
             return self.respond(ctx, Some(false));
-        } else if stream.origin == ctx.origin {
+        } else if stream.origin == ctx.setup.origin {
             return match replica.refuse_reader(ctx, position) {
                 None => self.respond(ctx, Some(false)),
                 Some(ReadAnswer::RolledBack) => self.respond(ctx, Some(true)),
@@ -86,7 +86,7 @@ impl Verification {
             Answer::Trimmed | Answer::Lost(_) => Some(false),
             Answer::Page(_) | Answer::Missing => {
                 // The client asks again.
-                ctx.ranges.request(
+                ctx.known.ranges.request(
                     ctx.now,
                     Stream { lane: self.anchor.lane, origin: self.origin },
                     index..=index,

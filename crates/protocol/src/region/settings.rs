@@ -67,11 +67,11 @@ pub(crate) fn set_settings(
 /// O11: has every node stop evicting. Returns whether all have, so that their inventories show all that they will
 /// ever evict to the present bucket.
 fn pause_eviction(ctx: &mut NodeContext) -> bool {
-    if ctx.ranges.eviction_pause == 0 || ctx.now >= ctx.ranges.pauses_eviction_until {
-        (ctx.ranges.eviction_pause, ctx.ranges.is_stale) = (ctx.random.u64(1..), true);
+    if ctx.known.ranges.eviction_pause == 0 || ctx.now >= ctx.known.ranges.pauses_eviction_until {
+        (ctx.known.ranges.eviction_pause, ctx.known.ranges.is_stale) = (ctx.random.u64(1..), true);
     }
-    ctx.ranges.pauses_eviction_until = ctx.now + EVICTION_PAUSE;
-    let pause = ctx.ranges.eviction_pause;
+    ctx.known.ranges.pauses_eviction_until = ctx.now + EVICTION_PAUSE;
+    let pause = ctx.known.ranges.eviction_pause;
     let has_paused =
         |node| RangeMap::live(ctx).any(|(live, it)| live == node && it.inventory.eviction_pause == pause);
     ctx.map.present_nodes().all(has_paused)
@@ -104,7 +104,7 @@ pub(crate) fn mark_bucket(ctx: &mut NodeContext, builder: &RecordBuilder, id: u6
 /// The order soon expires, so that it cannot apply to a later fault. A region without objects needs none.
 fn allow_marking(ctx: &mut NodeContext) {
     if RangeMap::has_archives(ctx) {
-        ctx.may_mark_bucket_until = ctx.now + MARKER_ORDER_TIMEOUT;
+        ctx.known.may_mark_bucket_until = ctx.now + MARKER_ORDER_TIMEOUT;
     }
 }
 
@@ -116,7 +116,7 @@ fn check_bucket(
     wanted: &RegionSettings,
     is_copied: bool,
 ) -> Result<(), SettingsRefusal> {
-    let region = ctx.region_name(ctx.origin);
+    let region = ctx.region_name(ctx.setup.origin);
     let (old, new) = (present.bucket_in(&region), wanted.bucket_in(&region));
     if old.is_none() || old == new || (new.is_some() && is_copied) {
         return Ok(());
@@ -125,8 +125,10 @@ fn check_bucket(
     if !ctx.map.present_nodes().all(is_heard) {
         return Err(SettingsRefusal::HistoryUnknown);
     }
-    let lanes = ctx.layout.all_lanes();
-    for stream in lanes.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin })) {
+    let lanes = ctx.setup.layout.all_lanes();
+    for stream in
+        lanes.flat_map(|lane| ctx.setup.cluster.origins().map(move |origin| Stream { lane, origin }))
+    {
         // A node whose lane is changing its generation counts too, though it has yet to be verified against it.
         let archived = RangeMap::holdings(ctx, stream).map(|(_, it)| it.archived).max().unwrap_or(0);
         let trimmed = RangeMap::trimmed(ctx, stream);
@@ -160,7 +162,7 @@ pub(crate) struct SettingsLearner {
 impl SettingsLearner {
     /// `led` is the epoch lane's log, if this node is its head and has committed a record as such.
     pub fn tick(&self, ctx: &mut NodeContext, led: Option<&Log>) {
-        let Some(placement) = ctx.map.placement(ctx.layout.epoch_lane()) else { return };
+        let Some(placement) = ctx.map.placement(ctx.setup.layout.epoch_lane()) else { return };
         let (head, generation) = (placement.head().node, placement.generation());
         if let Some(log) = led.filter(|_| ctx.is_period_start(SETTINGS_RESEND_INTERVAL)) {
             announce(ctx, log);
@@ -189,7 +191,7 @@ impl SettingsLearner {
         match message {
             SettingsMessage::Query => led.into_iter().for_each(|log| send(ctx, log, from)),
             SettingsMessage::Committed(generation, settings) => {
-                let present = ctx.map.placement(ctx.layout.epoch_lane()).map(|it| it.generation());
+                let present = ctx.map.placement(ctx.setup.layout.epoch_lane()).map(|it| it.generation());
                 if Some(generation) != present {
                     return;
                 }

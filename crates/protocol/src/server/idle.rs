@@ -93,11 +93,12 @@ impl Server {
         let mut lanes = ctx.map.lanes.iter().zip(&self.replicas);
         ctx.now - self.idle.worked_at >= IDLE_DELAY
             && self.lifecycle == Lifecycle::Serving
-            && ctx.scheduler.uncommitted_bytes == 0
+            && ctx.flow.scheduler.uncommitted_bytes == 0
             && !ctx.store.is_writing()
             && self.senders.is_drained()
             && self.history.repairs().is_empty()
-            && lanes.all(|(it, replica)| it.is_active() && it.includes(ctx.me) == replica.is_active(ctx))
+            && lanes
+                .all(|(it, replica)| it.is_active() && it.includes(ctx.setup.me) == replica.is_active(ctx))
             && self.controller.hears_all(ctx)
             && self.mirrors.hears_all(ctx.now)
             && !RemoteRegions::is_split(ctx)

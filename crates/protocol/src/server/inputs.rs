@@ -25,15 +25,15 @@ impl Server {
         if self.lifecycle == Lifecycle::Halted {
             return;
         }
-        (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
+        (self.ctx.now, self.ctx.clocks.wall_ms) = (now.time, now.wall_ms);
         self.record_input(&input);
         match input {
             Input::Peer { from, message } => {
                 self.ctx.follow_version(message.version);
                 if self.ctx.map.nodes.contains_key(&from) {
-                    self.ctx.scheduler.handle_timing(now.time, from, message.timing);
+                    self.ctx.flow.scheduler.handle_timing(now.time, from, message.timing);
                 }
-                self.ctx.links.handle_message(now.time, from, &message);
+                self.ctx.flow.links.handle_message(now.time, from, &message);
                 let Some(message) = message.open(self.ctx.region_uuid()) else { return };
                 if self.controller.is_founding_superseded(&self.ctx, &message) {
                     self.forget_founding();
@@ -45,18 +45,18 @@ impl Server {
             Input::Link(node, event) => self.handle_link(node, event),
             Input::Connected(client) => {
                 self.clients.insert(client);
-                self.ctx.links.handle_connected(now.time, client);
+                self.ctx.flow.links.handle_connected(now.time, client);
                 self.send_routes(client);
                 self.send_pong(client);
                 self.region.notice.send(&mut self.ctx, client);
             }
             Input::Request { from, principal, request } => {
-                self.ctx.links.handle_request(now.time, from);
+                self.ctx.flow.links.handle_request(now.time, from);
                 self.handle_request(from, principal, request);
             }
-            Input::RequestPart(from) => self.ctx.links.handle_request_part(now.time, from),
+            Input::RequestPart(from) => self.ctx.flow.links.handle_request_part(now.time, from),
             Input::Disconnected(client) => {
-                self.ctx.links.handle_disconnected(client);
+                self.ctx.flow.links.handle_disconnected(client);
                 self.clients.remove(&client);
                 self.reads.disconnect(client);
                 self.subscriptions.disconnect(client);
@@ -79,25 +79,25 @@ impl Server {
         let ctx = &mut self.ctx;
         match event {
             LinkEvent::Opened => {
-                ctx.scheduler.forget(node);
-                ctx.regions.handle_up(ctx.now, node);
+                ctx.flow.scheduler.forget(node);
+                ctx.known.regions.handle_up(ctx.now, node);
                 self.mirrors.handle_up(node);
             }
-            LinkEvent::Reset(Channel::Control | Channel::Data) => ctx.links.handle_reset(node),
+            LinkEvent::Reset(Channel::Control | Channel::Data) => ctx.flow.links.handle_reset(node),
             LinkEvent::Reset(Channel::Bulk) | LinkEvent::Progress { channel: Channel::Control, .. } => {}
             LinkEvent::Progress { channel: Channel::Data, arrived_bytes } => {
-                let is_slow = ctx.links.handle_data_part(ctx.now, node, arrived_bytes);
+                let is_slow = ctx.flow.links.handle_data_part(ctx.now, node, arrived_bytes);
                 if is_slow {
                     ctx.send(node, Message::Control(ControlMessage::Receiving));
                 }
             }
             LinkEvent::Progress { channel: Channel::Bulk, .. } => {
-                ctx.links.handle_bulk_part(ctx.now, node);
-                ctx.regions.paths.handle_bulk(ctx.now, node);
+                ctx.flow.links.handle_bulk_part(ctx.now, node);
+                ctx.known.regions.paths.handle_bulk(ctx.now, node);
             }
             LinkEvent::Closed => {
                 self.controller.handle_down(node);
-                ctx.regions.paths.handle_down(node);
+                ctx.known.regions.paths.handle_down(node);
                 self.mirrors.handle_down(node);
                 self.history.handle_down(ctx, node);
             }
@@ -145,7 +145,7 @@ impl Server {
     fn handle_head_message(&mut self, lane: Lane, message: HeadMessage) {
         let ctx = &mut self.ctx;
         let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) else { return };
-        if lane == ctx.layout.epoch_lane() {
+        if lane == ctx.setup.layout.epoch_lane() {
             self.region.handle(ctx, replica, &message);
         }
         match message {
@@ -177,7 +177,7 @@ impl Server {
             ctx.hear_from_client(std::mem::take(seen));
         }
         if matches!(request, Request::Append(_)) {
-            ctx.interval.record_request(ctx.now, from);
+            ctx.flow.interval.record_request(ctx.now, from);
         }
         if matches!(request, Request::Append(_)) {
             self.reads.record_append(ctx.now, principal);
@@ -200,7 +200,7 @@ impl Server {
             | Request::DeleteTopic { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
-                ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() })
+                ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() })
             }
             Request::Append(Append { lane, .. }) if ctx.now < self.verify_until && !ctx.is_verified() => {
                 reached!("an append waited for the other regions after a cold start");
@@ -248,7 +248,7 @@ impl Server {
             }
             Request::Read(read) => {
                 let replica = self.replicas.get(usize::from(read.stream.lane.0));
-                let local = replica.filter(|_| read.stream.origin == ctx.origin);
+                let local = replica.filter(|_| read.stream.origin == ctx.setup.origin);
                 if let Some(answer) = local.and_then(|replica| replica.refuse_reader(ctx, read.seen)) {
                     return ctx.respond(from, Response::Read { id: read.id, answer });
                 }
@@ -282,7 +282,7 @@ impl Server {
             }
             Request::Cutoffs { id, stream, selection } => {
                 let replica = self.replicas.get(usize::from(stream.lane.0));
-                let response = if !selection.fits(ctx.layout) {
+                let response = if !selection.fits(ctx.setup.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
                 } else if replica.is_some_and(|it| it.serves_reads() || it.is_verified(ctx)) {
                     Response::Cutoffs { id, cutoffs: cutoffs_of(ctx, stream, selection) }
@@ -301,7 +301,7 @@ impl Server {
                 self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)
             }
             Request::Topics { id, from: first, limit } => {
-                let lane = ctx.layout.epoch_lane();
+                let lane = ctx.setup.layout.epoch_lane();
                 let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {
                     Some(it) => it.log().state.catalogue.answer(ctx, id, ctx.tip(lane).clock, first, limit),
                     None => Response::Retry { lane },
@@ -341,7 +341,7 @@ impl Server {
 
     /// A node that has stopped routes nothing, since its map may have the higher number.
     pub(super) fn routes(&self) -> Routes {
-        let mut routes = Routes { outage: self.outage(), ..self.ctx.map.routes(&self.ctx.cluster) };
+        let mut routes = Routes { outage: self.outage(), ..self.ctx.map.routes(&self.ctx.setup.cluster) };
         if self.controller.divergence.is_stopped() {
             routes.lanes.clear();
         }
@@ -362,7 +362,7 @@ impl Server {
             self.agenda.handle_sync();
         }
         if let Some(took) = ctx.health.handle_disk_job(ctx.now, &ctx.store, has_synced) {
-            ctx.scheduler.record_sync(took);
+            ctx.flow.scheduler.record_sync(took);
         }
         if let Some((ticket, answer)) = answered {
             self.handle_answer(ticket, answer);
@@ -386,7 +386,7 @@ impl Server {
             }
             Some(ReadWaiter::EpochAdvancer(origin)) => {
                 let lane = epoch_lane_mut(&mut self.replicas);
-                if origin == ctx.origin {
+                if origin == ctx.setup.origin {
                     self.retention.handle_answer(ctx, lane, ticket, answer.clone());
                 }
                 self.region.handle_answer(ctx, lane, origin, ticket, answer);

@@ -18,7 +18,8 @@ use self::idle::IdleState;
 use self::stalls::StallLog;
 use crate::config::Config;
 use crate::context::{
-    DiskQuota, HealthMonitor, NodeContext, RangeMap, Remembered, RemoteCopies, RemoteRegions,
+    Clocks, DiskQuota, Flow, HealthMonitor, Knowledge, NodeContext, RangeMap, Remembered, RemoteCopies,
+    RemoteRegions, Setup,
 };
 use crate::control::Controller;
 use crate::flow::{Interval, Scheduler};
@@ -123,42 +124,48 @@ impl Server {
             ..
         } = saved;
         successions.truncate(|stream| store.tip(stream).position.index);
+        let remembered = Remembered {
+            boots: boots.and(boot_id),
+            successions,
+            commits,
+            location,
+            peer_version,
+            ..Remembered::default()
+        };
         let mut ctx = NodeContext {
             now: now.time,
-            wall_ms: now.wall_ms,
-            me: Member { node, boot_id },
-            origin,
-            layout: cluster.layout().of(origin),
-            health: HealthMonitor::new(cluster.layout()),
-            disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
-            cluster,
-            clocks: Default::default(),
-            remembered: Remembered {
-                boots: boots.and(boot_id),
-                successions,
-                commits,
-                location,
-                peer_version,
-                ..Remembered::default()
-            },
-            stream_users: Default::default(),
-            links: Default::default(),
-            interval: Interval::new(now, tuning.round),
-            ranges: RangeMap::new(tuning.replicas),
-            tuning,
-            spare_signing_key,
+            clocks: Clocks { wall_ms: now.wall_ms, ..Clocks::default() },
             map: Arc::new(map),
-            regions: RemoteRegions::default(),
-            remote_copies: RemoteCopies::default(),
+            known: Knowledge {
+                remembered,
+                regions: RemoteRegions::default(),
+                remote_copies: RemoteCopies::default(),
+                ranges: RangeMap::new(tuning.replicas),
+                damaged: BTreeMap::new(),
+                may_mark_bucket_until: Time(0),
+            },
             store,
-            may_mark_bucket_until: Time(0),
-            scheduler: Scheduler::default(),
+            stream_users: Default::default(),
+            flow: Flow {
+                links: Default::default(),
+                interval: Interval::new(now, tuning.round),
+                scheduler: Scheduler::default(),
+                disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
+            },
+            health: HealthMonitor::new(cluster.layout()),
             random: fastrand::Rng::with_seed(boot_id.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
-            damaged: BTreeMap::new(),
+            setup: Setup {
+                me: Member { node, boot_id },
+                origin,
+                layout: cluster.layout().of(origin),
+                cluster,
+                tuning,
+                spare_signing_key,
+            },
         };
-        let lanes = ctx.layout.all_lanes();
+        let lanes = ctx.setup.layout.all_lanes();
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &mut ctx);
         let replicas = lanes.map(replica).collect::<Result<_, _>>()?;
         let mut server = Self {
@@ -204,7 +211,7 @@ impl Server {
             );
         }
         server.checkpoint();
-        server.ctx.store.set_regions(server.ctx.cluster.regions.len() as u8);
+        server.ctx.store.set_regions(server.ctx.setup.cluster.regions.len() as u8);
         server.replicas.iter().for_each(|replica| replica.log().apply_trims(&mut server.ctx));
         server.follow_map();
         server.announced_outage = server.outage();
@@ -219,7 +226,7 @@ impl Server {
                 self.replicas.iter().find_map(|replica| replica.log().region_uuid(&ctx.store))
         {
             reached!("a node learned its region's UUID from a lane's log");
-            Arc::make_mut(&mut ctx.map).region_uuids.0[ctx.origin] = region_uuid;
+            Arc::make_mut(&mut ctx.map).region_uuids.0[ctx.setup.origin] = region_uuid;
         }
     }
 
@@ -229,14 +236,14 @@ impl Server {
         tracing::warn!("the data folder is from a founding that stored nothing, so it counts as empty");
         // What its lanes have said must not go out under another UUID.
         self.ctx.flush_outbox();
-        for (lane, replica) in self.ctx.layout.all_lanes().zip(&mut self.replicas) {
+        for (lane, replica) in self.ctx.setup.layout.all_lanes().zip(&mut self.replicas) {
             self.ctx.store.drop_tail(lane);
             *replica = Replica::new(lane, None, &mut self.ctx).expect("an empty log has no state to decode");
         }
         (self.region, self.retention) = (Region::default(), Retention::new(&self.ctx));
         self.checkpoint();
         self.controller.forget_founding(&mut self.ctx);
-        self.ctx.regions = RemoteRegions::default();
+        self.ctx.known.regions = RemoteRegions::default();
         self.follow_map();
     }
 
@@ -248,12 +255,12 @@ impl Server {
         let before = std::mem::replace(&mut self.followed, ctx.map.clone());
         for (node, (info, _)) in &self.followed.nodes {
             if before.nodes.get(node).is_none_or(|(known, _)| known != info) {
-                ctx.learn_address(ctx.origin, info);
+                ctx.learn_address(ctx.setup.origin, info);
             }
         }
         // A process that the last controller knew of has not just been restored from a backup.
-        let was_running =
-            before.controllers.contains(&ctx.me) || before.lanes.iter().any(|it| it.includes(ctx.me));
+        let was_running = before.controllers.contains(&ctx.setup.me)
+            || before.lanes.iter().any(|it| it.includes(ctx.setup.me));
         let is_new_controller = before.version.controller_epoch != ctx.map.version.controller_epoch;
         if is_new_controller && ctx.map.has_history() && !was_running {
             self.verify_until = ctx.now + VERIFICATION_TIMEOUT;
@@ -267,12 +274,12 @@ impl Server {
         let roles = self.replicas.iter().filter(|replica| !replica.is_idle());
         self.agenda.set_roles(roles.map(|replica| replica.log().lane).collect());
         self.mirrors.follow_map(ctx);
-        ctx.ranges.is_stale = true;
-        let (old, new) = (before.routes(&ctx.cluster), ctx.map.routes(&ctx.cluster));
-        if old.lanes != new.lanes && ctx.map.lanes.last().is_some_and(|it| it.head() == ctx.me) {
+        ctx.known.ranges.is_stale = true;
+        let (old, new) = (before.routes(&ctx.setup.cluster), ctx.map.routes(&ctx.setup.cluster));
+        if old.lanes != new.lanes && ctx.map.lanes.last().is_some_and(|it| it.head() == ctx.setup.me) {
             RemoteRegions::announce_routes(ctx);
         }
-        if before.region_uuids.0[ctx.origin] != ctx.region_uuid() {
+        if before.region_uuids.0[ctx.setup.origin] != ctx.region_uuid() {
             self.clients.clone().into_iter().for_each(|client| self.send_pong(client));
         }
         if (old.lanes, old.nodes) != (new.lanes, new.nodes) {
@@ -287,7 +294,7 @@ impl Server {
 
     /// The bucket on which to run each [`Output::Bucket`](crate::Output::Bucket).
     pub fn bucket_url(&self) -> Option<String> {
-        self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.origin))
+        self.ctx.store.settings().bucket_in(&self.ctx.region_name(self.ctx.setup.origin))
     }
 
     /// Why no node of the region takes appends, as far as this one knows.
@@ -305,11 +312,11 @@ impl Server {
         let ctx = &mut self.ctx;
         let comparisons = self.replicas.iter().flat_map(|replica| replica.compare_remote_copies(ctx));
         let diverged = comparisons.filter(|(_, comparison)| *comparison == Comparison::Diverged);
-        ctx.remote_copies.regions_ahead = diverged.map(|(region, _)| region).collect();
+        ctx.known.remote_copies.regions_ahead = diverged.map(|(region, _)| region).collect();
 
         if std::mem::replace(&mut self.was_rolled_back, ctx.is_rolled_back()) != self.was_rolled_back {
             self.controller.send_heartbeat_by(ctx.now);
-            match ctx.regions_ahead().next().and_then(|region| ctx.cluster.region(region)) {
+            match ctx.regions_ahead().next().and_then(|region| ctx.setup.cluster.region(region)) {
                 Some(ahead) => {
                     reached!("a region found that it had been rolled back");
                     tracing::error!(

@@ -26,7 +26,7 @@ impl Server {
             disk_busy_ms: ctx.health.disk_busy_ms(ctx.now),
             disk_full: ctx.is_disk_full(),
             is_cramped: self.cramped_since.is_some(),
-            is_transferring: ctx.links.is_any_under_way(ctx.now, ctx.tuning.failure_timeout),
+            is_transferring: ctx.flow.links.is_any_under_way(ctx.now, ctx.setup.tuning.failure_timeout),
             vitals: Vitals::default(),
             is_writing_state: ctx.health.state_writes.is_excused(ctx.now),
             bucket: self.archiver.access(ctx.now),
@@ -66,7 +66,7 @@ impl Server {
         let mut queues = vec![
             QueueSize::bytes("unsynced", ctx.store.unsynced_bytes()),
             QueueSize::items("running_reads", ctx.stream_users.waiters.len()),
-            QueueSize::bytes("inbound_backlog", ctx.scheduler.inbound_backlog_bytes),
+            QueueSize::bytes("inbound_backlog", ctx.flow.scheduler.inbound_backlog_bytes),
             self.senders.queue(),
         ];
         queues.extend(self.mirrors.queues());
@@ -89,13 +89,15 @@ impl Server {
     pub fn report(&self) -> Report {
         let ctx = &self.ctx;
         let is_placed = |replica: &&Replica| {
-            ctx.map.placement(replica.log().lane).is_some_and(|placement| placement.has_node(ctx.me.node))
+            ctx.map
+                .placement(replica.log().lane)
+                .is_some_and(|placement| placement.has_node(ctx.setup.me.node))
         };
         let regions = RemoteRegions::reports(ctx);
         let admitted = regions.iter().filter(|region| !region.retired).map(|region| region.admitted);
         let admitted_by_all = admitted.min().unwrap_or(Epoch(u64::MAX));
         let losses = |lane| {
-            let damaged = ctx.damaged.get(&lane).into_iter().flatten().copied();
+            let damaged = ctx.known.damaged.get(&lane).into_iter().flatten().copied();
             damaged.filter(|damage| RangeMap::is_loss(ctx, damage)).collect()
         };
         let describe = |replica: &Replica| ReplicaReport {
@@ -103,14 +105,14 @@ impl Server {
             last_accepted: self.accepted_damage.last_filled(replica.log().lane),
             damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
-            unshipped: replica.log().state.entry_times.report(admitted_by_all, ctx.wall_ms),
+            unshipped: replica.log().state.entry_times.report(admitted_by_all, ctx.clocks.wall_ms),
             ..replica.report(ctx)
         };
         Report {
-            node: ctx.me.node,
+            node: ctx.setup.me.node,
             version: ctx.peer_version(),
             max_version: PEER_VERSION,
-            wall_ms: ctx.wall_ms,
+            wall_ms: ctx.clocks.wall_ms,
             settings: ctx.store.settings().clone(),
             is_retention_suspended: self
                 .replicas
@@ -128,7 +130,7 @@ impl Server {
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
             history: self.history.report(ctx.now, &self.replicas),
-            scheduler: ctx.scheduler.report(&ctx.interval),
+            scheduler: ctx.flow.scheduler.report(&ctx.flow.interval),
             totals: ctx.totals.clone(),
             ..Report::default()
         }

@@ -38,30 +38,30 @@ impl Server {
         if self.lifecycle == Lifecycle::Halted {
             return;
         }
-        (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
-        self.ctx.scheduler.begin_round();
-        self.ctx.interval.begin_round(now.time);
+        (self.ctx.now, self.ctx.clocks.wall_ms) = (now.time, now.wall_ms);
+        self.ctx.flow.scheduler.begin_round();
+        self.ctx.flow.interval.begin_round(now.time);
         self.count_skipped_ticks();
         if now.time >= self.tick_at {
             self.ctx.health.record_lag(now.time, now.time - self.tick_at);
             self.tick();
             self.skip_ticks_if_idle();
             self.agenda.add_all();
-        } else if self.ctx.interval.is_start() || self.ctx.interval.is_turn() {
+        } else if self.ctx.flow.interval.is_start() || self.ctx.flow.interval.is_turn() {
             self.agenda.add_all();
         }
         loop {
             self.advance_parts();
-            if !self.ctx.links.has_loopback() {
+            if !self.ctx.flow.links.has_loopback() {
                 break;
             }
-            while let Some(message) = self.ctx.links.take_loopback() {
-                self.handle_message(self.ctx.me.node, message);
+            while let Some(message) = self.ctx.flow.links.take_loopback() {
+                self.handle_message(self.ctx.setup.me.node, message);
             }
         }
         self.make_records();
         let replicas = self.agenda.roles().iter().map(|lane| &self.replicas[usize::from(lane.0)]);
-        self.ctx.scheduler.uncommitted_bytes =
+        self.ctx.flow.scheduler.uncommitted_bytes =
             replicas.filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.history.advance(&mut self.ctx, &self.replicas);
         self.archiver.advance(&mut self.ctx, &self.replicas);
@@ -80,7 +80,7 @@ impl Server {
     /// Has every head make a record of its draft, unless the node is batching. They do so together, so that one
     /// write to the disk and one to each peer carry all the records.
     fn make_records(&mut self) {
-        let (is_due, ctx) = (self.ctx.interval.makes_records(), &mut self.ctx);
+        let (is_due, ctx) = (self.ctx.flow.interval.makes_records(), &mut self.ctx);
         for lane in self.agenda.take_visited() {
             let replica = &mut self.replicas[usize::from(lane.0)];
             if let Some((head, _)) = replica.head() {
@@ -93,7 +93,7 @@ impl Server {
     }
 
     fn advance_parts(&mut self) {
-        if self.ctx.remote_copies.take_has_new_region() {
+        if self.ctx.known.remote_copies.take_has_new_region() {
             self.detect_rollback();
             self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
@@ -109,7 +109,7 @@ impl Server {
         self.follow_map();
         self.mirrors.advance(&mut self.ctx, &self.replicas);
         let mut has_opened = false;
-        for &lane in self.agenda.take_due(self.ctx.layout.epoch_lane()) {
+        for &lane in self.agenda.take_due(self.ctx.setup.layout.epoch_lane()) {
             let replica = &mut self.replicas[usize::from(lane.0)];
             // A client that heard of the new generation elsewhere has already sent again, to no avail.
             if replica.take_deposed() {
@@ -152,13 +152,14 @@ impl Server {
         if self.ctx.store.wants_checkpoint() {
             self.checkpoint();
         }
-        let may_compact = self.ctx.scheduler.may_compact(self.ctx.now, self.ctx.store.compaction_bytes());
+        let may_compact =
+            self.ctx.flow.scheduler.may_compact(self.ctx.now, self.ctx.store.compaction_bytes());
         let has_room = self.ctx.store.spare_bytes() >= self.ctx.store.ample_bytes();
-        let is_held = has_room && self.ctx.scheduler.is_catching_up(self.ctx.now);
+        let is_held = has_room && self.ctx.flow.scheduler.is_catching_up(self.ctx.now);
         self.ctx.store.pause_compaction(is_held || !may_compact);
-        let held_until = self.ctx.interval.hold_write(self.ctx.now);
+        let held_until = self.ctx.flow.interval.hold_write(self.ctx.now);
         if let Some(until) = held_until {
-            self.ctx.scheduler.wake_by(until);
+            self.ctx.flow.scheduler.wake_by(until);
         }
         let poll = if held_until.is_some() { Store::poll_read_job } else { Store::poll_job };
         while let Some(job) = poll(&mut self.ctx.store) {
@@ -183,7 +184,7 @@ impl Server {
         let steady = Duration::from_millis(self.began.wall_ms) + (ctx.now - self.began.time);
         self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
-        ctx.scheduler.tick(ctx.now);
+        ctx.flow.scheduler.tick(ctx.now);
         self.senders.tick(ctx.now);
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
@@ -208,13 +209,13 @@ impl Server {
         if ctx.now >= self.maintain_at {
             self.maintain_at = ctx.now + MAINTENANCE_INTERVAL;
             let shipped = RemoteRegions::shipped(ctx);
-            ctx.store.maintain(ctx.wall_ms, &shipped);
+            ctx.store.maintain(ctx.clocks.wall_ms, &shipped);
             ctx.update_disk_quota();
         }
         // Until the next generation has committed, this process may be its only intact member.
         let is_needed = |placement: &Placement| {
-            placement.includes(ctx.me)
-                || placement.earlier.iter().any(|replica_set| replica_set.members.contains(&ctx.me))
+            placement.includes(ctx.setup.me)
+                || placement.earlier.iter().any(|replica_set| replica_set.members.contains(&ctx.setup.me))
         };
         if self.lifecycle == Lifecycle::Leaving && !ctx.map.lanes.iter().any(is_needed) {
             self.lifecycle = Lifecycle::Left;
@@ -231,12 +232,12 @@ impl Server {
 
     /// Whether the heads are gathering appends for the next interval.
     pub fn is_batching(&self) -> bool {
-        self.ctx.interval.is_batching()
+        self.ctx.flow.interval.is_batching()
     }
 
     /// The least [urgency](crate::Input::urgency) of an input that needs a round before [`Self::wake_at`].
     pub fn wakes_for(&self) -> Urgency {
-        self.ctx.interval.wakes_for()
+        self.ctx.flow.interval.wakes_for()
     }
 
     pub fn wake_at(&self) -> Time {
@@ -244,13 +245,13 @@ impl Server {
             return Time::NEVER;
         }
         // A busy node opens epochs at the interval's start, and sends pages in its turn.
-        let live = match self.ctx.interval.is_busy() {
-            true => self.ctx.interval.wake_at(),
+        let live = match self.ctx.flow.interval.is_busy() {
+            true => self.ctx.flow.interval.wake_at(),
             false => self
                 .region
                 .wake_at(epoch_lane(&self.replicas))
                 .min(self.reads.wake_at(self.ctx.now).min(self.subscriptions.wake_at())),
         };
-        self.tick_at.min(live).min(self.controller.heartbeat_at()).min(self.ctx.scheduler.wake_at())
+        self.tick_at.min(live).min(self.controller.heartbeat_at()).min(self.ctx.flow.scheduler.wake_at())
     }
 }

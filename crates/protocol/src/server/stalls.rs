@@ -41,7 +41,7 @@ impl Server {
             present.extend(
                 self.mirrors.stall(ctx, origin).map(|reason| (Subject::Copying(origin), (0, reason))),
             );
-            let admitted = ctx.tip(ctx.layout.epoch_lane()).deps[origin].0;
+            let admitted = ctx.tip(ctx.setup.layout.epoch_lane()).deps[origin].0;
             let waiting = self.region.why_not_admitted(ctx, epoch_lane(&self.replicas), origin);
             present.extend(waiting.map(|reason| (Subject::Admission(origin), (admitted, reason))));
         }

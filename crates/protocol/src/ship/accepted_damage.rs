@@ -25,7 +25,7 @@ impl AcceptedDamage {
     pub fn accept(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica], loss: Damage) {
         let Damage { stream, first, last } = loss;
         let Some(replica) = replicas.get_mut(usize::from(stream.lane.0)) else { return };
-        if stream.origin != ctx.origin || damage_at(ctx, stream, first) != Some(loss) {
+        if stream.origin != ctx.setup.origin || damage_at(ctx, stream, first) != Some(loss) {
             return;
         }
         if last >= ctx.tip(stream.lane).position.index {
@@ -76,7 +76,7 @@ impl AcceptedDamage {
                 ctx.store.add(record);
             }
         }
-        ctx.ranges.is_stale = true;
+        ctx.known.ranges.is_stale = true;
         self.filled.insert(stream.lane, loss);
     }
 }

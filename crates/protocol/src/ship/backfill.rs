@@ -53,7 +53,7 @@ impl Backfill {
             self.fail(ctx.now, &receiver);
         }
         if self.receiver.take_if(|receiver| receiver.next > receiver.until).is_some() {
-            (self.turn, ctx.ranges.is_stale) = (0, true);
+            (self.turn, ctx.known.ranges.is_stale) = (0, true);
         }
         // Its holder may have come back, or another node may have been quicker.
         let is_wanted = |receiver: &MirrorReceiver| {
@@ -66,7 +66,7 @@ impl Backfill {
 
         let tip = ctx.tip(replica.log().lane).position.index;
         self.needs_state |=
-            tip == 0 || repairs.iter().any(|it| it.stream.origin == ctx.origin && it.last > tip);
+            tip == 0 || repairs.iter().any(|it| it.stream.origin == ctx.setup.origin && it.last > tip);
         if ctx.now >= self.state_request_at && std::mem::take(&mut self.needs_state) {
             self.state_request_at = ctx.now + STATE_REQUEST_INTERVAL;
             replica.request_state(ctx);
@@ -92,7 +92,7 @@ impl Backfill {
         let earlier =
             std::mem::replace(&mut self.requests, repairs.iter().copied().filter(is_awaited).collect());
         // What is sought for the bucket shrinks as it arrives.
-        let is_known = |it: &Repair| match ctx.ranges.is_sought(it.stream, it.first) {
+        let is_known = |it: &Repair| match ctx.known.ranges.is_sought(it.stream, it.first) {
             true => earlier.iter().any(|before| before.overlaps(it)),
             false => earlier.contains(it),
         };
@@ -123,7 +123,7 @@ impl Backfill {
         let led_in = self.take_lead_in(ctx, &gaps);
         let holders = RangeMap::holders(ctx, stream, range.0);
         let source = match holders.first() {
-            Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.origin, *holder),
+            Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.setup.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
         };
         let ((stream, range), source) = mendable.or(led_in).unwrap_or(((stream, range), source));
@@ -135,8 +135,8 @@ impl Backfill {
                 "the last source could not serve the range"
             },
         );
-        let is_local = stream.origin == ctx.origin;
-        let shipped = RemoteRegions::shipped(ctx)[ctx.origin];
+        let is_local = stream.origin == ctx.setup.origin;
+        let shipped = RemoteRegions::shipped(ctx)[ctx.setup.origin];
         let unshipped_first = is_local
             && !std::mem::replace(&mut self.tried_unshipped, true)
             && shipped < ctx.store.tip(stream).newest_entry;
@@ -161,7 +161,7 @@ impl Backfill {
         let &(_, (_, last)) = gaps.iter().find(|(it, (begin, _))| *it == stream && first < *begin)?;
         let holder = *RangeMap::holders(ctx, stream, first).first()?;
         reached!("a repair began with the record before its range");
-        Some(((stream, (first, last)), (ctx.origin, holder)))
+        Some(((stream, (first, last)), (ctx.setup.origin, holder)))
     }
 
     /// Stores the next records, and returns their size.
@@ -170,7 +170,7 @@ impl Backfill {
         let (stream, wanted) = (receiver.feed.stream, receiver.next);
         let records = receiver.take(ctx.now).unwrap_or_default();
         let tip = ctx.store.tip(stream).position.index;
-        let is_unfit = if stream.origin == ctx.origin {
+        let is_unfit = if stream.origin == ctx.setup.origin {
             // A bundle may go beyond the range that was asked for. It can be stored only behind the tip.
             self.needs_state |= records.iter().any(|record| record.index() > tip);
             records.iter().any(|record| log.state.generation_history.contradicts(record.position()))
@@ -242,7 +242,7 @@ impl Backfill {
             ctx.store.add(record);
             let is_unmoved = ctx.store.tip(stream).position.index == tip;
             assert!(
-                is_unmoved || stream.origin != ctx.origin,
+                is_unmoved || stream.origin != ctx.setup.origin,
                 "R5: a repair of {stream:?} committed a record"
             );
         }
@@ -253,7 +253,7 @@ impl Backfill {
 /// The parts of the range that are not here, and that the store would take.
 fn lacking(ctx: &NodeContext, &Repair { stream, first, last, .. }: &Repair) -> Vec<Gap> {
     let tip = ctx.store.tip(stream).position.index;
-    let beyond_tip = (stream.origin != ctx.origin).then_some(tip + 1..=Index::MAX);
+    let beyond_tip = (stream.origin != ctx.setup.origin).then_some(tip + 1..=Index::MAX);
     let gaps = ctx.store.gaps(stream).chain(beyond_tip);
     let clipped = gaps.map(|gap| (first.max(*gap.start()), last.min(*gap.end())));
     clipped.filter(|(first, last)| first <= last).map(|range| (stream, range)).collect()
@@ -261,9 +261,13 @@ fn lacking(ctx: &NodeContext, &Repair { stream, first, last, .. }: &Repair) -> V
 
 /// Every other node of this region, and then of the regions that answer.
 fn all_sources(ctx: &NodeContext) -> Vec<Source> {
-    let local = ctx.map.present_nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node));
-    let reachable = ctx.remote_origins().filter(|origin| ctx.regions.is_reachable(ctx.now, *origin));
-    let remote = reachable.flat_map(|origin| ctx.regions.nodes(origin).map(move |node| (origin, node)));
+    let local = ctx
+        .map
+        .present_nodes()
+        .filter(|node| *node != ctx.setup.me.node)
+        .map(|node| (ctx.setup.origin, node));
+    let reachable = ctx.remote_origins().filter(|origin| ctx.known.regions.is_reachable(ctx.now, *origin));
+    let remote = reachable.flat_map(|origin| ctx.known.regions.nodes(origin).map(move |node| (origin, node)));
     local.chain(remote).collect()
 }
 
@@ -315,12 +319,12 @@ impl DamageDetector {
                 gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
             }
         }
-        let before = ctx.damaged.remove(&lane).unwrap_or_default();
+        let before = ctx.known.damaged.remove(&lane).unwrap_or_default();
         for Damage { stream, first, last } in damaged.iter().filter(|damage| !before.contains(damage)) {
             tracing::error!(%lane, origin = %stream.origin, first, last, "no region has an intact copy of these records");
         }
         if !damaged.is_empty() {
-            ctx.damaged.insert(lane, damaged);
+            ctx.known.damaged.insert(lane, damaged);
         }
     }
 }

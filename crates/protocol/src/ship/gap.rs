@@ -56,7 +56,7 @@ impl GapFiller {
         self.keep(answer);
         let lacking = self.wanted().filter(|it| Some(*it) == wanted);
         if let Some(index) = lacking {
-            ctx.ranges.request(ctx.now, self.loss.stream, index..=index);
+            ctx.known.ranges.request(ctx.now, self.loss.stream, index..=index);
         }
         lacking.is_none()
     }
@@ -102,7 +102,7 @@ impl GapFiller {
             Vec::from_iter(shards.filter(|(shard, newest)| !shard.is_reserved() && *newest > after))
         } else {
             // Nothing says which shards had entries in records that were never uploaded.
-            let (layout, lane) = (ctx.layout, loss.stream.lane);
+            let (layout, lane) = (ctx.setup.layout, loss.stream.lane);
             let of_topics = state.shard_counts.shards().filter(|shard| layout.lane_of(*shard) == lane);
             Vec::from_iter(layout.shards_of(lane).chain(of_topics).map(|shard| (shard, end.clock)))
         };

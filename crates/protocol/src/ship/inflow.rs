@@ -134,7 +134,11 @@ impl Flight {
     /// A thin link's own queues pass for jitter, so none is allowed for there.
     fn burst_bytes_per_s(&self, ctx: &NodeContext) -> f64 {
         let (wait, first_bytes) = self.longest_wait;
-        let spread = if ctx.scheduler.is_link_thin { Duration::ZERO } else { ctx.scheduler.inbound_spread() };
+        let spread = if ctx.flow.scheduler.is_link_thin {
+            Duration::ZERO
+        } else {
+            ctx.flow.scheduler.inbound_spread()
+        };
         let took = (self.arrived_at - self.began).saturating_sub(wait + spread);
         (self.bytes - first_bytes) as f64 / took.max(RESOLUTION).as_secs_f64()
     }
@@ -149,22 +153,22 @@ impl Inflow {
         demand: Demand,
         bytes_per_s: f64,
     ) -> Self {
-        let carried_bytes = bytes_per_s * ctx.regions.paths.round_trip(key.node).as_secs_f64();
-        let first_bytes = if !demand.is_old && ctx.regions.is_stable(ctx.now, region) {
+        let carried_bytes = bytes_per_s * ctx.known.regions.paths.round_trip(key.node).as_secs_f64();
+        let first_bytes = if !demand.is_old && ctx.known.regions.is_stable(ctx.now, region) {
             FIXED_WINDOW_BYTES
         } else {
             share_of(ctx, FIRST_BYTES, demand).max(carried_bytes as u64).min(FIXED_WINDOW_BYTES)
         };
         Self {
             region,
-            relays: ctx.regions.paths.relays_to(ctx.now, key.node).unwrap_or_default(),
+            relays: ctx.known.regions.paths.relays_to(ctx.now, key.node).unwrap_or_default(),
             is_news: false,
             demand,
             session: ctx.random.u64(1..),
             received: 0,
             allowed: 0,
             held_bytes: 0,
-            window_bytes: (region != ctx.origin && !key.is_backfill).then_some(first_bytes),
+            window_bytes: (region != ctx.setup.origin && !key.is_backfill).then_some(first_bytes),
             max_bytes: OWN_BYTES,
             floor_bytes: MIN_WINDOW_BYTES,
             level_since: ctx.now,
@@ -180,7 +184,10 @@ impl Inflow {
 
     /// A stream that was keeping up until its lane moved may be far busier than those that were here.
     pub fn set_demand(&mut self, ctx: &NodeContext, demand: Demand) {
-        if demand.feeds > self.demand.feeds && !demand.is_old && ctx.regions.is_stable(ctx.now, self.region) {
+        if demand.feeds > self.demand.feeds
+            && !demand.is_old
+            && ctx.known.regions.is_stable(ctx.now, self.region)
+        {
             self.window_bytes = self.window_bytes.map(|it| it.max(FIXED_WINDOW_BYTES));
         }
         self.demand = demand;
@@ -218,8 +225,8 @@ impl Inflow {
         }
         let bytes = tally.sent - self.received;
         (self.received, self.heard) = (tally.sent, ctx.now);
-        if self.region != ctx.origin {
-            ctx.scheduler.record_received_backlog(tally.paced_bytes);
+        if self.region != ctx.setup.origin {
+            ctx.flow.scheduler.record_received_backlog(tally.paced_bytes);
             self.backlog_bytes = tally.backlog_bytes;
         }
         let Some(mut window_bytes) = self.window_bytes.filter(|_| bytes > 0) else { return };
@@ -239,14 +246,14 @@ impl Inflow {
     }
 
     fn resize(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
-        let streams = ctx.layout.all_lanes().count() * ctx.remote_origins().count();
+        let streams = ctx.setup.layout.all_lanes().count() * ctx.remote_origins().count();
         let burst_bytes_per_s = self.flight.burst_bytes_per_s(ctx);
         let trust = if burst_bytes_per_s < THIN_BYTES_PER_S { BURST_TRUST / 3.0 } else { BURST_TRUST };
         let share = trust * self.demand.feeds as f64 / streams as f64;
         let bytes_per_s = self.flight.bytes_per_s().max(burst_bytes_per_s * share);
-        let round_trip = ctx.regions.paths.round_trip(key.node);
+        let round_trip = ctx.known.regions.paths.round_trip(key.node);
         // What queues for a cramped link is in front of local entries.
-        let is_cramped = ctx.scheduler.is_link_cramped() || self.granted_bytes_per_s == 0;
+        let is_cramped = ctx.flow.scheduler.is_link_cramped() || self.granted_bytes_per_s == 0;
         let horizon = if is_cramped {
             round_trip + MAX_SHIPPING_QUEUE / 4
         } else {
@@ -278,7 +285,7 @@ impl Inflow {
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
         self.max_bytes = max_bytes + OWN_BYTES;
         let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
-        if !is_level || !ctx.regions.is_stable(ctx.now, self.region) {
+        if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
             self.level_since = ctx.now;
         }
         let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
@@ -295,14 +302,15 @@ impl Inflow {
     }
 
     fn rate(&self, ctx: &NodeContext, key: SessionKey) -> u64 {
-        if self.region == ctx.origin {
+        if self.region == ctx.setup.origin {
             u64::MAX
-        } else if ctx.scheduler.is_overrun() && self.demand.is_old && !key.is_backfill {
+        } else if ctx.flow.scheduler.is_overrun() && self.demand.is_old && !key.is_backfill {
             0
         } else {
             // A source may have a backlog a round trip before a grant can answer that.
-            let likely_bytes = if self.demand.is_old { 0 } else { ctx.scheduler.inbound_backlog_bytes / 4 };
-            ctx.scheduler.grant(self.backlog_bytes().max(likely_bytes))
+            let likely_bytes =
+                if self.demand.is_old { 0 } else { ctx.flow.scheduler.inbound_backlog_bytes / 4 };
+            ctx.flow.scheduler.grant(self.backlog_bytes().max(likely_bytes))
         }
     }
 
@@ -322,5 +330,5 @@ impl Inflow {
 
 /// A session's part of what a region's lanes have together.
 fn share_of(ctx: &NodeContext, bytes: u64, demand: Demand) -> u64 {
-    (bytes * demand.feeds / ctx.layout.all_lanes().count() as u64).max(MIN_WINDOW_BYTES)
+    (bytes * demand.feeds / ctx.setup.layout.all_lanes().count() as u64).max(MIN_WINDOW_BYTES)
 }

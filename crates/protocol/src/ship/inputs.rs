@@ -23,7 +23,7 @@ impl ShippingInputs<'_> {
     }
 
     pub fn handle_batch(&mut self, from: NodeId, batch: Batch) {
-        let me = self.ctx.me.node;
+        let me = self.ctx.setup.me.node;
         let (from, back) = match *batch.path {
             [] => (from, Relays::default()),
             [from, relay, to] if to == me => (from, [Some(relay), None]),
@@ -46,12 +46,15 @@ impl ShippingInputs<'_> {
     /// `back` is the way by which it came.
     fn handle_item(&mut self, from: NodeId, back: Relays, item: ShippingMessage) {
         let Self { ctx, replicas, mirrors, senders } = self;
-        let region =
-            if ctx.map.nodes.contains_key(&from) { Some(ctx.origin) } else { ctx.regions.region_of(from) };
+        let region = if ctx.map.nodes.contains_key(&from) {
+            Some(ctx.setup.origin)
+        } else {
+            ctx.known.regions.region_of(from)
+        };
         if let ShippingMessage::FeedStatus { feed, copy_end, .. } = &item
-            && let Some(region) = region.filter(|region| *region != ctx.origin)
+            && let Some(region) = region.filter(|region| *region != ctx.setup.origin)
         {
-            ctx.remote_copies.record(feed.stream.lane, region, *copy_end);
+            ctx.known.remote_copies.record(feed.stream.lane, region, *copy_end);
         }
         match item {
             // A source whose records may not be stored yet counts as silent.
@@ -63,19 +66,21 @@ impl ShippingInputs<'_> {
                 let stream = pull.feed.stream;
                 let Some(replica) = replicas.get_mut(usize::from(stream.lane.0)) else { return };
                 if let Some((generation_history, committed)) =
-                    pull.committed.as_ref().filter(|_| stream.origin == ctx.origin)
+                    pull.committed.as_ref().filter(|_| stream.origin == ctx.setup.origin)
                 {
                     replica.commit_confirmed(ctx, generation_history, *committed);
                 }
-                if pull.region != ctx.origin && pull.region_uuids.is_same(&ctx.map.region_uuids, ctx.origin) {
-                    ctx.remote_copies.record(stream.lane, pull.region, pull.copy_end);
+                if pull.region != ctx.setup.origin
+                    && pull.region_uuids.is_same(&ctx.map.region_uuids, ctx.setup.origin)
+                {
+                    ctx.known.remote_copies.record(stream.lane, pull.region, pull.copy_end);
                 }
-                ctx.regions.paths.record_request(from, back);
+                ctx.known.regions.paths.record_request(from, back);
                 senders.handle_pull(ctx, from, &pull, replica);
             }
             ShippingMessage::Grant(grant) => senders.handle_grant(ctx.now, from, grant),
             ShippingMessage::Records { feed, feed_id, from: index, region_uuids, records } => {
-                ctx.interval.record_background(ctx.now);
+                ctx.flow.interval.record_background(ctx.now);
                 mirrors.handle_records(ctx, region, (feed, feed_id, index), &region_uuids, records)
             }
             ShippingMessage::Tally(tally) => mirrors.handle_tally(ctx, from, tally),

@@ -45,7 +45,7 @@ pub(super) struct Mirror {
 impl Mirror {
     /// `was_whole` is whether this process has seen the copy without a hole. Then only damage can have made one.
     pub fn new(ctx: &NodeContext, stream: Stream, was_whole: bool) -> Self {
-        assert_ne!(stream.origin, ctx.origin, "M3: a region does not mirror itself");
+        assert_ne!(stream.origin, ctx.setup.origin, "M3: a region does not mirror itself");
         let is_doubtful = !was_whole || ctx.store.has_damage(stream);
         let has_hole = is_doubtful && end_of_hole(ctx, stream).is_some();
         let mut copy = Self { has_hole, ..Self::default() };
@@ -68,7 +68,7 @@ impl Mirror {
         if let Some(epoch_bytes) =
             self.open_bytes.checked_div(ctx.store.tip(stream).closed.0.saturating_sub(closed.0))
         {
-            ctx.remote_copies.record_epoch(stream, is_old(ctx, stream).then_some(epoch_bytes));
+            ctx.known.remote_copies.record_epoch(stream, is_old(ctx, stream).then_some(epoch_bytes));
             self.open_bytes = 0;
         }
         self.record_stored(&ctx.store, stream);
@@ -90,7 +90,7 @@ impl Mirror {
             let Some(record) = screened else { continue };
             if record.first_index() > ctx.store.tip(stream).position.index + 1 {
                 // The last inventory promised the records that a leap passes over. They are admitted, as are all before.
-                (ctx.ranges.is_stale, self.has_hole) = (true, false);
+                (ctx.known.ranges.is_stale, self.has_hole) = (true, false);
             }
             bytes += record.bytes().len() as u64;
             assert!(
@@ -98,8 +98,8 @@ impl Mirror {
                 "M3: {stream:?} mixes two histories"
             );
             let admitted = ctx.tip(stream.lane).deps[stream.origin];
-            ctx.remembered.is_stale |=
-                ctx.remembered.successions.handle_record(ctx.store.tip(stream), &record, admitted);
+            ctx.known.remembered.is_stale |=
+                ctx.known.remembered.successions.handle_record(ctx.store.tip(stream), &record, admitted);
             ctx.store.add(record);
         }
         bytes
@@ -114,7 +114,7 @@ impl Mirror {
     fn fill_hole(&mut self, ctx: &mut NodeContext, stream: Stream) {
         if let Some(indexes) = end_of_hole(ctx, stream) {
             reached!("a member filled a hole before it reported its copy");
-            ctx.ranges.request(ctx.now, stream, indexes);
+            ctx.known.ranges.request(ctx.now, stream, indexes);
         } else {
             self.has_hole = false;
             self.record_stored(&ctx.store, stream);
@@ -194,7 +194,7 @@ impl Mirror {
     ) {
         let mut earlier = self.receiver.take();
         if let Some(source) = source {
-            if source.0 != stream.origin && source.0 != ctx.origin {
+            if source.0 != stream.origin && source.0 != ctx.setup.origin {
                 reached!("a stream was pulled through a third region");
             }
             let receiver = new_receiver(ctx, stream, source).succeeding(ctx, earlier.as_mut());
@@ -226,7 +226,7 @@ impl Mirror {
         } else if lacks_admitted(ctx, stream) {
             Some(format!("{source} lacks records that are admitted"))
         } else {
-            let is_cut_off = !ctx.regions.is_reachable(ctx.now, stream.origin);
+            let is_cut_off = !ctx.known.regions.is_reachable(ctx.now, stream.origin);
             is_cut_off.then(|| format!("its origin is out of reach, and {source} has nothing new"))
         }
     }
@@ -242,7 +242,7 @@ fn new_receiver(ctx: &mut NodeContext, stream: Stream, source: Source) -> Mirror
 /// C6: asks the lane's replicas in the origin where their copies of this region end, and tells them the same.
 /// Pulls do that for the source in use, whose feed this would end.
 fn compare(ctx: &mut NodeContext, stream: Stream, in_use: Option<Source>) {
-    let replicas = ctx.regions.replicas(stream.origin, stream.lane).to_vec();
+    let replicas = ctx.known.regions.replicas(stream.origin, stream.lane).to_vec();
     for node in replicas.into_iter().filter(|node| in_use != Some((stream.origin, *node))) {
         new_receiver(ctx, stream, (stream.origin, node)).pull_nothing(ctx);
     }

@@ -49,8 +49,8 @@ struct LaneMirrors {
 
 impl Mirrors {
     pub fn follow_map(&mut self, ctx: &mut NodeContext) {
-        for lane in ctx.layout.all_lanes() {
-            if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.me)) {
+        for lane in ctx.setup.layout.all_lanes() {
+            if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.setup.me)) {
                 self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane, &mut self.whole));
             } else if let Some(left) = self.lanes.remove(&lane) {
                 let whole = left.mirrors.into_iter().filter(|(_, mirror)| !mirror.has_hole);
@@ -188,13 +188,16 @@ impl Mirrors {
     /// region's view advances during a catch-up, and history last, but for what this node has requested.
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         self.record_synced(&ctx.store);
-        if !ctx.interval.is_turn() && !self.is_behind {
+        if !ctx.flow.interval.is_turn() && !self.is_behind {
             return;
         }
         let cap = match ctx.store.space() {
             Space::Exhausted => 0,
-            _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
-            _ => ctx.scheduler.copy_window.bytes(ctx.tuning.unsynced_copy_bytes) + self.fair_share_bytes(ctx),
+            _ if ctx.is_disk_full() => ctx.setup.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
+            _ => {
+                ctx.flow.scheduler.copy_window.bytes(ctx.setup.tuning.unsynced_copy_bytes)
+                    + self.fair_share_bytes(ctx)
+            }
         };
         let before = self.unsynced_bytes;
         for (lane, backfill) in &mut self.backfills {
@@ -225,7 +228,7 @@ impl Mirrors {
         self.is_behind = self.unsynced_bytes >= cap || !self.backfills.is_empty();
         self.sessions.extend_credit(ctx);
         if self.unsynced_bytes >= cap && cap > 0 {
-            ctx.scheduler.copy_window.record_full();
+            ctx.flow.scheduler.copy_window.record_full();
         }
         if self.unsynced_bytes > before {
             self.unsynced.push_back((ctx.store.written(), self.unsynced_bytes - before));
@@ -265,7 +268,7 @@ impl Mirrors {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], repairs: &[Repair]) {
         let map = ctx.map.clone();
         if ctx.is_period_start(OFFER_INTERVAL) {
-            ctx.regions.paths.offers = offers(ctx, replicas);
+            ctx.known.regions.paths.offers = offers(ctx, replicas);
         }
         let is_split = RemoteRegions::is_split(ctx);
 
@@ -288,7 +291,7 @@ impl Mirrors {
         for (lane, _) in
             self.backfills.extract_if(.., |lane, _| repairs.iter().all(|it| it.stream.lane != *lane))
         {
-            ctx.damaged.remove(&lane);
+            ctx.known.damaged.remove(&lane);
         }
         repairs.iter().for_each(|repair| _ = self.backfills.entry(repair.stream.lane).or_default());
         for (lane, backfill) in &mut self.backfills {
@@ -366,7 +369,7 @@ impl LaneMirrors {
         let mirror = |origin| {
             let stream = Stream { lane, origin };
             let (was_whole, has_released) =
-                (whole.remove(&stream), ctx.ranges.released_suspect.remove(&stream));
+                (whole.remove(&stream), ctx.known.ranges.released_suspect.remove(&stream));
             (origin, Mirror::new(ctx, stream, was_whole && !has_released))
         };
         Self {

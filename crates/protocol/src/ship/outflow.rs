@@ -64,7 +64,7 @@ impl Outflow {
     /// Whether the granted rate lets a backlog go now. If it will later, the server wakes then.
     pub fn may_send_backlog(&mut self, ctx: &mut NodeContext) -> bool {
         let bytes_per_s = self.grant.backlog_bytes_per_s;
-        bytes_per_s > 0 && ctx.scheduler.has_come(ctx.now, self.bucket.ready_at(ctx.now, bytes_per_s))
+        bytes_per_s > 0 && ctx.flow.scheduler.has_come(ctx.now, self.bucket.ready_at(ctx.now, bytes_per_s))
     }
 
     pub fn record_paced(&mut self, bytes: u64) {
@@ -96,7 +96,7 @@ impl Outflow {
             is_blocked: !self.has_credit(),
         }));
         (self.item_bytes, self.paced_bytes, self.owes_tally) = (0, 0, false);
-        let relays = ctx.regions.paths.relays_back(key.node);
+        let relays = ctx.known.regions.paths.relays_back(key.node);
         ctx.send_batch(key.node, relays, std::mem::take(&mut self.items));
     }
 }

@@ -84,7 +84,7 @@ impl MirrorReceiver {
         Self {
             feed,
             source,
-            is_foreign: source.0 != ctx.origin,
+            is_foreign: source.0 != ctx.setup.origin,
             next: range.0,
             until: range.1,
             offered: None,
@@ -155,7 +155,7 @@ impl MirrorReceiver {
             from: self.expected,
             after: self.after,
             until: self.until,
-            region: ctx.origin,
+            region: ctx.setup.origin,
             region_uuids: ctx.map.region_uuids,
             copy_end: ctx.copy_end(self.feed.stream.lane, self.source.0),
             committed: self.committed.clone(),
@@ -274,7 +274,7 @@ impl MirrorReceiver {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
-        let stalled_for = ctx.now - ctx.regions.paths.last_part(self.source.1);
+        let stalled_for = ctx.now - ctx.known.regions.paths.last_part(self.source.1);
         if self.silence(ctx.now).min(stalled_for) >= SOURCE_SILENCE_TIMEOUT {
             self.fault.get_or_insert(SourceFault::Silent);
         }

@@ -53,7 +53,8 @@ impl Refill {
     /// Takes in the end of a pull that failed.
     pub fn handle_failure(&mut self, ctx: &mut NodeContext, receiver: &MirrorReceiver, has_tombstones: bool) {
         let (stream, next) = (receiver.feed.stream, receiver.next);
-        let Some(sought) = ctx.ranges.sought.get_mut(&stream).filter(|_| receiver.source.0 != ctx.origin)
+        let Some(sought) =
+            ctx.known.ranges.sought.get_mut(&stream).filter(|_| receiver.source.0 != ctx.setup.origin)
         else {
             return;
         };
@@ -100,12 +101,13 @@ impl Refill {
         let sources = Vec::from_iter(sources.iter().filter(|source| living.contains(&source.0)));
         let (mut earlier, mut nowhere) = (std::mem::take(&mut self.answers), BTreeMap::<_, RangeSet>::new());
         self.trimmed.clear();
-        self.trimmed_since.retain(|stream, _| ctx.ranges.sought.contains_key(stream));
-        self.copies.retain(|(stream, _), _| ctx.ranges.sought.contains_key(stream));
+        self.trimmed_since.retain(|stream, _| ctx.known.ranges.sought.contains_key(stream));
+        self.copies.retain(|(stream, _), _| ctx.known.ranges.sought.contains_key(stream));
         let (mut place, mut gone) = (0, BTreeMap::<_, RangeSet>::new());
         while let Some(&(stream, (first, gap_last))) = gaps.get(place) {
             place += 1;
-            let answers = earlier.remove(&(stream, first)).filter(|_| ctx.ranges.is_sought(stream, first));
+            let answers =
+                earlier.remove(&(stream, first)).filter(|_| ctx.known.ranges.is_sought(stream, first));
             let Some(answers) = answers else { continue };
             let last = answers.values().map(|(_, last)| *last).fold(gap_last, Index::min);
             gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
@@ -143,7 +145,7 @@ impl Refill {
             answers.is_some_and(|it| it.values().any(|(absence, _)| *absence != Absence::Elsewhere))
         };
         gaps.sort_by_key(is_refused);
-        for (stream, sought) in ctx.ranges.sought.iter_mut().filter(|(stream, _)| stream.lane == lane) {
+        for (stream, sought) in ctx.known.ranges.sought.iter_mut().filter(|(stream, _)| stream.lane == lane) {
             sought.nowhere = nowhere.remove(stream).unwrap_or_default();
             sought.gone = gone.remove(stream).unwrap_or_default();
         }
@@ -167,11 +169,11 @@ impl Refill {
     }
 
     fn take_own(&mut self, ctx: &mut NodeContext, (stream, (from, until)): Gap, answer: Answer) {
-        let is_lost = ctx.ranges.is_sought(stream, from);
+        let is_lost = ctx.known.ranges.is_sought(stream, from);
         let records = match answer {
             Answer::Records(records) => records,
             // Only another node has them.
-            Answer::Missing if !is_lost => return ctx.ranges.request(ctx.now, stream, from..=until),
+            Answer::Missing if !is_lost => return ctx.known.ranges.request(ctx.now, stream, from..=until),
             _ => Vec::new(),
         };
         let records = records.into_iter().filter_map(|record| record.tail_from(from));
@@ -179,9 +181,9 @@ impl Refill {
             self.tried_here.insert((stream, from));
             let tip = ctx.store.tip(stream).position.index;
             records.filter(|record| record.index() <= tip).for_each(|record| ctx.store.add(record));
-            ctx.ranges.is_stale = true;
+            ctx.known.ranges.is_stale = true;
         } else {
-            let own = self.copies.entry((stream, ctx.origin)).or_default();
+            let own = self.copies.entry((stream, ctx.setup.origin)).or_default();
             if own.last().is_none_or(|last| last.index() + 1 != from) {
                 own.clear();
             }
@@ -247,7 +249,7 @@ impl Refill {
             if ctx.store.accepted_losses(stream).any(|it| (end + 1..=last).contains(it.start())) {
                 return None;
             }
-            let own = self.copies.get(&(stream, ctx.origin)).map_or(&[][..], Vec::as_slice);
+            let own = self.copies.get(&(stream, ctx.setup.origin)).map_or(&[][..], Vec::as_slice);
             let own = if own.first().is_some_and(|it| it.first_index() == end + 1) { own } else { &[] };
             let next = own.last().map_or(end, Record::index) + 1;
             if next <= last {
@@ -279,5 +281,5 @@ fn accepted_through(ctx: &NodeContext, stream: Stream, index: Index) -> Option<I
 
 fn prolong_search(ctx: &mut NodeContext, stream: Stream) {
     let until = ctx.now + ACCEPTED_SEEK_TIME;
-    ctx.ranges.sought.entry(stream).and_modify(|it| it.seeks_accepted_until = until);
+    ctx.known.ranges.sought.entry(stream).and_modify(|it| it.seeks_accepted_until = until);
 }

@@ -188,7 +188,7 @@ impl MirrorSender {
             self.take(ctx, key, Answer::Records(records));
         }
         let points = state.restore_points(stream.origin);
-        if pull.region != ctx.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
+        if pull.region != ctx.setup.origin && pull.restore_points.is_some_and(|it| it < points.len() as u64) {
             ctx.answer_receiver(key.0, ShippingMessage::RestorePoints(stream, points.to_vec()));
         }
         let tip = *ctx.committed(stream).tip();
@@ -229,7 +229,7 @@ impl MirrorSender {
     /// Whether it has sent everything, and the stream has not gained enough since, or that must wait for the interval's turn.
     pub fn is_resting(&self, ctx: &NodeContext, stream: Stream) -> bool {
         let is_level = |drained: &Drained| {
-            !ctx.interval.is_turn() || !drained.is_outgrown_by(&Drained::new(ctx, stream))
+            !ctx.flow.interval.is_turn() || !drained.is_outgrown_by(&Drained::new(ctx, stream))
         };
         self.is_member && self.fetched.is_empty() && self.drained.as_ref().is_some_and(is_level)
     }
@@ -253,8 +253,9 @@ impl MirrorSender {
     /// Whether this node has no room for the feed's class 4. One that has only fallen a little behind, as when its lane
     /// moves, has little to send, and readers are waiting for it.
     pub fn must_pause(&self, ctx: &NodeContext, feed: FeedKey) -> bool {
-        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(self.fetched[0].stream_state().wall_ms));
-        ctx.scheduler.is_overrun() && !feed.is_backfill && age >= MAX_LIVE_COPY_AGE
+        let age =
+            Duration::from_millis(ctx.clocks.wall_ms.saturating_sub(self.fetched[0].stream_state().wall_ms));
+        ctx.flow.scheduler.is_overrun() && !feed.is_backfill && age >= MAX_LIVE_COPY_AGE
     }
 
     /// Reads the next records while the last are being sent. Returns whether the feed can go on.
@@ -289,7 +290,7 @@ impl MirrorSender {
         }
         let is_far_behind = !is_backfill && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
         // A bundle would hold far more than the first epochs, which a heal waits for.
-        let is_starting = self.live.written_ms.is_none() && self.region != ctx.origin;
+        let is_starting = self.live.written_ms.is_none() && self.region != ctx.setup.origin;
         let want =
             if is_far_behind && !is_starting { Want::Bundles } else { Want::Records { until: self.until } };
         let query =
@@ -338,7 +339,9 @@ impl MirrorSender {
                 true
             }
             Answer::Lost(loss)
-                if !feed.is_backfill && feed.stream.origin == ctx.origin && self.region != ctx.origin =>
+                if !feed.is_backfill
+                    && feed.stream.origin == ctx.setup.origin
+                    && self.region != ctx.setup.origin =>
             {
                 self.gap = Some(Box::new(GapFiller::new(&ctx.store, loss)));
                 true
@@ -346,7 +349,7 @@ impl MirrorSender {
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
-                let is_for_bucket = self.kind == Background::CatchUp && self.region != ctx.origin;
+                let is_for_bucket = self.kind == Background::CatchUp && self.region != ctx.setup.origin;
                 let status = match feed.is_backfill {
                     true if first <= trimmed && is_for_bucket => FeedStatus::Trimmed(TrimPoint {
                         trim: ctx.store.trim(feed.stream).clone(),
@@ -412,7 +415,7 @@ impl MirrorSender {
         let from = std::mem::replace(&mut self.next, next);
         assert!(from < next, "M2: {feed:?} went back from {from} to {next}");
         // The bucket may have committed records that this replica has yet to hear of.
-        if feed.stream.origin == ctx.origin && !ctx.store.options().has_bucket {
+        if feed.stream.origin == ctx.setup.origin && !ctx.store.options().has_bucket {
             let (first, tip) = (records[0].first_index(), ctx.committed(feed.stream).tip().position.index);
             assert!(first <= tip, "M1: {feed:?} sent {first}, and is committed only through {tip}");
         }

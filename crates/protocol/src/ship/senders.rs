@@ -31,12 +31,12 @@ impl MirrorSenders {
             return;
         }
         let missed = replica.log().state.retention.missed_by(pull.region, pull.feed.stream.origin, pull.from);
-        if let Some(point) = missed.filter(|_| pull.region != ctx.origin && !pull.feed.is_backfill) {
+        if let Some(point) = missed.filter(|_| pull.region != ctx.setup.origin && !pull.feed.is_backfill) {
             self.feeds.remove(&key);
             return send_status(ctx, key, pull.region, feed_id, FeedStatus::Trimmed(point.clone()));
         }
         // This region's members may take doubtful history as a last resort. They check local records for themselves.
-        let is_last_resort = pull.feed.is_backfill && pull.region == ctx.origin;
+        let is_last_resort = pull.feed.is_backfill && pull.region == ctx.setup.origin;
         if !is_last_resort && !can_ship(ctx, replica, pull.feed.stream) {
             self.feeds.remove(&key);
             // A node that has long left the lane is never verified again, but it can say what is not on its disk.
@@ -157,14 +157,14 @@ fn send_next(
     }
     if sender.must_pause(ctx, key.1)
         || !outflow.may_send_backlog(ctx)
-        || !ctx.scheduler.may_send(ctx.now, sender.kind)
+        || !ctx.flow.scheduler.may_send(ctx.now, sender.kind)
     {
         return false;
     }
-    let max_bytes = ctx.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);
+    let max_bytes = ctx.flow.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);
     let bytes = sender.send(ctx, key, outflow, max_bytes, false);
     outflow.record_paced(bytes);
-    ctx.scheduler.record_sent(sender.kind, bytes);
+    ctx.flow.scheduler.record_sent(sender.kind, bytes);
     true
 }
 
@@ -180,7 +180,7 @@ fn can_ship(ctx: &NodeContext, replica: &Replica, stream: Stream) -> bool {
 pub(super) fn offers(ctx: &NodeContext, replicas: &[Replica]) -> Vec<Offer> {
     let mut offers = Vec::new();
     for replica in replicas {
-        let streams = ctx.cluster.origins().map(|origin| Stream { lane: replica.log().lane, origin });
+        let streams = ctx.setup.cluster.origins().map(|origin| Stream { lane: replica.log().lane, origin });
         for stream in streams.filter(|stream| can_ship(ctx, replica, *stream)) {
             let first = ctx.store.gaps(stream).last().map_or(1, |gap| gap.end() + 1);
             offers.push(Offer { stream, first, last: ctx.committed(stream).tip().position.index });

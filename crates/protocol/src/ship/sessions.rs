@@ -36,10 +36,10 @@ impl Sessions {
         let fastest = self.inflows.values().map(|it| it.link_bytes_per_s).fold(0.0, f64::max);
         // Jitter can spread a small burst, but cannot hide a steady flow.
         let steady: f64 = self.inflows.values().map(|it| it.bytes_per_s).sum();
-        ctx.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S;
+        ctx.flow.scheduler.is_link_thin = fastest > 0.0 && fastest.max(steady) < THIN_BYTES_PER_S;
         let backlogs = self.inflows.values().map(Inflow::backlog_bytes);
         let all_bytes = backlogs.fold(0, u64::saturating_add);
-        ctx.scheduler.inbound_backlog_bytes = all_bytes;
+        ctx.flow.scheduler.inbound_backlog_bytes = all_bytes;
         for (key, inflow) in &mut self.inflows {
             let share = inflow.backlog_bytes() as f64 / all_bytes.max(1) as f64;
             let is_due = ctx.is_period_start(PULL_INTERVAL) || self.opened.contains(&key.node);
@@ -57,7 +57,7 @@ impl Sessions {
         feeds: &mut [&mut MirrorReceiver],
     ) -> Inflow {
         let (key, region, demand) = (feeds[0].session(), feeds[0].source.0, demand_of(ctx, feeds));
-        let relays = ctx.regions.paths.relays_to(ctx.now, key.node);
+        let relays = ctx.known.regions.paths.relays_to(ctx.now, key.node);
         let has_new_path =
             inflow.as_ref().zip(relays).is_some_and(|(inflow, relays)| inflow.relays != relays);
         if has_new_path {

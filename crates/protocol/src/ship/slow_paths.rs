@@ -60,7 +60,7 @@ impl SlowPaths {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, inflows: &BTreeMap<SessionKey, Inflow>) {
         for (key, inflow) in inflows {
-            if !key.is_backfill && inflow.region != ctx.origin && is_slow(inflow, RESOLUTION) {
+            if !key.is_backfill && inflow.region != ctx.setup.origin && is_slow(inflow, RESOLUTION) {
                 let (region, probe_at, interval) = (inflow.region, ctx.now, SLOW_PATH_DELAY);
                 self.0.entry(key.node).or_insert(SlowPath {
                     region,
@@ -73,7 +73,7 @@ impl SlowPaths {
         }
         self.0.retain(|&node, path| {
             if let Some((Way::Neighbours(relays), _)) = path.taken
-                && !ctx.regions.paths.other_ways(ctx.now, node).contains(&relays)
+                && !ctx.known.regions.paths.other_ways(ctx.now, node).contains(&relays)
             {
                 path.take(ctx, node, Way::Direct, Duration::ZERO);
             }
@@ -105,7 +105,7 @@ impl SlowPaths {
             let Some(probe) = path.probes.iter_mut().find(|probe| probe.id == id) else { continue };
             let (way, answered) = (probe.way, *probe.answered.get_or_insert(ctx.now));
             // Both answers may have waited in one queue, and then come close together.
-            let queued = (ctx.now - probe.sent).saturating_sub(2 * ctx.regions.paths.round_trip(node));
+            let queued = (ctx.now - probe.sent).saturating_sub(2 * ctx.known.regions.paths.round_trip(node));
             let lateness = RESOLUTION.max(ctx.now - answered).max(queued);
             let is_better = match way {
                 Way::Direct => path.taken.is_some_and(|(_, other)| lateness <= 2 * other),
@@ -122,11 +122,11 @@ impl SlowPaths {
 
 impl SlowPath {
     fn probe(&mut self, ctx: &mut NodeContext, node: NodeId, is_slow: bool) {
-        let paths = &ctx.regions.paths;
+        let paths = &ctx.known.regions.paths;
         let mut ways = Vec::from_iter(self.taken.map(|_| Way::Direct));
         if is_slow && paths.answers(ctx.now, node) {
             let is_third = |it: &Origin| *it != self.region && !ctx.map.retired.contains(it);
-            let thirds = ctx.remote_origins().filter(is_third).flat_map(|it| ctx.regions.nodes(it));
+            let thirds = ctx.remote_origins().filter(is_third).flat_map(|it| ctx.known.regions.nodes(it));
             let thirds = Vec::from_iter(thirds.filter(|it| paths.answers(ctx.now, *it)));
             ways.extend(ctx.random.choice(paths.other_ways(ctx.now, node)).map(Way::Neighbours));
             ways.extend(ctx.random.choice(thirds).map(Way::ThirdRegion));
@@ -151,8 +151,8 @@ impl SlowPath {
     fn take(&mut self, ctx: &mut NodeContext, node: NodeId, way: Way, lateness: Duration) {
         reached!("a slow path was left, or taken again");
         match way {
-            Way::Neighbours(relays) => ctx.regions.paths.detours.insert(node, relays),
-            Way::Direct | Way::ThirdRegion(_) => ctx.regions.paths.detours.remove(&node),
+            Way::Neighbours(relays) => ctx.known.regions.paths.detours.insert(node, relays),
+            Way::Direct | Way::ThirdRegion(_) => ctx.known.regions.paths.detours.remove(&node),
         };
         self.taken = (!matches!(way, Way::Direct)).then_some((way, lateness));
         self.probe_at = ctx.now + if self.taken.is_some() { 2 * SLOW_PATH_DELAY } else { self.interval };

@@ -56,7 +56,7 @@ impl Sources {
         (region, node): Source,
         fault: &SourceFault,
     ) {
-        let delay = if region != ctx.origin {
+        let delay = if region != ctx.setup.origin {
             SOURCE_BEHIND_DELAY
         } else if matches!(fault, SourceFault::HeldBy(_)) && !placement.has_node(node) {
             // A former member will not soon have them. If several took turns to refuse, no other source would be tried.
@@ -67,13 +67,14 @@ impl Sources {
         self.refused.retain(|_, until| ctx.now < *until);
         if !matches!(fault, SourceFault::Silent) {
             self.refused.insert(node, ctx.now + delay);
-        } else if ctx.regions.paths.answers(ctx.now, node) {
+        } else if ctx.known.regions.paths.answers(ctx.now, node) {
             // The table of paths cannot see what is wrong with it.
             self.refused.insert(node, ctx.now + 4 * SOURCE_STALE_TIMEOUT);
         }
         self.holders.retain(|(_, holder)| *holder != node);
         if let SourceFault::HeldBy(nodes) = fault {
-            self.holders = nodes.iter().filter(|it| **it != ctx.me.node).map(|it| (region, *it)).collect();
+            self.holders =
+                nodes.iter().filter(|it| **it != ctx.setup.me.node).map(|it| (region, *it)).collect();
         }
     }
 
@@ -85,7 +86,7 @@ impl Sources {
         present: Option<&MirrorReceiver>,
         avoids_origin: bool,
     ) -> Option<Source> {
-        let (now, paths) = (ctx.now, &ctx.regions.paths);
+        let (now, paths) = (ctx.now, &ctx.known.regions.paths);
         let next = ctx.store.tip(stream).position.index + 1;
         if let Some(level) = present.filter(|it| it.offered.is_some() && !it.is_offered()) {
             self.holders.retain(|holder| *holder != level.source);
@@ -108,28 +109,28 @@ impl Sources {
                 Stock::Has(offer) => {
                     newest = newest.max(offer.last);
                     let keeps_up = role == Role::Steady && (offer.last >= self.newest[0] || is_promising);
-                    if role == Role::Steady && region != ctx.origin && offer.first > next {
+                    if role == Role::Steady && region != ctx.setup.origin && offer.first > next {
                         role = Role::Newcomer;
                     }
                     offer.last >= next || keeps_up
                 }
                 // A neighbour may have joined the lane since it last answered, and it costs little to ask.
                 // The source in use may be sending already, and will say so if it cannot.
-                Stock::Nothing => role == Role::Steady && (region == ctx.origin || in_use.is_some()),
+                Stock::Nothing => role == Role::Steady && (region == ctx.setup.origin || in_use.is_some()),
                 Stock::Unknown => {
                     role != Role::Peer && in_use.is_none_or(|_| role == Role::Steady || is_promising)
                 }
             };
             let rank = Rank {
                 role,
-                is_second_best: region != ctx.origin && (region == stream.origin) == avoids_origin,
-                is_relayed: region != ctx.origin && !paths.answers(now, node),
+                is_second_best: region != ctx.setup.origin && (region == stream.origin) == avoids_origin,
+                is_relayed: region != ctx.setup.origin && !paths.answers(now, node),
             };
             let is_useful =
                 is_useful || role == Role::Holder || in_use.is_some_and(MirrorReceiver::is_offered);
             // A change of source sends a window twice, and a backlog's window is large.
             if has_backlog
-                && region != ctx.origin
+                && region != ctx.setup.origin
                 && !rank.is_second_best
                 && in_use.is_some_and(MirrorReceiver::is_offered)
                 && !lacks_admitted(ctx, stream)
@@ -151,7 +152,7 @@ impl Sources {
         }
         // With nobody to turn to, it keeps asking where it usually would, to be there the moment that that heals.
         let is_usual = |((region, _), role): &&(Source, Role)| {
-            *role == Role::Steady && [ctx.origin, stream.origin].contains(region)
+            *role == Role::Steady && [ctx.setup.origin, stream.origin].contains(region)
         };
         let usual = candidates.iter().filter(is_usual).map(|(source, _)| *source);
         usual
@@ -161,7 +162,8 @@ impl Sources {
 
 /// Whether the copy has a backlog, or is idle.
 pub(super) fn is_old(ctx: &NodeContext, stream: Stream) -> bool {
-    u128::from(ctx.wall_ms.saturating_sub(ctx.store.tip(stream).wall_ms)) >= MAX_LIVE_COPY_AGE.as_millis()
+    u128::from(ctx.clocks.wall_ms.saturating_sub(ctx.store.tip(stream).wall_ms))
+        >= MAX_LIVE_COPY_AGE.as_millis()
 }
 
 pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
@@ -170,29 +172,33 @@ pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
 
 /// Where the stream might be had. Of two that rank alike, the earlier is the better.
 fn candidates(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<(Source, Role)> {
-    let (me, ring) = (ctx.me.node, &placement.replica_set.members);
-    let gateway = ring[Layout::gateway(ctx.origin, stream.origin, ring.len())].node;
-    let nearby = |role| move |node| ((ctx.origin, node), role);
+    let (me, ring) = (ctx.setup.me.node, &placement.replica_set.members);
+    let gateway = ring[Layout::gateway(ctx.setup.origin, stream.origin, ring.len())].node;
+    let nearby = |role| move |node| ((ctx.setup.origin, node), role);
     let mut candidates = Vec::new();
     if gateway == me {
         // A heal gives the origin a moment to answer. A third region would only send the same records too.
-        let is_open = |it: &Origin| *it == stream.origin || ctx.regions.is_stable(ctx.now, *it);
+        let is_open = |it: &Origin| *it == stream.origin || ctx.known.regions.is_stable(ctx.now, *it);
         for region in ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).filter(is_open) {
             // Each region has its own follower to pull from. A head's link is kept for appends.
-            let nodes = ctx.regions.replicas(region, stream.lane);
+            let nodes = ctx.known.regions.replicas(region, stream.lane);
             let followers = nodes.len().saturating_sub(1).max(1);
-            let first = 1 + (Layout::gateway(region, ctx.origin, usize::MAX) - 1) % followers;
+            let first = 1 + (Layout::gateway(region, ctx.setup.origin, usize::MAX) - 1) % followers;
             let in_order = nodes.iter().cycle().skip(first).take(nodes.len());
             candidates.extend(in_order.map(|node| ((region, *node), Role::Steady)));
         }
         // A backlog stays on the nodes that had the lane when it was written.
         let next = ctx.store.tip(stream).position.index + 1;
-        let holds = |node: &NodeId| match ctx.regions.paths.stock(ctx.now, *node, stream) {
+        let holds = |node: &NodeId| match ctx.known.regions.paths.stock(ctx.now, *node, stream) {
             Stock::Has(offer) => (offer.first..=offer.last).contains(&next),
             Stock::Unknown | Stock::Nothing => false,
         };
         candidates.extend(
-            ctx.regions.nodes(stream.origin).filter(holds).map(|node| ((stream.origin, node), Role::Holder)),
+            ctx.known
+                .regions
+                .nodes(stream.origin)
+                .filter(holds)
+                .map(|node| ((stream.origin, node), Role::Holder)),
         );
     } else {
         let place = ring.iter().position(|member| member.node == me);

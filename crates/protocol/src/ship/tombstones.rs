@@ -27,7 +27,7 @@ impl MissedCutoffs {
     pub fn screen(&mut self, ctx: &NodeContext, record: Record) -> Option<Record> {
         let foreign: Vec<_> = foreign_tombstones(&ctx.store, &record).collect();
         let was_here = |it: &Tombstone| {
-            ctx.origin.0 < it.regions
+            ctx.setup.origin.0 < it.regions
                 || it.newest.epoch() <= RemoteRegions::admitted_here(ctx)[it.newest.origin()]
         };
         let left_out = foreign.iter().filter(|(_, it)| was_here(it)).map(|(index, _)| *index).max();

@@ -57,7 +57,7 @@ impl<'a> Outliers<'a> {
     /// Whether the node sends much, as to many readers, and its messages are seen to queue behind that.
     pub fn is_busy_sending(&self, node: NodeId) -> bool {
         let ctx = self.view.ctx;
-        let is_seen_late = ctx.links.may_be_queued(ctx.now, node)
+        let is_seen_late = ctx.flow.links.may_be_queued(ctx.now, node)
             || self.nodes.values().any(|it| it.late_senders.contains(&node));
         let is_near = |vitals: &Vitals| {
             vitals.round_trip_us.is_some_and(|us| Duration::from_micros(us) < SLOW_LINK_SLACK)
@@ -84,7 +84,7 @@ impl<'a> Outliers<'a> {
     fn by_sync(&self) -> Vec<NodeId> {
         let Some(usual) = self.usual_sync() else { return Vec::new() };
         let hung_for = |node| {
-            Some(self.view.disk_busy_for(node)).filter(|it| *it >= self.view.ctx.tuning.failure_timeout)
+            Some(self.view.disk_busy_for(node)).filter(|it| *it >= self.view.ctx.setup.tuning.failure_timeout)
         };
         let is_slow = |node: &NodeId| {
             // A burst that has just ended is still in the floor, and no longer in the work.

@@ -71,8 +71,9 @@ impl FailureDetector {
 
     pub fn alive(&self, ctx: &NodeContext, node: NodeId) -> Option<&Heartbeat> {
         let entry = self.nodes.get(&node)?;
-        let (silence, timeout) = (ctx.now - entry.heard, ctx.tuning.failure_timeout);
-        let is_heard = silence < timeout || (silence < 2 * timeout && ctx.links.may_be_queued(ctx.now, node));
+        let (silence, timeout) = (ctx.now - entry.heard, ctx.setup.tuning.failure_timeout);
+        let is_heard =
+            silence < timeout || (silence < 2 * timeout && ctx.flow.links.may_be_queued(ctx.now, node));
         (!entry.down && is_heard).then_some(&entry.heartbeat)
     }
 
@@ -95,7 +96,7 @@ impl FailureDetector {
     /// Whether the node has been silent for `exclude_after`, counting from `since` at the earliest.
     pub fn is_overdue(&self, ctx: &NodeContext, node: NodeId, since: Time) -> bool {
         let silence = ctx.now - self.last_heard(node).map_or(since, |heard| heard.max(since));
-        node != ctx.me.node && ctx.tuning.exclude_after.is_some_and(|delay| silence >= delay)
+        node != ctx.setup.me.node && ctx.setup.tuning.exclude_after.is_some_and(|delay| silence >= delay)
     }
 
     /// Since when the node has heard from no leader.

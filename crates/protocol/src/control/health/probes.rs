@@ -51,10 +51,10 @@ impl Prober {
     pub fn tick(&mut self, ctx: &mut NodeContext) {
         let map = ctx.map.clone();
         let members =
-            map.placement(ctx.layout.epoch_lane()).into_iter().flat_map(|placement| placement.nodes());
+            map.placement(ctx.setup.layout.epoch_lane()).into_iter().flat_map(|placement| placement.nodes());
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|node| map.set_aside.contains(node));
-        if map.set_aside.is_empty() || members.first() != Some(&ctx.me.node) {
+        if map.set_aside.is_empty() || members.first() != Some(&ctx.setup.me.node) {
             return (self.round, self.passing) = Default::default();
         }
         let is_over = |round: &mut ProbeRound| {
@@ -63,14 +63,14 @@ impl Prober {
                 >= if is_answered {
                     SLOW_NODE_PROBE_INTERVAL
                 } else {
-                    ctx.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT)
+                    ctx.setup.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT)
                 }
         };
         let mut last = None;
         if let Some(round) = self.round.take_if(is_over) {
             let turn = (ctx.now - round.began).min(SLOW_NODE_PROBE_TIMEOUT) * map.set_aside.len() as u32;
             let passing = self.passing.entry(round.suspect).or_default();
-            *passing = if round.has_passed(ctx.me.node) {
+            *passing = if round.has_passed(ctx.setup.me.node) {
                 *passing + turn
             } else {
                 passing.saturating_sub(2 * turn)
@@ -84,7 +84,7 @@ impl Prober {
         let is_joining = |node| map.lanes.iter().any(|it| !it.is_active() && it.has_node(node));
         if let Some(&suspect) = next.filter(|node| self.round.is_none() && !is_joining(**node)) {
             let control =
-                members.into_iter().rfind(|node| !map.set_aside.contains(node)).unwrap_or(ctx.me.node);
+                members.into_iter().rfind(|node| !map.set_aside.contains(node)).unwrap_or(ctx.setup.me.node);
             // Random, or compression would make it small.
             let (id, mut padding) = (ctx.random.u64(..), vec![0; PROBE_BYTES]);
             ctx.random.fill(&mut padding);
@@ -98,7 +98,7 @@ impl Prober {
     /// The caller has just given the store something to write.
     pub fn handle_probe(&mut self, ctx: &NodeContext, from: NodeId, probe: Probe) {
         self.unanswered
-            .retain(|(_, _, came, _)| ctx.now - *came < ctx.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT));
+            .retain(|(_, _, came, _)| ctx.now - *came < ctx.setup.tuning.scaled(SLOW_NODE_PROBE_TIMEOUT));
         self.unanswered.push_back((ctx.store.written(), from, ctx.now, probe));
     }
 

@@ -52,7 +52,7 @@ impl Standstills {
             return Vec::new();
         }
         let previous = self.upheld.insert(lane, (head, now));
-        let window = view.ctx.tuning.scaled(REPEATED_COMPLAINT_WINDOW);
+        let window = view.ctx.setup.tuning.scaled(REPEATED_COMPLAINT_WINDOW);
         if named.iter().any(|node| view.is_disk_slow(*node)) {
             named.retain(|node| view.is_disk_slow(*node));
         } else if named.len() > 1 || previous.is_some_and(|(by, at)| by == head && now - at < window) {
@@ -84,6 +84,6 @@ fn may_be_queueing(
         || placement.nodes().any(|node| {
             view.is_link_full(node) || outliers.is_busy_sending(node) || outliers.is_busy_computing(node)
         })
-        || outliers.is_usual(view.ctx.tuning.failure_timeout);
+        || outliers.is_usual(view.ctx.setup.tuning.failure_timeout);
     named.iter().all(|node| is_overloaded_without(view, *node)) || (is_busy && !named.iter().any(is_suspect))
 }

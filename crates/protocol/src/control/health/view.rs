@@ -55,7 +55,7 @@ impl ClusterView<'_> {
     }
 
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
-        self.disk_busy_for(node) > self.ctx.tuning.failure_timeout / 4
+        self.disk_busy_for(node) > self.ctx.setup.tuning.failure_timeout / 4
     }
 
     /// Whether messages to it or from it may be queued behind others that are moving.
@@ -68,7 +68,7 @@ impl ClusterView<'_> {
     /// Whether it is half way to being taken for dead.
     pub fn is_falling_silent(&self, node: NodeId) -> bool {
         let heard = self.detector.last_heard(node);
-        heard.is_none_or(|heard| self.ctx.now - heard > self.ctx.tuning.failure_timeout / 2)
+        heard.is_none_or(|heard| self.ctx.now - heard > self.ctx.setup.tuning.failure_timeout / 2)
     }
 
     pub fn is_writing_state(&self, node: NodeId) -> bool {
@@ -85,7 +85,7 @@ impl ClusterView<'_> {
     }
 
     pub fn is_full(&self, placement: &Placement) -> bool {
-        placement.replica_set.members.len() == usize::from(self.ctx.tuning.replicas)
+        placement.replica_set.members.len() == usize::from(self.ctx.setup.tuning.replicas)
     }
 
     /// Whether the lane is not in the middle of a move or a repair.

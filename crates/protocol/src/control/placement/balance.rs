@@ -40,12 +40,12 @@ impl Balance {
     /// Places every lane for the first time, once all of the region's nodes are there.
     pub fn place_all(&self, view: &ClusterView, map: &mut ClusterMap) {
         let nodes: Vec<_> = view.alive.values().copied().collect();
-        if nodes.len() < map.present_nodes().count().max(min_members(&view.ctx.tuning, map)) {
+        if nodes.len() < map.present_nodes().count().max(min_members(&view.ctx.setup.tuning, map)) {
             return;
         }
-        for lane in view.ctx.layout.all_lanes() {
+        for lane in view.ctx.setup.layout.all_lanes() {
             // Low shards tend to be the hot ones, so heads and followers are both dealt out in turn.
-            let wanted = usize::from(view.ctx.tuning.replicas).min(nodes.len());
+            let wanted = usize::from(view.ctx.setup.tuning.replicas).min(nodes.len());
             let head = usize::from(lane.0) % nodes.len();
             // The stride varies, so that a node has many partners to share its work when it fails.
             let strides = ((nodes.len() - 1) / (wanted - 1).max(1)).max(1);

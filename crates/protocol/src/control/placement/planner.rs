@@ -80,9 +80,9 @@ impl Planner {
         self.add_nodes_to_forget(ctx, &mut map);
         map.retired.extend(RemoteRegions::retired_elsewhere(ctx));
         map.retired_by = RemoteRegions::home_retired_by(ctx).collect();
-        map.signing_key = map.signing_key.or(ctx.spare_signing_key);
+        map.signing_key = map.signing_key.or(ctx.setup.spare_signing_key);
         map.set_retired_by_someone(
-            ctx.origin,
+            ctx.setup.origin,
             map.retired_by.is_empty() && RemoteRegions::is_home_retired(ctx),
         );
         let overruled = self.apply_commands(ctx, &mut map);
@@ -113,7 +113,7 @@ impl Planner {
                 self.repair(&mut view, &mut map, lane, &placement, is_overruled || is_inherited)
             {
                 // C10: the members may all have come back on old disks, while the other nodes ran on.
-                if let Some(heard) = ctx.remembered.commits.get(&lane) {
+                if let Some(heard) = ctx.known.remembered.commits.get(&lane) {
                     placement.require(*heard, &map.ancestry, |node| !map.is_loss_accepted(node));
                 }
                 placement.reconfigure(map.base(), members);
@@ -161,7 +161,7 @@ impl Planner {
                     map.excluded.remove(&node);
                 }
                 AdminCommand::Exclude(node) => _ = map.excluded.insert(node, Exclusion::Manual),
-                AdminCommand::Forget(node) if node != ctx.me.node => set(node, NodeState::Forgotten),
+                AdminCommand::Forget(node) if node != ctx.setup.me.node => set(node, NodeState::Forgotten),
                 AdminCommand::Overrule(lane) => overruled.push(lane),
                 AdminCommand::Retire(origin) if ctx.remote_origins().any(|it| it == origin) => {
                     map.retired.insert(origin);
@@ -216,7 +216,7 @@ impl Planner {
             }
             if is_lost {
                 map.regions_ahead.insert(region);
-            } else if prefixes == view.ctx.layout.all_lanes().count() {
+            } else if prefixes == view.ctx.setup.layout.all_lanes().count() {
                 map.verified_regions.insert(region);
             }
         }
@@ -321,7 +321,7 @@ impl Planner {
                 results.any(|(probed, ms)| *probed == node && Duration::from_millis(*ms) >= probation);
             // A node that is down gets no lanes anyway, and must not use up the quarter.
             let is_down =
-                !view.alive.contains_key(&node) && now - self.began >= view.ctx.tuning.failure_timeout;
+                !view.alive.contains_key(&node) && now - self.began >= view.ctx.setup.tuning.failure_timeout;
             if has_passed || is_down {
                 reached!("a node that was set aside was taken back");
                 tracing::info!(node = map.name_of(node), "taking back a node that was set aside");
@@ -352,7 +352,7 @@ impl Planner {
     fn is_gone(&self, view: &ClusterView, map: &ClusterMap, member: Member) -> bool {
         let is_new = view.detector.last_heard(member.node).is_none()
             && !map.excluded.contains_key(&member.node)
-            && view.ctx.now - self.began < view.ctx.tuning.failure_timeout;
+            && view.ctx.now - self.began < view.ctx.setup.tuning.failure_timeout;
         !view.is_running(member) && !is_new
     }
 
@@ -371,7 +371,8 @@ impl Planner {
         forced: bool,
     ) -> Option<Vec<Member>> {
         let (ctx, present) = (view.ctx, &placement.replica_set.members);
-        let (wanted, min_members) = (usize::from(ctx.tuning.replicas), min_members(&ctx.tuning, map));
+        let (wanted, min_members) =
+            (usize::from(ctx.setup.tuning.replicas), min_members(&ctx.setup.tuning, map));
         let mut replica_sets = placement.earlier.iter().chain([&placement.replica_set]);
         if !placement.overruled && !replica_sets.all(|replica_set| view.can_account_for(map, replica_set)) {
             return None;
@@ -444,7 +445,7 @@ impl Planner {
             view.heartbeat(placement.head().node).is_some_and(|it| it.health.is_transferring);
         let is_moving_state =
             view.detector.status(placement.head().node, lane).is_some_and(|it| it.is_moving_state);
-        age >= view.ctx.tuning.scaled(GENERATION_OPEN_TIMEOUT)
+        age >= view.ctx.setup.tuning.scaled(GENERATION_OPEN_TIMEOUT)
             && !is_moving_state
             && !placement.nodes().any(|node| view.is_writing_state(node))
             && (!is_transferring || age >= MAX_TRANSFER_WAIT)
@@ -457,9 +458,9 @@ impl Planner {
         let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { MIN_CONTROLLERS };
         let is_lost = |it: &Member| {
             let silent = ctx.now - view.detector.last_heard(it.node).unwrap_or(self.began)
-                >= CONTROLLER_MEMBER_TIMEOUT.max(ctx.tuning.failure_timeout);
+                >= CONTROLLER_MEMBER_TIMEOUT.max(ctx.setup.tuning.failure_timeout);
             let unwanted = map.node_state(it.node) != Some(NodeState::Serving) || view.is_leaving(it.node);
-            *it != ctx.me && (view.detector.has_ended(*it) || silent || unwanted)
+            *it != ctx.setup.me && (view.detector.has_ended(*it) || silent || unwanted)
         };
         let lost = map.controllers.iter().position(is_lost);
         let seated = || map.controllers.iter().filter(|it| !is_lost(it));

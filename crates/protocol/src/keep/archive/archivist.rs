@@ -142,7 +142,7 @@ impl Archivist {
         };
         Self {
             generation: ctx.tip(lane).position.generation,
-            streams: ctx.cluster.origins().map(uploads).collect(),
+            streams: ctx.setup.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
             knocker: Knocker::default(),
             orders: Vec::new(),
@@ -209,7 +209,7 @@ impl Archivist {
         self.publisher.commit_swept(ctx, builder);
         // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
-        if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.layout.epoch_lane() {
+        if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.setup.layout.epoch_lane() {
             builder.prove_leadership();
         } else if revisions(&builder.state) == revisions(&log.state)
             && (ends_knock || !self.awaits_objects(ctx))
@@ -220,7 +220,7 @@ impl Archivist {
 
     /// A lane's streams are uploaded together, so its manifest waits a little in order to name them all.
     fn awaits_objects(&self, ctx: &NodeContext) -> bool {
-        let patience = ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        let patience = ctx.setup.tuning.upload_after / MANIFESTS_PER_INTERVAL;
         let is_uploading = self.streams.values().any(|it| !matches!(it.stage, ArchiveStage::Idle));
         is_uploading && self.publisher.checked_at.is_some_and(|at| ctx.now - at < 2 * patience)
     }
@@ -316,7 +316,7 @@ impl StreamUploads {
         }
         // O1: a former member may have records that the lane was overruled to go on without.
         let tip = ctx.tip(lane).position;
-        if origin == ctx.origin
+        if origin == ctx.setup.origin
             && Comparison::of(object.end.position, &log.state.generation_history, tip) != Comparison::Prefix
         {
             return None;
@@ -332,7 +332,7 @@ impl StreamUploads {
             tracing::info!(%lane, %origin, first = object.first, last = object.last(), "replaced lost records");
             return Some(ctx.now);
         }
-        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(object.end.wall_ms));
+        let age = Duration::from_millis(ctx.clocks.wall_ms.saturating_sub(object.end.wall_ms));
         let since = self.waiting_since.unwrap_or(ctx.now);
         self.waiting_since = Some(since + (ctx.now - since).saturating_sub(age));
         Some(since)
@@ -343,11 +343,12 @@ impl StreamUploads {
         let covered = covered(&ctx.store, stream, builder.state.archives.get(&stream.origin));
         let is_waiting = is_waiting(ctx, stream, &covered);
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(ctx.now));
-        if ctx.is_period_start(ctx.tuning.upload_after) {
+        if ctx.is_period_start(ctx.setup.tuning.upload_after) {
             self.due_through = uploadable_epoch(ctx, stream);
             // A holder that had yet to get the newest records would leave them for a second object.
             if let ArchiveStage::Idle = self.stage {
-                self.retry_at = self.retry_at.max(ctx.now + ctx.tuning.upload_after / SETTLING_FRACTION);
+                self.retry_at =
+                    self.retry_at.max(ctx.now + ctx.setup.tuning.upload_after / SETTLING_FRACTION);
             }
         }
         losses::seek(ctx, stream, self.led_since);
@@ -378,7 +379,7 @@ impl StreamUploads {
             | ArchiveStage::Checked { upload, since, .. }
                 if ctx.now - *since >= UPLOAD_CHECK_TIMEOUT
                     || upload.object.last() <= trimmed
-                    || ctx.ranges.verdicts.mismatch().is_some() =>
+                    || ctx.known.ranges.verdicts.mismatch().is_some() =>
             {
                 self.stage = ArchiveStage::Idle;
             }
@@ -412,7 +413,7 @@ impl StreamUploads {
         let (stream, (first, last)) = (self.stream, records.into_inner());
         let mut nodes = RangeMap::holders(ctx, stream, first);
         if std::mem::take(&mut self.has_failed) || nodes.is_empty() {
-            nodes.push(ctx.me.node);
+            nodes.push(ctx.setup.me.node);
         }
         let node = ctx.random.choice(nodes).expect("there is one at least");
         let archive = archive.cloned().unwrap_or_default();
@@ -427,12 +428,14 @@ impl StreamUploads {
 
 /// O7 and O8: whether this head may put anything in the bucket, or commit an object that is there.
 pub(super) fn may_write(ctx: &NodeContext, lane: Lane) -> bool {
-    is_marker_shared(ctx) && ctx.ranges.own_verdicts.is_accounted(lane) && RangeMap::may_change_bucket(ctx)
+    is_marker_shared(ctx)
+        && ctx.known.ranges.own_verdicts.is_accounted(lane)
+        && RangeMap::may_change_bucket(ctx)
 }
 
 /// O8: whether no other history can write a manifest any more.
 fn has_claimed_every_lane(ctx: &NodeContext) -> bool {
-    ctx.layout.all_lanes().all(|lane| ctx.ranges.verdicts.claimed.contains(&lane))
+    ctx.setup.layout.all_lanes().all(|lane| ctx.known.ranges.verdicts.claimed.contains(&lane))
 }
 
 /// The oldest lost records that some disk of the region has, or some other object.
@@ -455,18 +458,22 @@ fn covered(store: &Store, stream: Stream, archive: Option<&Archive>) -> StreamSt
 /// Whether a backup needs any later record. One that commits an object closes no epoch, so an idle region comes to rest.
 fn is_waiting(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> bool {
     uploadable_epoch(ctx, stream) > covered.closed
-        || (stream.origin == ctx.origin && ctx.tip(stream.lane).newest_entry > covered.closed)
+        || (stream.origin == ctx.setup.origin && ctx.tip(stream.lane).newest_entry > covered.closed)
 }
 
 /// The newest epoch that is whole here. O1: one that is not admitted may yet prove to be of a lost history.
 fn uploadable_epoch(ctx: &NodeContext, stream: Stream) -> Epoch {
     let closed = ctx.store.tip(stream).closed;
-    if stream.origin == ctx.origin { closed } else { closed.min(ctx.tip(stream.lane).deps[stream.origin]) }
+    if stream.origin == ctx.setup.origin {
+        closed
+    } else {
+        closed.min(ctx.tip(stream.lane).deps[stream.origin])
+    }
 }
 
 /// Whether enough follows this record for an object, so that it need not wait for `upload_after`.
 fn fills_an_object(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> bool {
-    let streams = u64::from(ctx.layout.lanes + 1) * ctx.cluster.regions.len() as u64;
+    let streams = u64::from(ctx.setup.layout.lanes + 1) * ctx.setup.cluster.regions.len() as u64;
     let enough = MAX_OBJECT_BYTES.min(ctx.store.room_bytes() / (WAITING_FRACTION * streams));
     let (waiting, mut bytes) = (covered.position.index + 1..=Index::MAX, 0);
     ctx.store.pieces(stream, waiting.clone()).any(|piece| {
@@ -497,12 +504,12 @@ impl Publisher {
     fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
         // Whoever has knocked waits only for seconds, however long `upload_after` is.
-        let usual = ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        let usual = ctx.setup.tuning.upload_after / MANIFESTS_PER_INTERVAL;
         let interval = if ends_knock { usual.min(UPLOAD_RETRY_INTERVAL) } else { usual };
         let last_at = if self.waiting_since[0].is_some() { self.encoded_at } else { self.checked_at };
         if self.running.is_some()
             || last_at.is_some_and(|at| ctx.now - at < interval)
-            || (!may_trim && ctx.cluster.origins().any(is_trimmed))
+            || (!may_trim && ctx.setup.cluster.origins().any(is_trimmed))
         {
             return;
         }
@@ -515,7 +522,7 @@ impl Publisher {
             || ctx.now >= self.rewrite_at
             || cutoffs != self.published.cutoffs
             || log.state.settings.revision != self.published.settings_revision;
-        if !is_urgent && ctx.now - self.published.began < ctx.tuning.upload_after + 2 * usual {
+        if !is_urgent && ctx.now - self.published.began < ctx.setup.tuning.upload_after + 2 * usual {
             return;
         }
 
@@ -525,13 +532,14 @@ impl Publisher {
             return;
         }
         // O8 rests on the epoch lane's pace.
-        let scale = if lane == ctx.layout.epoch_lane() { 1 } else { poll_scale(ctx) };
+        let scale = if lane == ctx.setup.layout.epoch_lane() { 1 } else { poll_scale(ctx) };
         self.rewrite_at = ctx.now + MANIFEST_REWRITE_INTERVAL * scale;
         let trim = |origin| {
             let index = log.state.retention.trimmed_through(origin);
             (origin, (index, index.min(ctx.store.archived(Stream { lane, origin }))))
         };
-        let trimmed: BTreeMap<_, _> = ctx.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
+        let trimmed: BTreeMap<_, _> =
+            ctx.setup.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
         let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
         let (tip, settings_revision) = (*ctx.tip(lane), log.state.settings.revision);
@@ -546,7 +554,7 @@ impl Publisher {
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
             ends_knock,
-            records_original: lane == ctx.layout.epoch_lane(),
+            records_original: lane == ctx.setup.layout.epoch_lane(),
         };
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);

@@ -12,6 +12,6 @@ const MAX_POLL_SCALE: u32 = 40;
 /// What the intervals of routine polls are multiplied by. A folder's requests are free.
 pub(super) fn poll_scale(ctx: &NodeContext) -> u32 {
     let is_billed = ctx.store.settings().bucket.as_ref().is_some_and(|it| it.starts_with("s3://"));
-    let scale = ctx.tuning.upload_after.as_millis() / POLL_SCALE_UNIT.as_millis();
+    let scale = ctx.setup.tuning.upload_after.as_millis() / POLL_SCALE_UNIT.as_millis();
     if is_billed { (scale as u32).clamp(1, MAX_POLL_SCALE) } else { 1 }
 }

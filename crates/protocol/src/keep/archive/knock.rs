@@ -58,7 +58,7 @@ impl Knocker {
         builder: &mut RecordBuilder,
         is_bare: bool,
     ) -> Manifest {
-        let is_claimed = is_bare || ctx.ranges.own_verdicts.claimed.contains(&lane);
+        let is_claimed = is_bare || ctx.known.ranges.own_verdicts.claimed.contains(&lane);
         match &mut self.state {
             KnockState::Quiet if self.running.is_none() && !is_claimed => {
                 (self.state, self.running) = (KnockState::Knocking, Some(ctx.store.knock(lane)));

@@ -19,26 +19,28 @@ use crate::timeouts::{ACCEPTED_SEEK_INTERVAL, ACCEPTED_SEEK_TIME};
 pub(super) fn seek(ctx: &mut NodeContext, stream: Stream, led_since: Time) {
     let mut records = lost_in_region(ctx, stream);
     // Another region may get them back, as when its own objects are put back.
-    let is_due =
-        ctx.wall_ms % (ACCEPTED_SEEK_INTERVAL.as_millis() as u64) < ACCEPTED_SEEK_TIME.as_millis() as u64;
+    let is_due = ctx.clocks.wall_ms % (ACCEPTED_SEEK_INTERVAL.as_millis() as u64)
+        < ACCEPTED_SEEK_TIME.as_millis() as u64;
     let is_new = ctx.now - led_since < ACCEPTED_SEEK_TIME;
-    if is_due || is_new || ctx.ranges.sought.get(&stream).is_some_and(|it| ctx.now < it.seeks_accepted_until)
+    if is_due
+        || is_new
+        || ctx.known.ranges.sought.get(&stream).is_some_and(|it| ctx.now < it.seeks_accepted_until)
     {
         ctx.store.accepted_losses(stream).for_each(|accepted| records.insert(accepted));
     }
     let has_room = ctx.store.used_bytes() < ctx.store.room_bytes() / 8 * 7;
-    let has_source = ctx.remote_origins().any(|origin| ctx.regions.is_reachable(ctx.now, origin));
+    let has_source = ctx.remote_origins().any(|origin| ctx.known.regions.is_reachable(ctx.now, origin));
     if has_source && has_room && records.iter().next().is_some() {
         reached!("records that the bucket had lost were asked of other regions");
-        ctx.ranges.sought.entry(stream).or_default().records = records;
+        ctx.known.ranges.sought.entry(stream).or_default().records = records;
     } else {
-        ctx.ranges.sought.remove(&stream);
+        ctx.known.ranges.sought.remove(&stream);
     }
 }
 
 /// Whether some accepted records are being sought, and another region may have them, if only in part.
 pub(super) fn may_get_back(ctx: &NodeContext, stream: Stream) -> bool {
-    ctx.ranges.sought.get(&stream).is_some_and(|sought| {
+    ctx.known.ranges.sought.get(&stream).is_some_and(|sought| {
         let mut accepted = ctx.store.accepted_losses(stream).flat_map(|it| sought.records.within(it));
         accepted.any(|records| sought.gone.gaps(records).next().is_some())
     })
@@ -52,7 +54,7 @@ pub(super) fn unrepairable(ctx: &NodeContext, stream: Stream) -> RangeSet {
     } else if ctx.remote_origins().all(|origin| ctx.map.retired.contains(&origin)) {
         return lost;
     }
-    let nowhere = ctx.ranges.sought.get(&stream).into_iter().flat_map(|it| it.nowhere.iter());
+    let nowhere = ctx.known.ranges.sought.get(&stream).into_iter().flat_map(|it| it.nowhere.iter());
     nowhere.flat_map(|records| lost.within(records)).collect()
 }
 

@@ -47,13 +47,13 @@ fn is_majority(ctx: &NodeContext) -> bool {
 /// Whether the region has never committed an object. A node that is cut off, or a lane that is down, could hide one.
 fn is_new_to_buckets(ctx: &NodeContext) -> bool {
     2 * markers(ctx).count() > ctx.map.present_nodes().count()
-        && ctx.layout.all_lanes().all(|lane| RangeMap::is_serving(ctx, lane))
+        && ctx.setup.layout.all_lanes().all(|lane| RangeMap::is_serving(ctx, lane))
         && !RangeMap::has_archives(ctx)
 }
 
 /// What each node that is up last found.
 fn markers(ctx: &NodeContext) -> impl Iterator<Item = Marker> {
-    let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
+    let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.setup.me.node);
     others.map(|(_, it)| it.inventory.marker).chain([ctx.store.marker()])
 }
 
@@ -70,7 +70,7 @@ impl MarkerWatch {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, leads_epoch_lane: bool) {
-        let is_ordered = ctx.now < ctx.may_mark_bucket_until;
+        let is_ordered = ctx.now < ctx.known.may_mark_bucket_until;
         let is_calm = !is_ordered && markers(ctx).all(|it| it.is_present() && it == ctx.store.marker());
         let interval = if is_calm { MARKER_INTERVAL } else { MARKER_RETRY_INTERVAL };
         if self.running.is_some()
@@ -88,12 +88,12 @@ impl MarkerWatch {
             && !markers(ctx).any(Marker::is_present)
             && (is_ordered || is_new || is_new_to_buckets(ctx));
         // O9: a new marker is the operator's word that the bucket is the region's, whatever it lacks.
-        let is_behind = matches!(ctx.ranges.verdicts.mismatch(), Some((_, BucketMismatch::Behind)));
+        let is_behind = matches!(ctx.known.ranges.verdicts.mismatch(), Some((_, BucketMismatch::Behind)));
         let is_to_be_replaced = leads_epoch_lane
             && is_ordered
             && is_behind
             && is_marker_shared(ctx)
-            && ctx.ranges.verdicts.marker == ctx.store.marker();
+            && ctx.known.ranges.verdicts.marker == ctx.store.marker();
         let may_mark = (is_to_be_written || is_to_be_replaced) && !RangeMap::is_bucket_inherited(ctx);
         let id = may_mark.then(|| ctx.random.u64(..));
         self.running = Some(ctx.store.check_marker(ctx.region_uuid(), id));
@@ -102,8 +102,8 @@ impl MarkerWatch {
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket) {
         if self.running.take_if(|awaited| *awaited == ticket).is_some() {
             self.checked_at = Some(ctx.now);
-            let own = ctx.ranges.nodes.get(&ctx.me.node);
-            ctx.ranges.is_stale |= own.is_some_and(|own| own.inventory.marker != ctx.store.marker());
+            let own = ctx.known.ranges.nodes.get(&ctx.setup.me.node);
+            ctx.known.ranges.is_stale |= own.is_some_and(|own| own.inventory.marker != ctx.store.marker());
         }
     }
 }

@@ -80,9 +80,9 @@ pub(crate) struct LaneManifest {
 impl LaneManifest {
     fn new(ctx: &NodeContext, state: &LaneState) -> Self {
         Self {
-            cluster: ctx.cluster.id,
-            layout: ctx.layout,
-            regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
+            cluster: ctx.setup.cluster.id,
+            layout: ctx.setup.layout,
+            regions: ctx.setup.cluster.regions.iter().map(|region| region.name.clone()).collect(),
             region_uuids: ctx.map.region_uuids,
             retired: ctx.map.retired.clone(),
             archives: state.archives.clone(),
@@ -201,7 +201,8 @@ impl Archiver {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         if !ctx.store.options().has_bucket {
             *self = Self::default();
-            (ctx.ranges.own_verdicts, ctx.ranges.verdicts, ctx.ranges.sought) = Default::default();
+            (ctx.known.ranges.own_verdicts, ctx.known.ranges.verdicts, ctx.known.ranges.sought) =
+                Default::default();
             return;
         }
         self.uploader.tick(ctx.now);
@@ -226,17 +227,17 @@ impl Archiver {
                 archivist.tick(ctx, log, builder, &mut self.surveyor);
                 commit_losses(ctx, &self.scrubber, builder);
                 self.scrubber.commit_rounds(ctx, builder);
-                if lane == ctx.layout.epoch_lane() {
+                if lane == ctx.setup.layout.epoch_lane() {
                     self.marker.follow_log(ctx, log, builder);
                 }
             }
         }
-        ctx.ranges.sought.retain(|stream, _| self.archivists.contains_key(&stream.lane));
+        ctx.known.ranges.sought.retain(|stream, _| self.archivists.contains_key(&stream.lane));
         if ctx.is_period_start(EVICT_INTERVAL) {
-            self.marker.tick(ctx, self.archivists.contains_key(&ctx.layout.epoch_lane()));
+            self.marker.tick(ctx, self.archivists.contains_key(&ctx.setup.layout.epoch_lane()));
             self.scrubber.tick(ctx, replicas, |stream| self.archivists.contains_key(&stream.lane));
             // The other nodes go on evicting until they hear of a loss.
-            ctx.ranges.is_stale |= lost_records(ctx) > 0 && !RangeMap::has_loss_in_bucket(ctx);
+            ctx.known.ranges.is_stale |= lost_records(ctx) > 0 && !RangeMap::has_loss_in_bucket(ctx);
             evict(ctx, replicas);
         }
     }
@@ -245,7 +246,7 @@ impl Archiver {
         // A head that has yet to look at its lane cannot say that nothing waits.
         let waiting_since = |(lane, placement): (Lane, &Placement)| match self.archivists.get(&lane) {
             Some(archivist) => archivist.waiting_since(ctx),
-            None => (ctx.store.options().has_bucket && placement.head() == ctx.me).then_some(ctx.now),
+            None => (ctx.store.options().has_bucket && placement.head() == ctx.setup.me).then_some(ctx.now),
         };
         // Nor can one that has yet to list its objects say that the bucket has them.
         let led = || streams(ctx).filter(|stream| self.archivists.contains_key(&stream.lane));
@@ -255,13 +256,13 @@ impl Archiver {
         let oldest = ctx.map.placements().filter_map(waiting_since).chain(unlisted).min();
         // What the lane knew to be lost counts until its head has looked again.
         let heads =
-            streams(ctx).filter(|it| ctx.map.placement(it.lane).is_some_and(|it| it.head() == ctx.me));
+            streams(ctx).filter(|it| ctx.map.placement(it.lane).is_some_and(|it| it.head() == ctx.setup.me));
         let unchecked =
             heads.filter(|stream| ctx.store.options().has_bucket && !self.scrubber.has_listed(ctx, *stream));
         let unchecked = unchecked.flat_map(|stream| committed_losses(replicas, stream));
         // An old copy is one node's mount, so only those who see it say so.
-        let mismatch = ctx.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
-        let mismatch = mismatch.or(ctx.ranges.own_verdicts.mismatch());
+        let mismatch = ctx.known.ranges.verdicts.mismatch().filter(|(_, it)| *it == BucketMismatch::Foreign);
+        let mismatch = mismatch.or(ctx.known.ranges.own_verdicts.mismatch());
         let lag = oldest.map(|since| ctx.now - since);
         let damage = |stream, records: RangeInclusive<Index>| Damage {
             stream,
@@ -280,7 +281,7 @@ impl Archiver {
             unrepairable: unrepairable.collect(),
             accepted: accepted.collect(),
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
-            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
+            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.setup.tuning.upload_after + MAX_BACKUP_LAG),
             lacks_identity: self.scrubber.may_be_emptied()
                 || is_marker_disputed(ctx)
                 || self.witness.disagrees()
@@ -296,8 +297,9 @@ impl Archiver {
 }
 
 fn streams(ctx: &NodeContext) -> impl Iterator<Item = Stream> + use<> {
-    let origins = ctx.cluster.regions.len() as u8;
-    ctx.layout
+    let origins = ctx.setup.cluster.regions.len() as u8;
+    ctx.setup
+        .layout
         .all_lanes()
         .flat_map(move |lane| (0..origins).map(move |it| Stream { lane, origin: Origin(it) }))
 }
@@ -309,7 +311,7 @@ fn lost_records(ctx: &NodeContext) -> u64 {
 
 /// O6: a loss that only a node's memory knew of would be forgotten in a power cut.
 fn commit_losses(ctx: &NodeContext, scrubber: &Scrubber, builder: &mut RecordBuilder) {
-    for origin in ctx.cluster.origins() {
+    for origin in ctx.setup.cluster.origins() {
         let stream = Stream { lane: builder.stream.lane, origin };
         let mut lost = Vec::from_iter(ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner));
         // The last range stands for all the rest.
@@ -326,11 +328,13 @@ fn commit_losses(ctx: &NodeContext, scrubber: &Scrubber, builder: &mut RecordBui
 
 /// O11: stops evicting when the epoch lane's head asks, and goes on once it does not and this node has its settings.
 fn follow_eviction_pause(ctx: &mut NodeContext) {
-    let Some(head) = ctx.map.placement(ctx.layout.epoch_lane()).map(|it| it.head().node) else { return };
-    let own = ctx.ranges.eviction_pause;
+    let Some(head) = ctx.map.placement(ctx.setup.layout.epoch_lane()).map(|it| it.head().node) else {
+        return;
+    };
+    let own = ctx.known.ranges.eviction_pause;
     let wanted = match RangeMap::live(ctx).find(|(node, _)| *node == head).map(|(_, it)| &it.inventory) {
-        _ if head == ctx.me.node => {
-            if ctx.now < ctx.ranges.pauses_eviction_until {
+        _ if head == ctx.setup.me.node => {
+            if ctx.now < ctx.known.ranges.pauses_eviction_until {
                 own
             } else {
                 0
@@ -340,8 +344,8 @@ fn follow_eviction_pause(ctx: &mut NodeContext) {
         Some(theirs) if theirs.settings_revision <= ctx.store.settings().revision => 0,
         _ => own,
     };
-    ctx.ranges.is_stale |= wanted != own;
-    ctx.ranges.eviction_pause = wanted;
+    ctx.known.ranges.is_stale |= wanted != own;
+    ctx.known.ranges.eviction_pause = wanted;
 }
 
 /// H3 holds as it does for any release: what this region has yet to admit stays. What another has yet to admit goes
@@ -373,8 +377,8 @@ fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
         chosen = ctx.store.choose_evictions(unshipped_bytes, &admitted);
     }
     for (stream, last) in chosen {
-        let needed = ctx.ranges.needed.get(&stream).map_or(Index::MAX, |(records, _)| *records.start());
-        ctx.ranges.is_stale |= ctx.store.evict_oldest(stream, last.min(needed.saturating_sub(1)));
+        let needed = ctx.known.ranges.needed.get(&stream).map_or(Index::MAX, |(records, _)| *records.start());
+        ctx.known.ranges.is_stale |= ctx.store.evict_oldest(stream, last.min(needed.saturating_sub(1)));
     }
 }
 

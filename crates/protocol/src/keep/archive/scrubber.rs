@@ -107,7 +107,7 @@ impl Scrubber {
 
     /// A lane may move more often than a scrub goes round, so the next head goes on from here.
     pub fn commit_rounds(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             let scrub = self.streams.get(&Stream { lane: builder.stream.lane, origin });
             let Some(scrub) = scrub.filter(|it| it.running.is_none()) else { continue };
             let Some(round) = scrub.round else { continue };
@@ -259,7 +259,8 @@ impl StreamScrub {
         if ctx.now < self.lost.at {
             return None;
         }
-        let others = RangeMap::holdings(ctx, stream).filter(|(node, _)| is_head && *node != ctx.me.node);
+        let others =
+            RangeMap::holdings(ctx, stream).filter(|(node, _)| is_head && *node != ctx.setup.me.node);
         let reported = others.flat_map(|(_, holding)| holding.lost_in_bucket.iter().copied());
         let lost = ctx.store.lost_in_bucket(stream).map(RangeInclusive::into_inner).chain(reported);
         let lost: Vec<_> = lost.filter(|(_, last)| *last > ctx.store.trim(stream).index()).collect();

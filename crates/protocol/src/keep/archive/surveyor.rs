@@ -88,6 +88,7 @@ pub(super) fn expectation(ctx: &NodeContext, log: &Log) -> Expectation {
             record.generation <= tip.generation && Comparison::of(record, &history, tip) == Comparison::Prefix
         }),
         versions: ctx
+            .setup
             .cluster
             .origins()
             .map(|it| state.archives.get(&it).map_or(0, Archive::version))
@@ -106,9 +107,9 @@ impl Surveyor {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         // What was found in one bucket says nothing of another.
         let marker = ctx.store.marker();
-        if marker != Marker::Unknown && marker != ctx.ranges.verdicts.marker {
+        if marker != Marker::Unknown && marker != ctx.known.ranges.verdicts.marker {
             self.lanes.clear();
-            ctx.ranges.verdicts = Verdicts { marker, ..Verdicts::default() };
+            ctx.known.ranges.verdicts = Verdicts { marker, ..Verdicts::default() };
         }
         for replica in replicas {
             let lane = replica.log().lane;
@@ -125,9 +126,9 @@ impl Surveyor {
         }
         let lanes = self.lanes.iter().filter_map(|(lane, it)| Some((*lane, it.verdict()?))).collect();
         let claimed = self.lanes.iter().filter(|(_, it)| it.is_claimed).map(|(lane, _)| *lane).collect();
-        let own = Verdicts { marker: ctx.ranges.verdicts.marker, lanes, claimed };
-        ctx.ranges.is_stale |= own != ctx.ranges.own_verdicts;
-        ctx.ranges.own_verdicts = own;
+        let own = Verdicts { marker: ctx.known.ranges.verdicts.marker, lanes, claimed };
+        ctx.known.ranges.is_stale |= own != ctx.known.ranges.own_verdicts;
+        ctx.known.ranges.own_verdicts = own;
         self.has_heard_all = hear_verdicts(ctx, &mut self.silent_since);
     }
 
@@ -227,7 +228,7 @@ impl LaneSurvey {
         let has_seen_latest =
             latest.clone().all(|(stream, object)| self.judged.get(&stream) == Some(&object));
         let is_accounted = matches!(self.finding, Finding::Accounted(..));
-        let is_calm = is_accounted && ctx.ranges.verdicts.mismatch().is_none();
+        let is_calm = is_accounted && ctx.known.ranges.verdicts.mismatch().is_none();
         let scale = if self.has_failed { 1 } else { poll_scale(ctx) };
         let interval = match is_head {
             true if self.is_wanted => WANTED_SURVEY_INTERVAL,
@@ -253,8 +254,8 @@ impl LaneSurvey {
 ///
 /// Returns whether it has heard of every lane.
 fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>) -> bool {
-    let own = &ctx.ranges.own_verdicts;
-    let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.me.node);
+    let own = &ctx.known.ranges.own_verdicts;
+    let others = RangeMap::live(ctx).filter(|(node, _)| *node != ctx.setup.me.node);
     let all = others.map(|(_, it)| &it.inventory.verdicts).filter(|it| it.marker == own.marker).chain([own]);
     let mut heard = BTreeMap::<Lane, Option<BucketMismatch>>::new();
     let all = Vec::from_iter(all);
@@ -262,21 +263,21 @@ fn hear_verdicts(ctx: &mut NodeContext, silent_since: &mut BTreeMap<Lane, Time>)
     for (lane, verdict) in all.iter().flat_map(|it| &it.lanes) {
         heard.entry(*lane).and_modify(|worst| *worst = (*worst).max(*verdict)).or_insert(*verdict);
     }
-    ctx.ranges.verdicts.claimed.extend(claimed);
-    let (before, mut has_heard_all) = (ctx.ranges.verdicts.mismatch(), true);
-    for lane in ctx.layout.all_lanes() {
+    ctx.known.ranges.verdicts.claimed.extend(claimed);
+    let (before, mut has_heard_all) = (ctx.known.ranges.verdicts.mismatch(), true);
+    for lane in ctx.setup.layout.all_lanes() {
         has_heard_all &= heard.contains_key(&lane);
         if heard.contains_key(&lane)
-            || !ctx.ranges.verdicts.is_accounted(lane)
+            || !ctx.known.ranges.verdicts.is_accounted(lane)
             || !RangeMap::is_serving(ctx, lane)
         {
             silent_since.remove(&lane);
         } else if ctx.now - *silent_since.entry(lane).or_insert(ctx.now) >= SURVEY_INTERVAL {
-            ctx.ranges.verdicts.lanes.remove(&lane);
+            ctx.known.ranges.verdicts.lanes.remove(&lane);
         }
     }
-    ctx.ranges.verdicts.lanes.append(&mut heard);
-    match ctx.ranges.verdicts.mismatch() {
+    ctx.known.ranges.verdicts.lanes.append(&mut heard);
+    match ctx.known.ranges.verdicts.mismatch() {
         now if now == before => {}
         Some((lane, mismatch)) => {
             tracing::error!(%lane, ?mismatch, "the log does not account for the bucket; leaving it as it is")

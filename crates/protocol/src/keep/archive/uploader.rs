@@ -153,13 +153,13 @@ impl PendingUpload {
         else {
             return;
         };
-        if !ctx.scheduler.may_send(ctx.now, Background::Upload) {
+        if !ctx.flow.scheduler.may_send(ctx.now, Background::Upload) {
             return;
         }
         let (stream, from) = (self.request.stream, gathered.next(&self.request));
         let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: gathered.until });
         let max_bytes =
-            (READ_QUANTA * ctx.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
+            (READ_QUANTA * ctx.flow.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
         let query = Query { stream, seek, want, max_bytes, last_epoch: None };
         let mut found = ctx.store.find(query.clone());
         if ctx.store.first_with_stand_in(stream, from..=from).is_some() {
@@ -168,7 +168,7 @@ impl PendingUpload {
         match ctx.await_found(found, ReadWaiter::Uploader(stream)) {
             Ok(answer) => {
                 gathered.take(ctx, &self.request, answer);
-                ctx.scheduler.wake_by(ctx.now);
+                ctx.flow.scheduler.wake_by(ctx.now);
             }
             Err(ticket) => gathered.reading = Some(ticket),
         }
@@ -214,14 +214,14 @@ impl UploadBuffer {
     /// The object ends early at whatever is not here. The next may come from another node.
     fn take(&mut self, ctx: &mut NodeContext, request: &UploadRequest, answer: Answer) {
         let records = if let Answer::Records(records) = answer { records } else { Vec::new() };
-        let max_bytes = (OBJECT_QUANTA * ctx.scheduler.quantum_bytes()).min(MAX_OBJECT_BYTES);
+        let max_bytes = (OBJECT_QUANTA * ctx.flow.scheduler.quantum_bytes()).min(MAX_OBJECT_BYTES);
         self.is_complete =
             records.first().is_none_or(|it| !it.header().indexes().contains(&self.next(request)));
         for record in records {
             if self.is_complete {
                 break;
             }
-            ctx.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
+            ctx.flow.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
             self.bytes += record.bytes().len() as u64;
             self.is_complete = record.stream_state().closed >= request.through
                 || record.index() >= self.until

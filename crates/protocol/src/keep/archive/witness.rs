@@ -77,7 +77,7 @@ impl Poll {
 }
 
 fn others(ctx: &NodeContext) -> impl Iterator<Item = NodeId> {
-    RangeMap::live(ctx).map(|(node, _)| node).filter(|node| *node != ctx.me.node)
+    RangeMap::live(ctx).map(|(node, _)| node).filter(|node| *node != ctx.setup.me.node)
 }
 
 /// Every node's part.

@@ -15,7 +15,7 @@ impl Inventory {
     pub fn take(ctx: &NodeContext, replicas: &[Replica], leaving: &BTreeSet<(Stream, Index)>) -> Self {
         let mut streams = BTreeMap::new();
         for replica in replicas {
-            for origin in ctx.cluster.origins() {
+            for origin in ctx.setup.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
                 let holding = holding(ctx, replica, stream, leaving);
                 if !holding.ranges.is_empty() || !holding.evicted.is_empty() || holding.has_diverged {
@@ -26,8 +26,8 @@ impl Inventory {
         Self {
             streams,
             marker: ctx.store.marker(),
-            verdicts: ctx.ranges.own_verdicts.clone(),
-            eviction_pause: ctx.ranges.eviction_pause,
+            verdicts: ctx.known.ranges.own_verdicts.clone(),
+            eviction_pause: ctx.known.ranges.eviction_pause,
             settings_revision: ctx.store.settings().revision,
         }
     }
@@ -58,7 +58,7 @@ fn holding(
             Some((_, state)) => *state = RangeState::Growing,
             None => ranges.push((beyond_tip(tip.position.index), RangeState::Growing)),
         }
-    } else if stream.origin == ctx.origin && ctx.store.tail(stream.lane).len() > 0 {
+    } else if stream.origin == ctx.setup.origin && ctx.store.tail(stream.lane).len() > 0 {
         let state =
             if log.has_forgotten_tail(&ctx.store) { RangeState::Suspect } else { RangeState::Unverified };
         ranges.push((beyond_tip(ctx.store.last(stream.lane).index), state));
@@ -92,13 +92,13 @@ fn holding(
 /// history forks only with a new controller epoch, so there is no doubt while the members have the same.
 pub(crate) fn doubtful_end(ctx: &NodeContext, stream: Stream) -> Option<(Index, RangeState)> {
     let admitted = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
-    if stream.origin == ctx.origin || !ctx.is_outside(stream.lane) {
+    if stream.origin == ctx.setup.origin || !ctx.is_outside(stream.lane) {
         return None;
     }
     let end = *ctx.store.held(stream).last()?.end();
     let last = ctx.store.pieces(stream, end..=end).next().filter(|piece| piece.end.clock > admitted)?;
     let others = RangeMap::holdings(ctx, stream)
-        .filter(|(node, _)| *node != ctx.me.node)
+        .filter(|(node, _)| *node != ctx.setup.me.node)
         .flat_map(|(_, it)| &it.ranges);
     let members: Vec<_> =
         others.filter(|(_, state)| *state == RangeState::Growing).map(|(it, _)| it.end).collect();

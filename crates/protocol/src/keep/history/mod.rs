@@ -80,7 +80,7 @@ impl Vouched {
 
 impl HistoryKeeper {
     pub fn new(ctx: &mut NodeContext) -> Self {
-        ctx.ranges.is_stale = true;
+        ctx.known.ranges.is_stale = true;
         Self {
             began: ctx.now,
             plan: RepairPlan::default(),
@@ -97,7 +97,7 @@ impl HistoryKeeper {
             repeated: Vec::new(),
             loss_count: 0,
             damaged_version: None,
-            holds_since: (ctx.me.boot_id, 0),
+            holds_since: (ctx.setup.me.boot_id, 0),
             has_released: false,
         }
     }
@@ -138,9 +138,9 @@ impl HistoryKeeper {
             }
             HistoryMessage::Vouch(vouch) => {
                 if let Some(range) =
-                    self.releaser.handle_vouch(ctx.now, from, vouch, ctx.ranges.wanted_copies)
+                    self.releaser.handle_vouch(ctx.now, from, vouch, ctx.known.ranges.wanted_copies)
                 {
-                    assert_ne!(from, ctx.me.node, "H2: a node vouched for its own release");
+                    assert_ne!(from, ctx.setup.me.node, "H2: a node vouched for its own release");
                     self.release(ctx, range.stream, range.indexes());
                 }
             }
@@ -154,7 +154,7 @@ impl HistoryKeeper {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
             None => self.is_send_due |= self.acknowledged.remove(&from).is_some(),
         }
-        let (known, down_at) = (ctx.ranges.nodes.get_mut(&from), ctx.now + INVENTORY_TIMEOUT);
+        let (known, down_at) = (ctx.known.ranges.nodes.get_mut(&from), ctx.now + INVENTORY_TIMEOUT);
         match (known.filter(|known| known.version.0 == version.0), inventory) {
             (Some(known), _) if known.version == version => {
                 self.is_plan_stale |= ctx.now >= known.down_at;
@@ -163,8 +163,11 @@ impl HistoryKeeper {
             (Some(known), _) if known.version > version => {}
             (known, Some(inventory)) => {
                 (self.is_send_due, self.is_plan_stale) = (self.is_send_due || known.is_none(), true);
-                ctx.ranges.is_stale |= known.is_none();
-                ctx.ranges.nodes.insert(from, NodeInventory { version, inventory, room_bytes, down_at });
+                ctx.known.ranges.is_stale |= known.is_none();
+                ctx.known
+                    .ranges
+                    .nodes
+                    .insert(from, NodeInventory { version, inventory, room_bytes, down_at });
             }
             (_, None) => {}
         }
@@ -172,7 +175,7 @@ impl HistoryKeeper {
 
     /// The node's process is known to be gone.
     pub fn handle_down(&mut self, ctx: &mut NodeContext, node: NodeId) {
-        if let Some(holder) = ctx.ranges.nodes.get_mut(&node) {
+        if let Some(holder) = ctx.known.ranges.nodes.get_mut(&node) {
             (holder.down_at, self.is_plan_stale) = (holder.down_at.min(ctx.now), true);
         }
     }
@@ -208,9 +211,9 @@ impl HistoryKeeper {
         // A report must not call the history whole once this node knows better.
         let loss_count = ctx.store.loss_count();
         let has_damage = std::mem::replace(&mut self.loss_count, loss_count) != loss_count;
-        if std::mem::take(&mut ctx.ranges.is_stale) || has_damage {
+        if std::mem::take(&mut ctx.known.ranges.is_stale) || has_damage {
             self.is_send_due |= self.take_inventory(ctx, replicas);
-            let version = ctx.ranges.nodes[&ctx.me.node].version;
+            let version = ctx.known.ranges.nodes[&ctx.setup.me.node].version;
             if has_damage {
                 self.damaged_version = Some(version);
             }
@@ -224,7 +227,7 @@ impl HistoryKeeper {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         if ctx.is_period_start(INVENTORY_INTERVAL) {
             self.take_inventory(ctx, replicas);
-            ctx.ranges.needed.retain(|_, (_, at)| ctx.now - *at < REQUESTED_RANGE_TIMEOUT);
+            ctx.known.ranges.needed.retain(|_, (_, at)| ctx.now - *at < REQUESTED_RANGE_TIMEOUT);
             self.earlier_repairs = std::mem::take(&mut self.plan.repairs);
             (self.is_send_due, self.is_plan_stale) = (true, true);
         }
@@ -248,22 +251,29 @@ impl HistoryKeeper {
             let range = inventory.streams.get(stream).and_then(|holding| holding.range_at(*index));
             range.is_some_and(|(_, state)| *state == RangeState::Leaving)
         });
-        let own = ctx.ranges.nodes.get(&ctx.me.node);
+        let own = ctx.known.ranges.nodes.get(&ctx.setup.me.node);
         let has_changed = own.is_none_or(|own| own.inventory != inventory);
-        let version = (ctx.me.boot_id, own.map_or(0, |own| own.version.1) + u64::from(has_changed));
-        ctx.ranges
-            .nodes
-            .insert(ctx.me.node, NodeInventory { version, inventory, room_bytes, down_at: Time::NEVER });
+        let version = (ctx.setup.me.boot_id, own.map_or(0, |own| own.version.1) + u64::from(has_changed));
+        ctx.known.ranges.nodes.insert(
+            ctx.setup.me.node,
+            NodeInventory { version, inventory, room_bytes, down_at: Time::NEVER },
+        );
         has_changed
     }
 
     fn send_inventory(&self, ctx: &mut NodeContext) {
-        for node in ctx.map.present_nodes().filter(|node| *node != ctx.me.node).collect::<Vec<_>>() {
-            let NodeInventory { version, ref inventory, room_bytes, .. } = ctx.ranges.nodes[&ctx.me.node];
+        for node in ctx.map.present_nodes().filter(|node| *node != ctx.setup.me.node).collect::<Vec<_>>() {
+            let NodeInventory { version, ref inventory, room_bytes, .. } =
+                ctx.known.ranges.nodes[&ctx.setup.me.node];
             let inventory = (self.acknowledged.get(&node) != Some(&version)).then(|| inventory.clone());
-            let acknowledged = ctx.ranges.nodes.get(&node).map(|holder| holder.version);
-            let update =
-                InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms: Some(ctx.wall_ms) };
+            let acknowledged = ctx.known.ranges.nodes.get(&node).map(|holder| holder.version);
+            let update = InventoryUpdate {
+                version,
+                room_bytes,
+                acknowledged,
+                inventory,
+                wall_ms: Some(ctx.clocks.wall_ms),
+            };
             ctx.send(node, Message::History(HistoryMessage::Inventory(Box::new(update))));
         }
     }
@@ -273,7 +283,7 @@ impl HistoryKeeper {
         (self.plan, self.is_plan_stale) = (RepairPlan::make(ctx, self.began), false);
         // Another node may have lost or released the same records, and each would still count on the other.
         let has_heard = |node, (run, number): InventoryVersion| {
-            node == ctx.me.node
+            node == ctx.setup.me.node
                 || self.acknowledged.get(&node).is_some_and(|it| it.0 == run && it.1 >= number)
         };
         self.damaged_version
@@ -284,9 +294,9 @@ impl HistoryKeeper {
             self.plan.repairs.clear();
         }
         let needed =
-            ctx.ranges.needed.iter().map(|(stream, (indexes, _))| Repair::requested(*stream, indexes));
+            ctx.known.ranges.needed.iter().map(|(stream, (indexes, _))| Repair::requested(*stream, indexes));
         let sought =
-            ctx.ranges.sought.iter().flat_map(|(stream, it)| {
+            ctx.known.ranges.sought.iter().flat_map(|(stream, it)| {
                 it.records.iter().map(|indexes| Repair::requested(*stream, &indexes))
             });
         let is_confirmed =
@@ -299,13 +309,13 @@ impl HistoryKeeper {
         for (stream, indexes) in std::mem::take(&mut self.plan.blocked_merges) {
             reached!("a merge that could not go on was given up");
             self.leaving.retain(|(of, index)| *of != stream || !indexes.contains(index));
-            ctx.ranges.is_stale = true;
+            ctx.known.ranges.is_stale = true;
         }
         for (stream, index) in std::mem::take(&mut self.plan.merges) {
             reached!("a small range was merged into its neighbours");
             tracing::debug!(lane = %stream.lane, origin = %stream.origin, index, "giving up a small range");
             self.leaving.insert((stream, index));
-            ctx.ranges.is_stale = true;
+            ctx.known.ranges.is_stale = true;
         }
     }
 
@@ -352,7 +362,7 @@ impl HistoryKeeper {
             |it: &Replica| it.is_verified(ctx) && it.log().verified_generation(ctx) >= request.verified;
         let (stream, id) = (request.stream, request.id);
         let replica = replicas.get(usize::from(stream.lane.0)).filter(|it| is_verified(it))?;
-        if !ctx.map.is_serving(ctx.me.node) {
+        if !ctx.map.is_serving(ctx.setup.me.node) {
             return None;
         }
         assert!(!replica.log().has_diverged(), "H1: a log that has diverged vouched for {stream:?}");
@@ -377,7 +387,7 @@ impl HistoryKeeper {
     fn release(&mut self, ctx: &mut NodeContext, stream: Stream, indexes: RangeInclusive<Index>) {
         let (first, last) = indexes.into_inner();
         // A node that has joined the lane meanwhile may be serving from this range.
-        if ctx.map.placement(stream.lane).is_some_and(|placement| placement.includes(ctx.me))
+        if ctx.map.placement(stream.lane).is_some_and(|placement| placement.includes(ctx.setup.me))
             && ctx.store.holds(stream, last..=ctx.store.tip(stream).position.index)
         {
             return;
@@ -385,14 +395,17 @@ impl HistoryKeeper {
         reached!("a surplus copy was released");
         tracing::debug!(lane = %stream.lane, origin = %stream.origin, first, last, "releasing a surplus copy");
         let lane = stream.lane;
-        if stream.origin == ctx.origin && first == ctx.tip(lane).position.index + 1 && ctx.is_outside(lane) {
+        if stream.origin == ctx.setup.origin
+            && first == ctx.tip(lane).position.index + 1
+            && ctx.is_outside(lane)
+        {
             ctx.store.drop_tail(lane);
         }
-        if stream.origin != ctx.origin && has_unadmitted(ctx, stream, first..=last) {
-            ctx.ranges.released_suspect.insert(stream);
+        if stream.origin != ctx.setup.origin && has_unadmitted(ctx, stream, first..=last) {
+            ctx.known.ranges.released_suspect.insert(stream);
         }
         ctx.store.release(stream, first..=last);
-        (ctx.ranges.is_stale, self.has_released) = (true, true);
+        (ctx.known.ranges.is_stale, self.has_released) = (true, true);
     }
 }
 
@@ -410,12 +423,12 @@ fn releasable(
     stream: Stream,
     surplus: RangeInclusive<Index>,
 ) -> Option<RangeInclusive<Index>> {
-    if ctx.ranges.is_needed(stream) {
+    if ctx.known.ranges.is_needed(stream) {
         return None;
     }
     let (admitted, tip) = (admitted_clock(ctx, stream), ctx.store.tip(stream).position.index);
     // A tail that is suspect goes only as a whole.
-    if stream.origin == ctx.origin && surplus.contains(&(tip + 1)) {
+    if stream.origin == ctx.setup.origin && surplus.contains(&(tip + 1)) {
         let last = ctx.store.last(stream.lane).index;
         return surplus.contains(&last).then_some(tip + 1..=last);
     }

@@ -84,16 +84,16 @@ impl RepairPlan {
         let is_live = |node: &NodeId| RangeMap::live(ctx).any(|(live, _)| live == *node);
         plan.report.unheard = ctx.map.present_nodes().filter(|node| !is_live(node)).collect();
         plan.report.inventories = RangeMap::live(ctx).map(|(node, holder)| (node, holder.version)).collect();
-        let down_at = |node: NodeId| ctx.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
+        let down_at = |node: NodeId| ctx.known.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
         let is_awaited = |node: &&NodeId| {
-            ctx.map.is_serving(**node) && ctx.now - down_at(**node) < ctx.tuning.repair_after
+            ctx.map.is_serving(**node) && ctx.now - down_at(**node) < ctx.setup.tuning.repair_after
         };
         let awaited: Vec<_> = plan.report.unheard.iter().filter(is_awaited).copied().collect();
-        let wanted = usize::from(ctx.ranges.wanted_copies).min(ctx.map.present_nodes().count());
+        let wanted = usize::from(ctx.known.ranges.wanted_copies).min(ctx.map.present_nodes().count());
 
         for (lane, _) in ctx.map.placements() {
-            for stream in ctx.cluster.origins().map(|origin| Stream { lane, origin }) {
-                let held = |node: &NodeId| match ctx.ranges.nodes.get(node) {
+            for stream in ctx.setup.cluster.origins().map(|origin| Stream { lane, origin }) {
+                let held = |node: &NodeId| match ctx.known.ranges.nodes.get(node) {
                     Some(holder) => holder.inventory.streams.get(&stream).map(Some),
                     None => Some(None),
                 };
@@ -104,7 +104,7 @@ impl RepairPlan {
             }
         }
         // The newest local records come first among equals, because no other region may have them yet.
-        plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != ctx.origin, Reverse(it.last)));
+        plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != ctx.setup.origin, Reverse(it.last)));
         // Merges that each fit could fill the disk together. The node would then lose its lanes, have its ranges merged
         // away, and be given lanes again, for ever. Those that are left out are given up once the room has gone.
         let mut room_bytes = ctx.store.spare_bytes();
@@ -133,7 +133,7 @@ impl Repair {
 
 impl StreamPlanner<'_> {
     fn add_to(&self, plan: &mut RepairPlan) {
-        let (me, stream) = (self.ctx.me.node, self.stream);
+        let (me, stream) = (self.ctx.setup.me.node, self.stream);
         let growing = self.all_ranges().filter(|(.., state)| *state == RangeState::Growing);
         // With no member serving, nothing says how far the history should reach.
         let frontier = growing.map(|(_, range, _)| range.first).max().unwrap_or(0);
@@ -145,7 +145,7 @@ impl StreamPlanner<'_> {
         let is_growing = |node| self.all_ranges().any(|it| it.0 == node && it.2 == RangeState::Growing);
         let mut is_settled = self.ctx.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
         // A member that has yet to be given a new region's name reports nothing of its streams.
-        plan.report.is_complete &= is_settled || stream.origin != self.ctx.origin;
+        plan.report.is_complete &= is_settled || stream.origin != self.ctx.setup.origin;
         plan.surpluses.extend(self.unwanted_cache().map(|indexes| (stream, indexes)));
         self.plan_cache(frontier, plan);
         let ranges = self.ranges(RangeMap::trimmed(self.ctx, stream).max(self.archived) + 1);
@@ -210,7 +210,8 @@ impl StreamPlanner<'_> {
             self.count_needed(range, &mut plan.report);
             if range.first < frontier {
                 self.count_short(range, &mut plan.report);
-                if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&self.ctx.me.node) {
+                if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&self.ctx.setup.me.node)
+                {
                     let Range { first, last, .. } = *range;
                     plan.repairs.push(Repair {
                         stream,
@@ -233,7 +234,7 @@ impl StreamPlanner<'_> {
 
     /// This node's copies of what is in the bucket stay until space is short, unless they are in the way.
     fn unwanted_cache(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
-        let is_crowded = self.all_ranges().count() > self.ctx.tuning.max_ranges as usize;
+        let is_crowded = self.all_ranges().count() > self.ctx.setup.tuning.max_ranges as usize;
         let is_unwanted = move |held: &HeldRange, state| match state {
             RangeState::Suspect | RangeState::Leaving => true,
             RangeState::Complete => is_crowded && held.last <= self.archived,
@@ -241,7 +242,7 @@ impl StreamPlanner<'_> {
         };
         let own = self
             .all_ranges()
-            .filter(|(node, held, _)| *node == self.ctx.me.node && held.first <= self.archived);
+            .filter(|(node, held, _)| *node == self.ctx.setup.me.node && held.first <= self.archived);
         own.filter(move |(_, held, state)| is_unwanted(held, *state))
             .map(|(_, it, _)| it.first..=it.last.min(self.archived))
     }
@@ -295,7 +296,8 @@ impl StreamPlanner<'_> {
     }
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
-        report.unkept_ranges += u64::from(self.staying(range).count() < self.ctx.ranges.wanted_copies.into());
+        report.unkept_ranges +=
+            u64::from(self.staying(range).count() < self.ctx.known.ranges.wanted_copies.into());
         let copies = range.sure_holders.len();
         // A member that has just left still has its copy, and needs a round trip to learn that the lane kept it.
         report.is_complete &= copies >= self.wanted || range.unverified == 0;
@@ -307,8 +309,10 @@ impl StreamPlanner<'_> {
     }
 
     fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
-        let others = self.staying(range).filter(|node| *node != self.ctx.me.node).count();
-        if range.holders.contains(&self.ctx.me.node) && others < usize::from(self.ctx.ranges.wanted_copies) {
+        let others = self.staying(range).filter(|node| *node != self.ctx.setup.me.node).count();
+        if range.holders.contains(&self.ctx.setup.me.node)
+            && others < usize::from(self.ctx.known.ranges.wanted_copies)
+        {
             report.needed_ranges += 1;
             report.needed_bytes += range.bytes;
         }
@@ -388,7 +392,7 @@ impl StreamPlanner<'_> {
     }
 
     fn is_surplus_here(&self, range: &Range) -> bool {
-        let (me, replicas) = (self.ctx.me.node, usize::from(self.ctx.ranges.wanted_copies));
+        let (me, replicas) = (self.ctx.setup.me.node, usize::from(self.ctx.known.ranges.wanted_copies));
         let state = |node| {
             let (_, holding) = self.holdings.iter().find(|(holder, _)| *holder == node)?;
             holding.range_at(range.first)
@@ -417,7 +421,7 @@ impl StreamPlanner<'_> {
     /// If the stream has too many ranges and none is being merged, the smallest must go. One node gives up its share
     /// of them at a time, so that each has a full set of neighbours. This is that share, if the node is this one.
     fn ranges_to_merge(&self, ranges: &[Range]) -> Vec<&HeldRange> {
-        let excess = self.all_ranges().count().saturating_sub(self.ctx.tuning.max_ranges as usize);
+        let excess = self.all_ranges().count().saturating_sub(self.ctx.setup.tuning.max_ranges as usize);
         if excess == 0 || self.all_ranges().any(|(.., state)| state == RangeState::Leaving) {
             return Vec::new();
         }
@@ -436,7 +440,7 @@ impl StreamPlanner<'_> {
             .filter(|(node, held)| self.can_merge(*node, held, ranges))
             .take(excess)
             .peekable();
-        let me = self.ctx.me.node;
+        let me = self.ctx.setup.me.node;
         if smallest.peek().is_none_or(|(node, _)| *node != me) {
             return Vec::new();
         }
@@ -532,7 +536,7 @@ impl StreamPlanner<'_> {
 /// H3: a node that joins a lane reports its copy's tip as whole. A gap behind that tip must therefore hold
 /// only what the region has admitted.
 pub(crate) fn admitted_clock(ctx: &NodeContext, stream: Stream) -> Stamp {
-    match stream.origin == ctx.origin {
+    match stream.origin == ctx.setup.origin {
         true => Stamp::MAX,
         false => Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]),
     }

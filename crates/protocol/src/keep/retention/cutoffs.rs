@@ -27,7 +27,8 @@ use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange, age_ms}
 impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.
     pub fn for_each_lane(ctx: &NodeContext, state: &LaneState) -> Option<Vec<Self>> {
-        let (mut lanes, mut lowest) = (vec![Self::default(); ctx.layout.lanes.into()], None::<OrderPlace>);
+        let (mut lanes, mut lowest) =
+            (vec![Self::default(); ctx.setup.layout.lanes.into()], None::<OrderPlace>);
         for (topic, entry, retain) in state.catalogue.own_retentions() {
             let ages = if let Retain::For(age) = retain {
                 state.retention.topic_ages.get(&age_ms(age))
@@ -36,10 +37,11 @@ impl TopicHorizons {
             };
             // Topics share the samples of an age. Only one that was taken after a topic's change counts for it.
             let expired = ages.map(|it| it.expired).filter(|it| it.stamp.epoch() >= entry.retain_since);
-            let place = expired.map_or(OrderPlace::default(), |it| place_at(ctx.origin, it.stamp, &it.deps));
+            let place =
+                expired.map_or(OrderPlace::default(), |it| place_at(ctx.setup.origin, it.stamp, &it.deps));
             lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
-            let shards =
-                (0..entry.definition.shards.min(ctx.layout.lanes.into())).map(|number| topic.shard(number));
+            let shards = (0..entry.definition.shards.min(ctx.setup.layout.lanes.into()))
+                .map(|number| topic.shard(number));
             for lane in shards.flat_map(|shard| lanes_of(ctx, shard)).collect::<BTreeSet<_>>() {
                 lanes[usize::from(lane.0)].topics.push((topic, place));
             }
@@ -57,7 +59,7 @@ impl TopicHorizons {
         shipped: &EpochVector,
     ) {
         let none = Cutoffs::default();
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             let limit = |place: &OrderPlace| place[origin].min(Stamp::end_of(shipped[origin]));
             let before = builder.state.retention.cutoffs.get(&origin).unwrap_or(&none);
             // A topic that has gone back to the cluster's retention follows the default from now on.
@@ -100,9 +102,9 @@ pub(crate) fn trim_shards(
     wanted: &[SharedCutoff],
 ) -> Result<(), Refusal> {
     let lane = builder.stream.lane;
-    check_shards(ctx.layout, lane, wanted)?;
+    check_shards(ctx.setup.layout, lane, wanted)?;
     // A cutoff beyond the end would take entries that have yet to be appended.
-    let end = place_at(ctx.origin, builder.clock.newest(), builder.deps());
+    let end = place_at(ctx.setup.origin, builder.clock.newest(), builder.deps());
     if !wanted.iter().all(|it| end.covers(&it.place)) {
         return Err(Refusal::BeyondEnd);
     }
@@ -110,10 +112,10 @@ pub(crate) fn trim_shards(
     // O5: the client has brought this lane up to the region's end, so all that came before the trim is in this epoch at most.
     // It is done even without a bucket, of which this node may have yet to learn.
     builder.count_as_entry();
-    for origin in ctx.cluster.origins() {
+    for origin in ctx.setup.cluster.origins() {
         assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
-        let shards = shards.filter(|(shard, _)| ctx.layout.of(origin).lane_of(*shard) == lane);
+        let shards = shards.filter(|(shard, _)| ctx.setup.layout.of(origin).lane_of(*shard) == lane);
         raise_shards(ctx, builder, origin, shards);
     }
     Ok(())
@@ -137,7 +139,7 @@ pub(super) fn raise_shards(
 
 /// The lanes that have some origin's entries of the shard.
 fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
-    ctx.cluster.origins().map(move |origin| ctx.layout.of(origin).lane_of(shard))
+    ctx.setup.cluster.origins().map(move |origin| ctx.setup.layout.of(origin).lane_of(shard))
 }
 
 /// The shards must be those of one stream. That may be of a region which only the client has heard of yet.
@@ -160,13 +162,13 @@ fn raise(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, change:
 
 /// Where a reader of what is left of the selected shards begins, as far as this node knows.
 pub(crate) fn cutoffs_of(ctx: &NodeContext, stream: Stream, selection: Selection) -> Vec<SharedCutoff> {
-    if ctx.cluster.region(stream.origin).is_none() {
+    if ctx.setup.cluster.region(stream.origin).is_none() {
         return Vec::new();
     }
     let cutoffs = ctx.store.cutoffs(stream);
     let shards = match selection {
         _ if cutoffs.version == 0 => Vec::new(),
-        Selection::All => ctx.layout.of(stream.origin).shards_of(stream.lane).collect(),
+        Selection::All => ctx.setup.layout.of(stream.origin).shards_of(stream.lane).collect(),
         Selection::Only(shards) => shards,
     };
     SharedCutoff::group(shards.into_iter().map(|shard| {

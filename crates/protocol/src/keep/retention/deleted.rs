@@ -32,11 +32,12 @@ impl DeletedSweep {
             shards.extend((0..count.deleted_shards()).map(|number| topic.shard(number)));
         }
         // T1: no cutoff is beyond the end.
-        let (end, lane) = (place_at(ctx.origin, builder.clock.newest(), builder.deps()), builder.stream.lane);
-        for origin in ctx.cluster.origins() {
+        let (end, lane) =
+            (place_at(ctx.setup.origin, builder.clock.newest(), builder.deps()), builder.stream.lane);
+        for origin in ctx.setup.cluster.origins() {
             let totals = &builder.state.totals;
             let newest = |shard| totals.of(origin, shard).newest.max(totals.through(origin).uncounted);
-            let own = shards.iter().filter(|shard| ctx.layout.of(origin).lane_of(**shard) == lane);
+            let own = shards.iter().filter(|shard| ctx.setup.layout.of(origin).lane_of(**shard) == lane);
             let cutoffs = Vec::from_iter(own.map(|shard| (*shard, newest(*shard).min(end[origin]))));
             raise_shards(ctx, builder, origin, cutoffs.into_iter());
         }

@@ -104,7 +104,7 @@ impl Trimmer {
             reported: Usage::default(),
             usages: BTreeMap::new(),
             has_new_usage: false,
-            size_horizon: SizeHorizon::new(ctx.origin),
+            size_horizon: SizeHorizon::new(ctx.setup.origin),
             topics_logged_by: None,
             elsewhere: SizesElsewhere::default(),
             deleted: DeletedSweep::default(),
@@ -122,7 +122,7 @@ impl Trimmer {
         self.follow_settings(ctx);
         let (has_retention, retain_bytes) =
             (ctx.store.settings().has_retention(), ctx.store.settings().retain_bytes);
-        let is_epoch_lane = self.lane == ctx.layout.epoch_lane();
+        let is_epoch_lane = self.lane == ctx.setup.layout.epoch_lane();
         if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
             self.topic_ages = topic_ages(&log.state);
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
@@ -139,7 +139,7 @@ impl Trimmer {
             self.count_ages(ctx, builder);
             self.send_horizons_if_due(ctx, log);
         }
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             if let Some(trim) = ctx.store.take_trim_scan(Stream { lane: self.lane, origin }) {
                 self.handle_trim_scanned(ctx, builder, origin, trim);
             }
@@ -160,7 +160,7 @@ impl Trimmer {
             topics.commit(ctx, builder, &expired.default, &expired.shipped);
         }
         self.request_trim_scans(ctx, log);
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             if let Some(trim) = trim_of_lost_records(ctx, Stream { lane: self.lane, origin }) {
                 self.handle_trim_scanned(ctx, builder, origin, trim);
             }
@@ -171,7 +171,7 @@ impl Trimmer {
     fn follow_settings(&mut self, ctx: &NodeContext) {
         let revision = ctx.store.settings().revision;
         if std::mem::replace(&mut self.revision, revision) != revision {
-            (self.sent, self.size_horizon) = (Default::default(), SizeHorizon::new(ctx.origin));
+            (self.sent, self.size_horizon) = (Default::default(), SizeHorizon::new(ctx.setup.origin));
         }
     }
 
@@ -185,25 +185,26 @@ impl Trimmer {
     ) -> (Stamp, Option<EpochVector>) {
         // A trim that took admissions took the entries that they placed, since no reader can order those without them.
         let trimmed_deps = ctx.store.trim(ctx.local(self.lane)).through.deps;
-        let mut horizon = place_at(ctx.origin, Stamp::ZERO, &trimmed_deps);
+        let mut horizon = place_at(ctx.setup.origin, Stamp::ZERO, &trimmed_deps);
         let mut stamp = horizon[origin].min(Stamp::end_of(shipped));
         if let Some(expired) = expired {
             horizon.merge(&expired.lowest());
             stamp = stamp.max(expired.lowest()[origin].min(Stamp::end_of(expired.shipped[origin])));
         }
-        (stamp, (origin == ctx.origin).then(|| deps_before(origin, &horizon)))
+        (stamp, (origin == ctx.setup.origin).then(|| deps_before(origin, &horizon)))
     }
 
     fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
         let (shipped, generation) = (RemoteRegions::shipped(ctx), self.generation);
         let expired = self.policy.in_force(ctx);
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             let (stamp, deps) = self.trim_limit(ctx, origin, shipped[origin], expired.as_ref());
             if stamp.epoch() == Epoch(0) {
                 continue;
             }
             let stream = Stream { lane: self.lane, origin };
-            let lost = ctx.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
+            let lost =
+                ctx.known.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
             let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
             let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
             assert!(stamp.epoch() <= shipped[origin], "T7: some region has yet to admit {stamp}");
@@ -262,8 +263,8 @@ impl Trimmer {
         let stream = Stream { lane: self.lane, origin };
         let before = ctx.store.trim(stream).through;
         // Another region's lost records hold nothing to keep if they have no entries.
-        let is_empty = origin != ctx.origin
-            && ctx.ranges.is_sought(stream, trim.index())
+        let is_empty = origin != ctx.setup.origin
+            && ctx.known.ranges.is_sought(stream, trim.index())
             && newest_entry == before.newest_entry
             && newest_entry <= before.closed;
         if (clock.min(Stamp::end_of(newest_entry)) > limit.0 && !is_empty)
@@ -271,8 +272,8 @@ impl Trimmer {
         {
             return;
         }
-        let regions = ctx.cluster.regions.len() as u8;
-        if self.lane == ctx.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
+        let regions = ctx.setup.cluster.regions.len() as u8;
+        if self.lane == ctx.setup.layout.epoch_lane() && self.may_name_false_witness(ctx, builder, regions) {
             return;
         }
         self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions });
@@ -287,7 +288,7 @@ impl Trimmer {
             return false;
         }
         catalogue.logged_for < regions
-            || RemoteRegions::shipped(ctx)[ctx.origin]
+            || RemoteRegions::shipped(ctx)[ctx.setup.origin]
                 < *self.topics_logged_by.get_or_insert(builder.newest_entry())
     }
 
@@ -346,7 +347,7 @@ impl Trimmer {
         ages.expired = expired.map_or(ages.expired, |sample| sample.horizon);
 
         let closed = |lane| self.usages.get(&lane).map_or(Epoch(0), |usage| usage.closed);
-        let epoch = ctx.layout.all_lanes().map(closed).min().unwrap_or_default();
+        let epoch = ctx.setup.layout.all_lanes().map(closed).min().unwrap_or_default();
         let newest_entry = self.usages.values().map(|usage| usage.newest_entry).max().unwrap_or_default();
         let (deps, last) =
             (ctx.tip(self.lane).deps, ages.samples.last().map_or(ages.expired, |it| it.horizon));
@@ -363,7 +364,7 @@ impl Trimmer {
         let usage = Usage { closed, newest_entry, sizes, sent: HeadTime::default() };
         if usage != self.reported || ctx.is_period_start(RETENTION_RESEND_INTERVAL) {
             let dated = Usage { sent: ctx.head_time(self.generation), ..usage.clone() };
-            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
+            ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(dated)));
             self.reported = usage;
         }
     }
@@ -391,7 +392,7 @@ impl Trimmer {
             self.size_horizon.advance(ctx, bytes);
         }
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
-        let mut default = place_at(ctx.origin, age.stamp, &age.deps);
+        let mut default = place_at(ctx.setup.origin, age.stamp, &age.deps);
         default.merge(&size);
         let is_freed =
             |(origin, stamp): (Origin, Stamp)| self.sent_shipped[origin] < stamp.epoch().min(shipped[origin]);
@@ -415,7 +416,7 @@ impl Trimmer {
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
-        for lane in (0..ctx.layout.lanes).map(Lane) {
+        for lane in (0..ctx.setup.layout.lanes).map(Lane) {
             let asked = self.usages.get(&lane).map(|usage| usage.sent).unwrap_or_default();
             let horizons = horizons(asked, topics.as_mut().and_then(Iterator::next));
             ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(horizons)));
@@ -436,14 +437,14 @@ impl Trimmer {
         point: TrimPoint,
     ) {
         let (copied, missed) = (ctx.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
-        if origin != ctx.origin
+        if origin != ctx.setup.origin
             && copied.position.index < missed.position.index
             && copied.closed >= builder.deps()[origin]
         {
             reached!("a copy began after its source's trim");
             tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
             self.commit_trim(ctx, builder, origin, point);
-            if self.lane == ctx.layout.epoch_lane() {
+            if self.lane == ctx.setup.layout.epoch_lane() {
                 // Topics may have gone too. Retention waits until the others admit an epoch of ours, so give them one.
                 builder.count_as_entry();
             }
@@ -453,7 +454,7 @@ impl Trimmer {
 
 /// Lost records cannot be scanned. But a trim says the same of a stream in any region, so another's will do once it is due here.
 fn trim_of_lost_records(ctx: &NodeContext, stream: Stream) -> Option<Trim> {
-    let (sought, present) = (ctx.ranges.sought.get(&stream)?, ctx.store.trim(stream));
+    let (sought, present) = (ctx.known.ranges.sought.get(&stream)?, ctx.store.trim(stream));
     let (trim, lost) = (sought.trim.as_ref()?, sought.records.range_at(present.index() + 1)?);
     // T7: some region may have yet to get the records that follow the last entry.
     if trim.index() <= *lost.end() || trim.through.closed < RemoteRegions::shipped(ctx)[stream.origin] {

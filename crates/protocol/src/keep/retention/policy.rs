@@ -22,7 +22,7 @@ pub(super) fn is_in_doubt(ctx: &NodeContext, state: &LaneState) -> bool {
     state.retention.is_suspended()
         || state.settings.revision != ctx.store.settings().revision
         // This node has an old cluster file. It would trim the topics that were logged again for a new region.
-        || usize::from(state.catalogue.logged_for) > ctx.cluster.regions.len()
+        || usize::from(state.catalogue.logged_for) > ctx.setup.cluster.regions.len()
 }
 
 /// What one head knows of the policy.
@@ -74,7 +74,7 @@ impl Policy {
             && horizons.revision == ctx.store.settings().revision
             && horizons.as_of.generation >= epoch_lanes_generation(ctx);
         is_current.then(|| {
-            let mut default = place_at(ctx.origin, horizons.age.stamp, &horizons.age.deps);
+            let mut default = place_at(ctx.setup.origin, horizons.age.stamp, &horizons.age.deps);
             default.merge(&horizons.size);
             let shipped = horizons.shipped.lowest(&RemoteRegions::shipped(ctx));
             Expired { default, topics: horizons.topics.as_ref(), shipped }
@@ -83,5 +83,5 @@ impl Policy {
 }
 
 fn epoch_lanes_generation(ctx: &NodeContext) -> Generation {
-    ctx.map.placement(ctx.layout.epoch_lane()).map_or(Generation(0), |placement| placement.generation())
+    ctx.map.placement(ctx.setup.layout.epoch_lane()).map_or(Generation(0), |placement| placement.generation())
 }

@@ -22,7 +22,7 @@ pub(crate) struct Retention {
 
 impl Retention {
     pub fn new(ctx: &NodeContext) -> Self {
-        Self { trimmers: ctx.layout.all_lanes().map(|_| WhileHead::default()).collect() }
+        Self { trimmers: ctx.setup.layout.all_lanes().map(|_| WhileHead::default()).collect() }
     }
 
     fn trimmer<'a>(
@@ -37,13 +37,13 @@ impl Retention {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica], region: &mut Region) {
         for replica in replicas {
             if replica.is_active(ctx) {
-                for origin in ctx.cluster.origins() {
+                for origin in ctx.setup.cluster.origins() {
                     let committed = replica.log().state.retention.trims.get(&origin);
                     undo_uncommitted_trim(&mut ctx.store, replica.log(), origin, committed);
                 }
             }
             let Some((trimmer, head, log)) = self.trimmer(ctx, replica) else { continue };
-            let is_epoch_lane = log.lane == ctx.layout.epoch_lane();
+            let is_epoch_lane = log.lane == ctx.setup.layout.epoch_lane();
             // T9: it may have been deposed, and its successor may have changed the policy.
             if is_epoch_lane && !head.is_committing(ctx) {
                 continue;
@@ -84,7 +84,7 @@ impl Retention {
 
     pub fn handle_usage(&mut self, ctx: &NodeContext, replica: &mut Replica, lane: Lane, usage: Usage) {
         if let Some((trimmer, ..)) = self.trimmer(ctx, replica) {
-            trimmer.handle_usage(ctx.layout, lane, usage);
+            trimmer.handle_usage(ctx.setup.layout, lane, usage);
         }
     }
 
@@ -143,7 +143,7 @@ impl Retention {
             }
             // A former member may have records that the lane was overruled to go on without.
             RetentionMessage::TrimScanned(origin, trim)
-                if origin == ctx.origin
+                if origin == ctx.setup.origin
                     && Comparison::of(
                         trim.through.position,
                         &log.state.generation_history,

@@ -23,7 +23,7 @@ const SAMPLES: usize = 32;
 impl Sizes {
     pub fn measure(ctx: &NodeContext, lane: Lane, elsewhere: &SizesElsewhere) -> Self {
         let mut sizes = Self::default();
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             // What a destroyed region sent in part is never admitted, and must not push out the rest.
             let is_retired = ctx.map.retired.contains(&origin);
             let through = if is_retired { Stamp::end_of(ctx.tip(lane).deps[origin]) } else { Stamp::MAX };
@@ -34,7 +34,7 @@ impl Sizes {
             let spaced = || oldest.iter().chain(rest.chunks(spacing).flat_map(<[_]>::last));
             let size_after = |it: &SizeSample| SizeAfter { stamp: it.clock, bytes: it.bytes };
             sizes.streams.insert(origin, spaced().map(size_after).collect());
-            if origin == ctx.origin {
+            if origin == ctx.setup.origin {
                 sizes.records = spaced().map(|it| (it.clock, it.deps)).collect();
             }
         }
@@ -71,7 +71,7 @@ impl SizesElsewhere {
         self.0.retain(|(origin, _), parts| {
             parts.iter().any(|it| it.last > ctx.store.trim(stream(*origin)).index())
         });
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             for gap in ctx.store.gaps(stream(origin)).collect::<Vec<_>>() {
                 let (mut first, last) = gap.into_inner();
                 let expired = ctx.store.cutoffs(stream(origin)).default;
@@ -155,7 +155,7 @@ impl SizeHorizon {
 
     /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
     pub fn advance(&mut self, ctx: &mut NodeContext, retain_bytes: u64) {
-        let (here, epoch_lane) = (ctx.origin, ctx.layout.epoch_lane());
+        let (here, epoch_lane) = (ctx.setup.origin, ctx.setup.layout.epoch_lane());
         let lanes = &self.lanes;
         let is_droppable = |place: &OrderPlace| {
             lanes.values().fold(0u64, |sum, sizes| sum.saturating_add(sizes.bytes_from(place)))

@@ -91,7 +91,7 @@ fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
 fn anchors(ctx: &NodeContext, builder: &RecordBuilder, lanes: impl Iterator<Item = Lane>) -> Vec<Anchor> {
     let others = lanes.filter(|lane| *lane != builder.stream.lane);
     let mut anchors = Vec::from_iter(
-        others.filter_map(|lane| Some(Anchor { lane, position: *ctx.remembered.commits.get(&lane)? })),
+        others.filter_map(|lane| Some(Anchor { lane, position: *ctx.known.remembered.commits.get(&lane)? })),
     );
     anchors.sort_unstable();
     anchors.dedup();
@@ -161,10 +161,10 @@ impl Coordinator {
         let (shards, data) = parts(&pending);
         assert!(self.has_room(), "B2: a coordinator took more attempts than it has room for");
         // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
-        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.layout));
+        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.setup.layout));
         let here = builder.stream.lane;
         let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
-        let lanes = shards.iter().map(|shard| ctx.layout.lane_of(*shard));
+        let lanes = shards.iter().map(|shard| ctx.setup.layout.lane_of(*shard));
         let mut reservations: SmallVec<_> =
             lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         reservations.sort_unstable();
@@ -176,7 +176,7 @@ impl Coordinator {
         if undecided.reservations.is_empty() {
             self.decide(ctx, builder, outbox, queue, attempt, undecided);
         } else {
-            undecided.propose(ctx.layout, outbox, attempt);
+            undecided.propose(ctx.setup.layout, outbox, attempt);
             self.undecided.insert(attempt, undecided);
         }
     }
@@ -265,15 +265,15 @@ impl Coordinator {
         else {
             return;
         };
-        let was_next = undecided.next_to_lock(ctx.layout) == Some(from);
+        let was_next = undecided.next_to_lock(ctx.setup.layout) == Some(from);
         undecided
             .reservations
             .iter_mut()
             .filter(|(lane, _)| *lane == from)
             .for_each(|(_, known)| *known = Some(reservation));
-        if was_next && let Some(lane) = undecided.next_to_lock(ctx.layout) {
+        if was_next && let Some(lane) = undecided.next_to_lock(ctx.setup.layout) {
             undecided.backoff = Backoff::new(ctx.now);
-            undecided.propose_to(ctx.layout, outbox, attempt, lane);
+            undecided.propose_to(ctx.setup.layout, outbox, attempt, lane);
         }
     }
 
@@ -309,7 +309,7 @@ impl Coordinator {
         assert_eq!(undecided.silent().next(), None, "A2: {attempt:?} lacks a reservation");
         let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
         let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
-        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.layout, here)) {
+        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.setup.layout, here)) {
             None => (Ok(()), Vec::new()),
             Some(tagging) => match queue.judge(ctx.now, builder, &tagging) {
                 Verdict::Clear => {
@@ -355,7 +355,7 @@ impl Coordinator {
         assert!(reservations.iter().all(|(_, it)| *it < stamp), "A2: {stamp} is behind a reservation");
         assert!(guarded_since < stamp, "A6: {stamp} is behind its own guard");
         if !is_participant {
-            builder.write_atomic(ctx.layout, stamp, shards, Stamp::ZERO, data);
+            builder.write_atomic(ctx.setup.layout, stamp, shards, Stamp::ZERO, data);
             builder.write_tags(ctx, stamp, tags);
         }
         let receipt = pending.record_outcome(ctx, builder, stamp, None);
@@ -371,8 +371,9 @@ impl Coordinator {
         };
         // A group's log gets only part of a commit, from which a new head could not finish it.
         let is_whole = CommitHeader::of(shards, data).is_none();
-        let is_in_place =
-            !is_participant && is_whole && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
+        let is_in_place = !is_participant
+            && is_whole
+            && shards.iter().any(|shard| ctx.setup.layout.lane_of(*shard) == here);
         let logged = builder.agreements.decide(attempt, &decision, is_in_place);
         let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
         unfinished.reply_tos.push(pending.reply_to());
@@ -403,7 +404,7 @@ impl Coordinator {
             }
             None => {
                 let shards = parts(pending).0.iter().filter(|_| matches!(receipt, Receipt::Stamped(_)));
-                let parts = anchors(ctx, builder, shards.map(|shard| ctx.layout.lane_of(*shard)));
+                let parts = anchors(ctx, builder, shards.map(|shard| ctx.setup.layout.lane_of(*shard)));
                 builder.on_commit(reply_to.on_commit_with_parts(receipt, parts))
             }
         }
@@ -441,7 +442,7 @@ impl Coordinator {
         self.suspects.remove(&lane);
         // The new head is given the whole timeout.
         for undecided in
-            self.undecided.values_mut().filter(|it| it.asked(ctx.layout).any(|asked| asked == lane))
+            self.undecided.values_mut().filter(|it| it.asked(ctx.setup.layout).any(|asked| asked == lane))
         {
             undecided.backoff = Backoff::due_now(ctx.now);
         }
@@ -468,7 +469,7 @@ impl Coordinator {
             undecided.abort(outbox, attempt);
             if undecided.is_overdue(ctx, &self.heard) {
                 self.suspects
-                    .extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+                    .extend(undecided.asked(ctx.setup.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
             }
             given_up.push(undecided.pending);
         }
@@ -478,7 +479,7 @@ impl Coordinator {
         assert!(self.bytes == 0 || self.under_way() > 0, "B1: a coordinator has bytes, and no attempt");
         for (attempt, undecided) in &mut self.undecided {
             if undecided.backoff.is_due(ctx.now) {
-                undecided.propose(ctx.layout, outbox, *attempt);
+                undecided.propose(ctx.setup.layout, outbox, *attempt);
             }
         }
         for (attempt, unfinished) in &mut self.unfinished {
@@ -497,17 +498,17 @@ impl Coordinator {
 
 impl Undecided {
     fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
-        let (now, timeout) = (ctx.now, ctx.tuning.scaled(ATTEMPT_TIMEOUT));
+        let (now, timeout) = (ctx.now, ctx.setup.tuning.scaled(ATTEMPT_TIMEOUT));
         let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < timeout);
         now - self.backoff.since >= timeout
-            && (now - self.pending.arrived >= ctx.tuning.scaled(SLOW_ATTEMPT_TIMEOUT)
-                || !self.asked(ctx.layout).all(is_answering))
+            && (now - self.pending.arrived >= ctx.setup.tuning.scaled(SLOW_ATTEMPT_TIMEOUT)
+                || !self.asked(ctx.setup.layout).all(is_answering))
     }
 
     /// Promise 7: its client may be dead. Nothing else bounds an attempt's age, since each lane with a tag, and each new
     /// head, is given the whole timeout.
     fn is_abandoned(&self, ctx: &NodeContext) -> bool {
-        let heard = ctx.links.last_heard(self.pending.from).unwrap_or(self.pending.arrived);
+        let heard = ctx.flow.links.last_heard(self.pending.from).unwrap_or(self.pending.arrived);
         ctx.now - heard >= CLIENT_SILENCE_TIMEOUT
     }
 

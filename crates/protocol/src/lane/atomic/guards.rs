@@ -77,7 +77,7 @@ impl TagQueue {
     /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
     pub fn take_woken(&mut self, ctx: &NodeContext) -> Vec<Waiter> {
         let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
-        waiters.retain(|waiter| ctx.now - waiter.since < ctx.tuning.scaled(TAG_WAIT_TIMEOUT));
+        waiters.retain(|waiter| ctx.now - waiter.since < ctx.setup.tuning.scaled(TAG_WAIT_TIMEOUT));
         waiters
     }
 }

@@ -67,7 +67,13 @@ impl Participant {
                     let stamp = entry.stamp;
                     assert_eq!(stamp.lane(), coordinator, "A1: the lane that stamped {stamp}");
                     assert!(stamp > reservation, "A2: {stamp} is not above its reservation, {reservation}");
-                    builder.write_atomic(ctx.layout, entry.stamp, &entry.shards, reservation, &entry.data);
+                    builder.write_atomic(
+                        ctx.setup.layout,
+                        entry.stamp,
+                        &entry.shards,
+                        reservation,
+                        &entry.data,
+                    );
                     let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
                     builder.write_tags(ctx, entry.stamp, tags);
                 }

@@ -86,7 +86,7 @@ impl Head {
     /// region has one of its shards. Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
-        let forged = is_stamp_unknown || append.after.lane() > ctx.layout.epoch_lane();
+        let forged = is_stamp_unknown || append.after.lane() > ctx.setup.layout.epoch_lane();
         if forged
             && !self.builder.clock.can_follow(ctx.now, append.after)
             && matches!(pending.lookup(&self.builder), DedupStatus::New | DedupStatus::KeyReused(_))
@@ -183,7 +183,9 @@ impl Head {
                 let receipt = pending.record_outcome(ctx, &mut self.builder, stamp, None);
                 self.builder.on_commit(pending.reply_to().on_commit(receipt));
             }
-            (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
+            (Ok(_), Body::Atomic { shards, .. })
+                if self.coordinator.suspects_any(ctx.setup.layout, shards) =>
+            {
                 return Err((BlockedOn::Lane, pending));
             }
             (Ok(_), Body::Atomic { .. }) if !self.coordinator.has_room() => {
@@ -200,7 +202,7 @@ impl Head {
     /// Checks that an idempotent producer's run is its next.
     fn check_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
         let Some(run) = pending.produced_run() else { return Ok(()) };
-        let (capacity, now_ms) = (ctx.tuning.remembered as usize, self.builder.producer_time_ms());
+        let (capacity, now_ms) = (ctx.setup.tuning.remembered as usize, self.builder.producer_time_ms());
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
@@ -211,7 +213,7 @@ impl Head {
     fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<Validated, Refusal> {
         let append = &pending.append;
         let (layout, require) =
-            (ctx.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
+            (ctx.setup.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let (mut count, mut unknown_shard, known) = (0, None, &self.builder.state.shard_counts);
         let bytes = match &append.body {
             Body::Batch(batch) | Body::Run(_, batch) | Body::Keyed(_, batch) => {
@@ -260,7 +262,8 @@ impl Head {
             return Err(if has_others { Refusal::BatchedWithDeleted } else { Refusal::TopicDeleted });
         }
         pending.check_rights(ctx, &self.builder)?;
-        let fits = (self.builder.unsent_bytes() + bytes) as u64 <= ctx.disk_quota.spare_bytes(&ctx.store)
+        let fits = (self.builder.unsent_bytes() + bytes) as u64
+            <= ctx.flow.disk_quota.spare_bytes(&ctx.store)
             && bytes as u64 <= ctx.store.max_append_bytes();
         let validated = Validated { count: count as u64, unknown_shard };
         if fits && !self.pipeline.is_disk_full(ctx) { Ok(validated) } else { Err(Refusal::DiskFull) }
@@ -276,14 +279,15 @@ impl Head {
             self.builder
                 .change(ctx, Change::Produced { run, stamp: first, now_ms: self.builder.producer_time_ms() });
         }
-        let answer = pending.reply_to().on_commit_with_timing(receipt, ctx.interval.timing(pending.arrived));
+        let answer =
+            pending.reply_to().on_commit_with_timing(receipt, ctx.flow.interval.timing(pending.arrived));
         self.builder.on_commit(match (answer, place) {
             (OnCommit::Respond(to, receipt), Some(place)) => {
                 OnCommit::RespondToRun(to, receipt, place.into())
             }
             (answer, _) => answer,
         });
-        ctx.interval.record_batch(count);
+        ctx.flow.interval.record_batch(count);
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
     }

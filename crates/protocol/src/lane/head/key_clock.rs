@@ -44,9 +44,9 @@ impl KeyClock {
             return;
         }
         self.unlogged += step;
-        let aging = self.aging(&ctx.tuning, builder);
+        let aging = self.aging(&ctx.setup.tuning, builder);
         let is_old =
-            aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(&ctx.tuning) / RUN_FRACTION;
+            aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(&ctx.setup.tuning) / RUN_FRACTION;
         let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
         let expires = keys.oldest_run_ms().is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
         if (freeze || expires) && has_room && aging.clock_ms > keys.clock_ms() {
@@ -57,7 +57,7 @@ impl KeyClock {
     /// To be called before a draft becomes a record.
     pub fn log_if_due(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         if self.unlogged >= KEY_CLOCK_LOG_INTERVAL {
-            self.log(ctx, builder, self.aging(&ctx.tuning, builder));
+            self.log(ctx, builder, self.aging(&ctx.setup.tuning, builder));
         }
     }
 
@@ -70,7 +70,10 @@ impl KeyClock {
     fn log(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, aging: Aging) {
         let Aging { clock_ms, expire_before_ms, .. } = aging;
         assert!(clock_ms >= builder.state.keys.clock_ms(), "D5: the key clock went back to {clock_ms}");
-        assert!(expire_before_ms <= clock_ms.saturating_sub(window_ms(&ctx.tuning)), "D5: keys expire early");
+        assert!(
+            expire_before_ms <= clock_ms.saturating_sub(window_ms(&ctx.setup.tuning)),
+            "D5: keys expire early"
+        );
         builder.change(ctx, Change::AgeKeys(aging));
         self.unlogged = Duration::ZERO;
     }

@@ -10,7 +10,7 @@ use crate::state::Change;
 
 /// Ends the doubt that an overrule began, once it can. Returns whether it did.
 pub(super) fn forget_if_known(ctx: &NodeContext, builder: &mut RecordBuilder) -> bool {
-    let others = || ctx.layout.all_lanes().filter(|lane| *lane != builder.stream.lane);
+    let others = || ctx.setup.layout.all_lanes().filter(|lane| *lane != builder.stream.lane);
     if !builder.state.doubts_keys || !others().all(|lane| RangeMap::is_serving(ctx, lane)) {
         return false;
     }

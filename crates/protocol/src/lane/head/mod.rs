@@ -90,7 +90,7 @@ impl Head {
     /// Opens a generation on top of a log that has every committed record.
     pub fn open(ctx: &mut NodeContext, log: &Log, placement: &Placement, is_fork: bool) -> Self {
         let (lane, last) = (log.lane, ctx.store.last(log.lane).generation);
-        assert_eq!(placement.head(), ctx.me, "R2: lane {lane}: the process that opens a generation");
+        assert_eq!(placement.head(), ctx.setup.me, "R2: lane {lane}: the process that opens a generation");
         assert!(placement.overruled || last >= placement.active, "R6: lane {lane} opens on a log of {last}");
         let is_new_controller = last.controller_epoch() != placement.generation().controller_epoch();
         assert!(is_fork || !(is_new_controller || placement.overruled), "R8: lane {lane} hides a fork");
@@ -112,7 +112,7 @@ impl Head {
             let index = ctx.store.last(log.lane).index + 1;
             builder.change(ctx, Change::Fork(Position { generation: placement.generation(), index }));
         }
-        let is_epoch_lane = lane == ctx.layout.epoch_lane();
+        let is_epoch_lane = lane == ctx.setup.layout.epoch_lane();
         if placement.overruled {
             builder.change(ctx, Change::DoubtWriters { now_ms: ctx.checked_wall_ms() });
             builder.change(ctx, Change::DoubtKeys);
@@ -123,7 +123,7 @@ impl Head {
         }
         builder.finish(ctx);
         pipeline.send(ctx, &mut builder);
-        for lane in ctx.layout.all_lanes().filter(|lane| *lane != log.lane) {
+        for lane in ctx.setup.layout.all_lanes().filter(|lane| *lane != log.lane) {
             ctx.send_to_head(lane, HeadMessage::Opened(log.lane));
         }
         Self {
@@ -165,7 +165,7 @@ impl Head {
             }
             Request::Fence { id, writer, .. } => self.fence(ctx, from, principal, id, writer),
             Request::AdvanceClock { stamp, .. } => self.handle_advance_clock(ctx, stamp),
-            Request::End { id, selection, .. } if !selection.fits(ctx.layout) => {
+            Request::End { id, selection, .. } if !selection.fits(ctx.setup.layout) => {
                 ctx.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
             }
             Request::End { id, selection, .. } => {
@@ -218,7 +218,7 @@ impl Head {
                 unknown,
             };
             ctx.send_to_head(unknown.lane(), query.clone());
-            ctx.send_to_head(ctx.layout.epoch_lane(), query);
+            ctx.send_to_head(ctx.setup.layout.epoch_lane(), query);
         }
     }
 
@@ -241,7 +241,7 @@ impl Head {
                 self.handle_shard_unknown(region, shard, asked)
             }
             HeadMessage::DeletedQuery => ctx.send_to_head(
-                ctx.layout.epoch_lane(),
+                ctx.setup.layout.epoch_lane(),
                 HeadMessage::Deleted(self.lane, log.state.deleted_shards),
             ),
             HeadMessage::ShardCounts(counts) => self.handle_shard_counts(ctx, counts),
@@ -273,7 +273,7 @@ impl Head {
         }
         if !self.builder.adopt(ctx, clock_update) {
             reached!("a clock update skipped some admissions");
-            self.query_clock(ctx, Stamp::new(Epoch(0), 0, from, ctx.origin));
+            self.query_clock(ctx, Stamp::new(Epoch(0), 0, from, ctx.setup.origin));
         }
         self.wait_queue.wake(BlockedOn::Clock);
         ctx.hear_of_commit(Anchor { lane: from, position: clock_update.position });
@@ -414,12 +414,12 @@ impl Head {
         self.advance_wanted_clock(ctx);
         if self.pipeline.is_active(ctx) {
             self.read_index.advance(ctx, log, self.pipeline.passed_barrier());
-            if ctx.interval.is_turn() {
+            if ctx.flow.interval.is_turn() {
                 self.report_progress(ctx, log, copied);
             }
         }
         self.pipeline.send(ctx, &mut self.builder);
-        if !ctx.interval.gathers_steps() {
+        if !ctx.flow.interval.gathers_steps() {
             self.outbox.send(ctx, log);
         }
     }
@@ -469,7 +469,7 @@ impl Head {
         }
         self.pipeline.send(ctx, &mut self.builder);
         self.pipeline.send_barrier(ctx);
-        if ctx.interval.is_start() {
+        if ctx.flow.interval.is_start() {
             self.pipeline.send_commit(ctx);
         }
     }
@@ -525,7 +525,7 @@ impl Head {
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
     pub fn laggards(&self, ctx: &NodeContext, log: &Log) -> Vec<NodeId> {
         if self.is_blocked_by_own_disk(ctx) {
-            return vec![ctx.me.node];
+            return vec![ctx.setup.me.node];
         }
         self.pipeline.laggards(ctx, log)
     }
@@ -535,7 +535,7 @@ impl Head {
         self.pipeline.records() == 0
             && self.wait_queue.has_blocked_on(BlockedOn::Room)
             && ctx.store.unsynced_bytes() >= MAX_UNSYNCED_BYTES
-            && u128::from(ctx.health.disk_busy_ms(ctx.now)) >= ctx.tuning.failure_timeout.as_millis()
+            && u128::from(ctx.health.disk_busy_ms(ctx.now)) >= ctx.setup.tuning.failure_timeout.as_millis()
     }
 
     pub fn stall(&self, ctx: &NodeContext) -> Option<String> {

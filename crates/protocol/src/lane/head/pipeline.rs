@@ -102,7 +102,7 @@ struct FollowerProgress {
 impl Pipeline {
     pub fn new(ctx: &NodeContext, lane: Lane, placement: &Placement) -> Self {
         assert!(
-            placement.nodes().skip(1).all(|it| it != ctx.me.node),
+            placement.nodes().skip(1).all(|it| it != ctx.setup.me.node),
             "C3: lane {lane}: a head follows itself"
         );
         let peer = |node| FollowerProgress {
@@ -123,7 +123,7 @@ impl Pipeline {
             followers: placement.nodes().skip(1).map(peer).collect(),
             in_flight: VecDeque::new(),
             bytes: 0,
-            window: RateWindow::new(ctx.tuning.failure_timeout / WINDOW_FRACTION),
+            window: RateWindow::new(ctx.setup.tuning.failure_timeout / WINDOW_FRACTION),
             last_sent: ctx.now,
             last_record: ctx.now,
             announced: StreamState::default(),
@@ -172,7 +172,7 @@ impl Pipeline {
 
     pub fn has_room(&self, ctx: &NodeContext, unsent_bytes: usize) -> bool {
         let max_bytes = window_scale(ctx.health.quickest_sync()) * MAX_WINDOW_BYTES;
-        let share = if ctx.scheduler.uncommitted_bytes < max_bytes { max_bytes } else { ASSURED_BYTES };
+        let share = if ctx.flow.scheduler.uncommitted_bytes < max_bytes { max_bytes } else { ASSURED_BYTES };
         let window_bytes = (self.window.bytes() as usize).clamp(MIN_WINDOW_BYTES, share);
         // A record that is larger than the window must not leave the link idle while it is synced.
         let counted_bytes =
@@ -196,8 +196,8 @@ impl Pipeline {
     /// So a member that hovers at full is waited for once, and not each time that it fills.
     pub fn awaits_disk(&self, ctx: &NodeContext) -> bool {
         self.is_disk_full(ctx)
-            && ctx.now - self.had_room_at < ctx.tuning.failure_timeout * 3 / 8
-            && self.nodes_with_room(ctx) >= usize::from(ctx.tuning.min_replicas)
+            && ctx.now - self.had_room_at < ctx.setup.tuning.failure_timeout * 3 / 8
+            && self.nodes_with_room(ctx) >= usize::from(ctx.setup.tuning.min_replicas)
     }
 
     /// How many nodes could be in the lane's next generation.
@@ -209,7 +209,7 @@ impl Pipeline {
     /// Gives each finished record to the store, and sends it to the followers.
     pub fn send(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
         // An admission ends a record early, and that one would take its own fsyncs and acks.
-        if !ctx.interval.makes_records() && !builder.is_full() && self.is_active(ctx) {
+        if !ctx.flow.interval.makes_records() && !builder.is_full() && self.is_active(ctx) {
             return;
         }
         while let Some((record, actions)) = builder.take_finished() {
@@ -254,9 +254,10 @@ impl Pipeline {
     }
 
     fn is_busy(&self, ctx: &NodeContext) -> bool {
-        let period = ctx.tuning.failure_timeout / WINDOW_FRACTION;
+        let period = ctx.setup.tuning.failure_timeout / WINDOW_FRACTION;
         self.is_active(ctx)
-            && self.window.bytes() as f64 >= ctx.tuning.relay_above_bytes_per_s as f64 * period.as_secs_f64()
+            && self.window.bytes() as f64
+                >= ctx.setup.tuning.relay_above_bytes_per_s as f64 * period.as_secs_f64()
     }
 
     /// Tells followers the commit index without waiting for the next record. All are told when an epoch closes, since
@@ -354,7 +355,7 @@ impl Pipeline {
     /// The members that have yet to fsync the record.
     fn awaited(&self, ctx: &NodeContext, record: &InFlight) -> impl Iterator<Item = NodeId> {
         let followers = self.followers.iter().filter(|peer| peer.ack.index < record.index);
-        followers.map(|peer| peer.node).chain((ctx.store.durable() < record.lsn).then_some(ctx.me.node))
+        followers.map(|peer| peer.node).chain((ctx.store.durable() < record.lsn).then_some(ctx.setup.me.node))
     }
 
     /// Asks for a barrier, and returns its number. Once all followers have echoed it, the head is
@@ -436,7 +437,7 @@ impl Pipeline {
         let replicas = self.followers.len() + 1;
         let (mut obtainable, admitted) = (self.own_copies, &ctx.tip(self.lane).deps);
         for origin in ctx.remote_origins() {
-            if let Some(place) = Layout::gateway(ctx.origin, origin, replicas).checked_sub(1) {
+            if let Some(place) = Layout::gateway(ctx.setup.origin, origin, replicas).checked_sub(1) {
                 let offered = self.followers[place].copied[origin].max(admitted[origin]);
                 obtainable[origin] = obtainable[origin].min(offered);
             }
@@ -449,8 +450,8 @@ impl Pipeline {
     fn awaits_state(&self, ctx: &NodeContext, log: &Log, node: NodeId) -> bool {
         !self.is_active(ctx)
             && log.parts.is_sending(node, self.generation)
-            && ctx.links.has_moved_state(node, ctx.now)
-            && (ctx.now - ctx.links.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
+            && ctx.flow.links.has_moved_state(node, ctx.now)
+            && (ctx.now - ctx.flow.links.last_state_part(node, Time(0)) < SLOW_CATCH_UP_PART_TIMEOUT
                 || RangeMap::spare_nodes(ctx, self.lane).all(|spare| ctx.map.set_aside.contains(&spare)))
     }
 
@@ -462,8 +463,8 @@ impl Pipeline {
     }
 
     fn late_members(&self, ctx: &NodeContext) -> Vec<NodeId> {
-        let timeout = ctx.tuning.failure_timeout;
-        let is_silent = |node, since| ctx.now - ctx.links.silent_since(node, since) >= timeout;
+        let timeout = ctx.setup.tuning.failure_timeout;
+        let is_silent = |node, since| ctx.now - ctx.flow.links.silent_since(node, since) >= timeout;
         // A member lags only compared with another. If all are slow, none would be better replaced.
         if let Some(oldest) = self.in_flight.front()
             && let Some(synced) = oldest.first_synced.filter(|synced| ctx.now - *synced >= timeout)

@@ -18,7 +18,10 @@ impl Head {
         assert!(copied.covers(&progress.copied), "E2: lane {} reports more than its head has", self.lane);
         if self.reported.as_ref() != Some(&progress) {
             self.reported = Some(progress.clone());
-            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
+            ctx.send_to_head(
+                ctx.setup.layout.epoch_lane(),
+                HeadMessage::Progress(self.lane, Box::new(progress)),
+            );
         }
     }
 }
@@ -26,10 +29,10 @@ impl Head {
 impl LaneProgress {
     fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {
         let (mut newest_entries, mut remote_entries) = (EpochVector::default(), 0_u64);
-        for origin in ctx.cluster.origins() {
+        for origin in ctx.setup.cluster.origins() {
             let tip = ctx.store.tip(Stream { lane: log.lane, origin });
             newest_entries[origin] = tip.newest_entry;
-            if origin != ctx.origin {
+            if origin != ctx.setup.origin {
                 remote_entries = remote_entries.saturating_add(tip.entries);
             }
         }
@@ -39,7 +42,7 @@ impl LaneProgress {
             newest_entries,
             remote_entries,
             copied,
-            backlog_epoch_bytes: ctx.remote_copies.backlog_epoch_bytes(log.lane),
+            backlog_epoch_bytes: ctx.known.remote_copies.backlog_epoch_bytes(log.lane),
             spans: ctx.copy_spans(log.lane),
             generation: ctx.tip(log.lane).position.generation,
             index: ctx.tip(log.lane).position.index,

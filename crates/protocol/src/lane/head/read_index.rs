@@ -88,7 +88,7 @@ impl ReadIndex {
     }
 
     pub fn tick(&mut self, ctx: &NodeContext) {
-        let timeout = ctx.tuning.scaled(READ_INDEX_TIMEOUT);
+        let timeout = ctx.setup.tuning.scaled(READ_INDEX_TIMEOUT);
         for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= timeout) {
             self.shares.remove(end.principal, 1);
         }

@@ -42,7 +42,7 @@ impl ShardQuery {
 
 impl Head {
     pub fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
-        ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
+        ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
     }
 
     pub(super) fn query_shard(&mut self, ctx: &mut NodeContext, shard: Shard) {
@@ -57,13 +57,13 @@ impl Head {
     pub(super) fn tick_shard_queries(&mut self, ctx: &mut NodeContext) {
         let known = &self.builder.state.shard_counts;
         self.shard_queries.retain(|it| known.lacks(it.shard) && ctx.now - it.began_at < SHARD_QUERY_TIMEOUT);
-        let (region, lane, asked) = (ctx.origin, self.lane, ctx.head_time(self.builder.generation));
+        let (region, lane, asked) = (ctx.setup.origin, self.lane, ctx.head_time(self.builder.generation));
         for query in &mut self.shard_queries {
             if query.asked_at.is_none() && ctx.now - query.began_at >= SHARD_QUERY_DELAY {
                 query.asked_at = Some(ctx.now);
                 for to in Vec::from_iter(living_regions(ctx)) {
                     let message = HeadMessage::ShardQuery { region, lane, shard: query.shard, asked };
-                    send_to_region(ctx, to, ctx.layout.epoch_lane(), message);
+                    send_to_region(ctx, to, ctx.setup.layout.epoch_lane(), message);
                 }
             }
         }
@@ -100,11 +100,11 @@ impl Head {
 }
 
 fn living_regions(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
-    ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).chain([ctx.origin])
+    ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).chain([ctx.setup.origin])
 }
 
 pub(crate) fn send_to_region(ctx: &mut NodeContext, region: Origin, lane: Lane, message: HeadMessage) {
-    if region == ctx.origin {
+    if region == ctx.setup.origin {
         ctx.send_to_head(lane, message)
     } else {
         ctx.send_to_remote_head(region, lane, message)

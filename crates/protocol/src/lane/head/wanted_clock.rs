@@ -26,16 +26,17 @@ impl Head {
             return;
         }
         // Readers that ask more often than epochs are opened would each wait for one.
-        let is_rare = self.wanted_clock.asked_at.is_none_or(|at| ctx.now - at >= ctx.tuning.epoch);
+        let is_rare = self.wanted_clock.asked_at.is_none_or(|at| ctx.now - at >= ctx.setup.tuning.epoch);
         self.wanted_clock.asked_at = Some(ctx.now);
         if !clock.can_follow(ctx.now, stamp) {
             self.wanted_clock.unknown = Some(stamp);
             self.query_clock(ctx, stamp);
         } else if is_rare
             && self.wanted_clock.deferred.is_none()
-            && clock.is_within(ctx.now, stamp, ctx.tuning.epoch)
+            && clock.is_within(ctx.now, stamp, ctx.setup.tuning.epoch)
         {
-            self.wanted_clock.deferred = Some((stamp, ctx.now + ctx.tuning.epoch.min(2 * ctx.tuning.round)));
+            self.wanted_clock.deferred =
+                Some((stamp, ctx.now + ctx.setup.tuning.epoch.min(2 * ctx.setup.tuning.round)));
         } else {
             self.builder.stamp(ctx.now, stamp, 1);
         }
@@ -48,8 +49,8 @@ impl Head {
         }
         let known = wanted.unknown.take_if(|stamp| clock.can_follow(ctx.now, *stamp));
         let due = wanted.deferred.take_if(|(stamp, until)| *stamp <= clock.newest() || *until <= ctx.now);
-        if let Some((_, until)) = wanted.deferred.filter(|_| !ctx.interval.is_busy()) {
-            ctx.scheduler.wake_by(until);
+        if let Some((_, until)) = wanted.deferred.filter(|_| !ctx.flow.interval.is_busy()) {
+            ctx.flow.scheduler.wake_by(until);
         }
         if let Some(stamp) = known.max(due.map(|(stamp, _)| stamp)).filter(|stamp| *stamp > clock.newest()) {
             self.builder.stamp(ctx.now, stamp, 1);

@@ -121,8 +121,8 @@ impl CatchUpParts {
         if Some(offset) > outgoing.furthest_offset {
             outgoing.furthest_offset = Some(offset);
             match offset {
-                0 => ctx.links.record_progress(ctx.now, from),
-                _ => ctx.links.record_state_part(ctx.now, from),
+                0 => ctx.flow.links.record_progress(ctx.now, from),
+                _ => ctx.flow.links.record_state_part(ctx.now, from),
             }
         }
         Some(outgoing.part(offset, CATCH_UP_PART_BYTES))
@@ -148,9 +148,9 @@ impl CatchUpParts {
         };
         let received = incoming.received.as_mut()?;
         if !bytes.is_empty() {
-            ctx.links.record_state_part(ctx.now, from);
+            ctx.flow.links.record_state_part(ctx.now, from);
         }
-        let silence = ctx.now - ctx.links.stalled_since(from, incoming.asked);
+        let silence = ctx.now - ctx.flow.links.stalled_since(from, incoming.asked);
         if !bytes.is_empty() && offset == received.len() as u64 {
             bytes.pieces().iter().for_each(|piece| received.extend_from_slice(piece));
         } else if !bytes.is_empty() || silence < CATCH_UP_PART_RESEND_DELAY {
@@ -170,14 +170,14 @@ impl CatchUpParts {
 
     /// Whether a state is arriving, or just has.
     pub fn is_receiving(&self, ctx: &NodeContext) -> bool {
-        self.incoming
-            .keys()
-            .any(|(from, subject)| *subject == Subject::CatchUp && ctx.links.has_moved_state(*from, ctx.now))
+        self.incoming.keys().any(|(from, subject)| {
+            *subject == Subject::CatchUp && ctx.flow.links.has_moved_state(*from, ctx.now)
+        })
     }
 
     /// Forgets the transfers that have ended or stopped.
     pub fn tick(&mut self, ctx: &NodeContext) {
-        let idle = |node: &NodeId, asked| ctx.now - ctx.links.stalled_since(*node, asked);
+        let idle = |node: &NodeId, asked| ctx.now - ctx.flow.links.stalled_since(*node, asked);
         self.outgoing.retain(|(node, _), it| idle(node, it.asked) < CATCH_UP_PART_IDLE_TIMEOUT);
         // The receiver waits longer, since its sender offers the same for as long as it has it.
         self.incoming.retain(|(node, _), it| idle(node, it.asked) < 2 * CATCH_UP_PART_IDLE_TIMEOUT);

@@ -34,10 +34,10 @@ impl RunFetcher {
     pub fn is_obsolete(&mut self, ctx: &NodeContext, lane: Lane) -> bool {
         let is_outside = ctx.map.placement(lane).is_some_and(|placement| {
             let mut replica_sets = placement.earlier.iter().chain([&placement.replica_set]);
-            replica_sets.all(|replica_set| replica_set.nodes().all(|node| node != ctx.me.node))
+            replica_sets.all(|replica_set| replica_set.nodes().all(|node| node != ctx.setup.me.node))
         });
         self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(ctx.now));
-        self.outside_since.is_some_and(|since| ctx.now - since > 2 * ctx.tuning.key_window)
+        self.outside_since.is_some_and(|since| ctx.now - since > 2 * ctx.setup.tuning.key_window)
     }
 
     /// Whom to ask for which run, if it is time to.
@@ -51,9 +51,10 @@ impl RunFetcher {
             return None;
         }
         // Members come first, but a former member may have what none of them has.
-        let placement = ctx.map.placement(lane).filter(|placement| placement.includes(ctx.me))?;
+        let placement = ctx.map.placement(lane).filter(|placement| placement.includes(ctx.setup.me))?;
         let others = ctx.map.nodes.keys().copied().filter(|node| !placement.has_node(*node));
-        let nodes: Vec<_> = placement.nodes().chain(others).filter(|node| *node != ctx.me.node).collect();
+        let nodes: Vec<_> =
+            placement.nodes().chain(others).filter(|node| *node != ctx.setup.me.node).collect();
         let node = nodes[self.failures.checked_rem(nodes.len())?];
         self.deadline = Some(ctx.now + KEY_RUN_FETCH_TIMEOUT);
         Some((node, missing[self.failures / nodes.len() % missing.len()]))

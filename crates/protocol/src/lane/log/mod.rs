@@ -76,7 +76,7 @@ impl Log {
             if let Some(state) = state {
                 log.state = LaneState::from_versioned_bytes(state)?;
             }
-            records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.tuning))?;
+            records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.setup.tuning))?;
             log.state.agreements.read_all()?;
             log.diverged = log.has_lost_copy(ctx, &AdmittedHistories::default());
             for (name, body) in attachments {
@@ -90,7 +90,7 @@ impl Log {
     pub fn state_after_tail(&self, ctx: &NodeContext) -> LaneState {
         let mut state = self.state.clone();
         for record in ctx.store.tail(self.lane) {
-            state.apply_record(record, &ctx.tuning).expect("a head writes only valid changes");
+            state.apply_record(record, &ctx.setup.tuning).expect("a head writes only valid changes");
         }
         state
     }
@@ -101,7 +101,7 @@ impl Log {
         let changes = ctx.store.tail(self.lane).flat_map(Change::all_in).flatten();
         changes.for_each(|change| change.apply_to_commits(&mut commits));
         for (lane, position) in commits.iter() {
-            ctx.remembered.commits.raise(Anchor { lane, position });
+            ctx.known.remembered.commits.raise(Anchor { lane, position });
         }
     }
 
@@ -121,7 +121,7 @@ impl Log {
     fn diverge(&mut self, ctx: &mut NodeContext) {
         if !std::mem::replace(&mut self.diverged, true) {
             tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
-            ctx.ranges.is_stale = true;
+            ctx.known.ranges.is_stale = true;
         }
     }
 
@@ -138,7 +138,12 @@ impl Log {
         ctx.remote_origins().any(|origin| {
             let (stream, end) = (Stream { lane: self.lane, origin }, ctx.copy_end(self.lane, origin));
             end.index > self.trimmed_through(origin)
-                && admitted.contradict(stream, end, &self.state.successions, &ctx.remembered.successions)
+                && admitted.contradict(
+                    stream,
+                    end,
+                    &self.state.successions,
+                    &ctx.known.remembered.successions,
+                )
         })
     }
 
@@ -199,12 +204,13 @@ impl Log {
             apply_archives(ctx, self.lane, &archives);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
-            for origin in ctx.cluster.origins() {
+            for origin in ctx.setup.cluster.origins() {
                 undo_uncommitted_trim(&mut ctx.store, self, origin, trims.get(&origin));
             }
         }
         apply_trims(&mut ctx.store, self.lane, &trims);
-        ctx.ranges.is_stale |= before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
+        ctx.known.ranges.is_stale |=
+            before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
     }
 
     pub fn send(&self, ctx: &mut NodeContext, to: NodeId, generation: Generation, body: ReplicationMessage) {
@@ -218,7 +224,7 @@ impl Log {
             let (lane, position) = (self.lane, record.position());
             assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
             assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
-            self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
+            self.state.apply_record(&record, &ctx.setup.tuning).expect("a head writes only valid changes");
             self.apply_trims(ctx);
         }
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
@@ -334,8 +340,8 @@ impl Log {
         let commit_seen = self.commit_seen.max(committed);
 
         LogStatus {
-            boot_id: ctx.me.boot_id,
-            boots: ctx.remembered.boots.clone(),
+            boot_id: ctx.setup.me.boot_id,
+            boots: ctx.known.remembered.boots.clone(),
             last: ctx.store.last(self.lane),
             committed,
             commit_seen,
@@ -380,7 +386,7 @@ impl Log {
     pub fn accept_for_repair(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
         // H4: a wiped member that took a state of its own generation would pass for one of the lane's own disks.
         let is_outside = |it: &Placement| {
-            it.is_active() && it.active == catch_up.tip.position.generation && !it.has_node(ctx.me.node)
+            it.is_active() && it.active == catch_up.tip.position.generation && !it.has_node(ctx.setup.me.node)
         };
         if ctx.map.placement(self.lane).is_some_and(is_outside) {
             reached!("a node took a lane's state in order to repair its history");
@@ -414,7 +420,7 @@ impl Log {
             self.store_key_runs(&mut ctx.store);
             let given_bytes = ctx.store.given_bytes();
             ctx.store.install(self.lane, tip, state);
-            ctx.ranges.is_stale = true;
+            ctx.known.ranges.is_stale = true;
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
             self.apply_trims(ctx);
             ctx.health.state_writes.record(ctx.now, &ctx.store, ctx.store.given_bytes() - given_bytes);

@@ -204,7 +204,7 @@ impl RecordBuilder {
         }
         self.changes.at_version(ctx.store.version(), |out| change.encode(out));
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
-        self.state.apply(change, &ctx.tuning);
+        self.state.apply(change, &ctx.setup.tuning);
     }
 
     /// Adds an action for when the draft is committed. This makes a record even with nothing else to write, because
@@ -285,7 +285,7 @@ impl RecordBuilder {
     /// Records that the entry with this stamp has these tags.
     pub fn write_tags(&mut self, ctx: &NodeContext, stamp: Stamp, tags: Vec<Tag>) {
         if !tags.is_empty() {
-            let capacity = ctx.tuning.remembered_tags;
+            let capacity = ctx.setup.tuning.remembered_tags;
             self.change(ctx, Change::Tags(TagChange::Write { tags, stamp, capacity }));
         }
     }
@@ -381,7 +381,7 @@ impl RecordBuilder {
 
     /// C10: a disk that has the draft then knows what the other lanes must have.
     fn log_commits(&mut self, ctx: &NodeContext) {
-        for (lane, position) in ctx.remembered.commits.iter() {
+        for (lane, position) in ctx.known.remembered.commits.iter() {
             let logged = self.state.commits.get(&lane).copied();
             if lane != self.stream.lane && Some(position) > logged {
                 let change = match logged.filter(|logged| logged.generation == position.generation) {
@@ -398,7 +398,7 @@ impl RecordBuilder {
     pub fn finish(&mut self, ctx: &NodeContext) {
         let may_be_salvaged = self.has_entries && !self.agreements.needs_entries();
         let batch = self.agreements.take_batch();
-        let is_epoch_lane = self.stream.lane == ctx.layout.epoch_lane();
+        let is_epoch_lane = self.stream.lane == ctx.setup.layout.epoch_lane();
         if self.has_entries || batch.is_some() || is_epoch_lane {
             self.log_commits(ctx);
         }

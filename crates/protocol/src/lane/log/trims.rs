@@ -49,7 +49,7 @@ pub(crate) fn apply_cutoffs(store: &mut Store, lane: Lane, all: &BTreeMap<Origin
 /// Gives the store the lane's newest word. That is lower only if the lane was overruled to go on without a trim.
 pub(crate) fn replace_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
     let none = Cutoffs::default();
-    for origin in ctx.cluster.origins() {
+    for origin in ctx.setup.cluster.origins() {
         let (stream, cutoffs) = (Stream { lane, origin }, all.get(&origin).unwrap_or(&none));
         if cutoffs != ctx.store.cutoffs(stream) {
             ctx.store.set_cutoffs(stream, cutoffs);
@@ -59,7 +59,7 @@ pub(crate) fn replace_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<
 
 /// Tells the store what a lane has committed to having in the bucket.
 pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archives) {
-    for origin in ctx.cluster.origins() {
+    for origin in ctx.setup.cluster.origins() {
         let (stream, none) = (Stream { lane, origin }, Archive::default());
         let archive = archives.get(&origin).unwrap_or(&none);
         if ctx.store.archive(stream).map_or((0, 0), |it| (it.id(), it.revision()))

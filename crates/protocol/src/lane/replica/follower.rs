@@ -35,11 +35,16 @@ pub(super) struct Follower {
 impl Follower {
     pub fn join(ctx: &mut NodeContext, log: &Log, placement: &Placement) -> Self {
         let (generation, head) = (placement.generation(), placement.head().node);
-        assert!(placement.includes(ctx.me), "R2: lane {}: {generation} does not name this process", log.lane);
-        assert_ne!(head, ctx.me.node, "R2: lane {}: a follower's head", log.lane);
+        assert!(
+            placement.includes(ctx.setup.me),
+            "R2: lane {}: {generation} does not name this process",
+            log.lane
+        );
+        assert_ne!(head, ctx.setup.me.node, "R2: lane {}: a follower's head", log.lane);
         let followers = || placement.nodes().skip(1);
         let ring = followers().chain(followers());
-        let next = ring.skip_while(|node| *node != ctx.me.node).nth(1).expect("a follower is in its ring");
+        let next =
+            ring.skip_while(|node| *node != ctx.setup.me.node).nth(1).expect("a follower is in its ring");
         let follower = Self {
             generation,
             head,
@@ -167,7 +172,7 @@ impl Follower {
         if self.sent_ack.replace(self.ack) != Some(self.ack) {
             log.send(ctx, self.head, self.generation, ReplicationMessage::Ack(self.ack));
         }
-        if ctx.interval.is_start() && self.sent_copied != *copied {
+        if ctx.flow.interval.is_start() && self.sent_copied != *copied {
             self.sent_copied = *copied;
             log.send(ctx, self.head, self.generation, ReplicationMessage::Copied(Box::new(*copied)));
         }

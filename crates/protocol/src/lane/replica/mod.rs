@@ -173,10 +173,10 @@ impl Replica {
         let (generation, head) = (placement.generation(), placement.head().node);
         let before = (self.role.name(), self.role.generation());
         self.seal(ctx, generation);
-        if !placement.includes(ctx.me) {
+        if !placement.includes(ctx.setup.me) {
             self.caught_up = false;
         } else if generation == self.generation && matches!(self.role, Role::Idle) {
-            self.role = if placement.head() == ctx.me {
+            self.role = if placement.head() == ctx.setup.me {
                 Role::Recovering(Recovery::begin(ctx, &self.log, placement))
             } else {
                 Role::Follower(Follower::join(ctx, &self.log, &placement))
@@ -252,7 +252,7 @@ impl Replica {
                 follower.accept(ctx, log, *catch_up)
             }
             (ReplicationMessage::Replicate(replicate), Role::Follower(follower)) => {
-                ctx.interval.record_replicated(ctx.now, from);
+                ctx.flow.interval.record_replicated(ctx.now, from);
                 follower.replicate(ctx, log, replicate)
             }
             (ReplicationMessage::Commit(index), Role::Follower(follower)) => follower.commit(ctx, log, index),
@@ -317,7 +317,7 @@ impl Replica {
             Role::Head(head) => head.advance(ctx, &mut self.log, copied),
         }
         if !self.caught_up && self.is_active(ctx) {
-            (self.caught_up, ctx.ranges.is_stale) = (true, true);
+            (self.caught_up, ctx.known.ranges.is_stale) = (true, true);
         }
     }
 
@@ -341,7 +341,7 @@ impl Replica {
         let Some(placement) = ctx.map.placement(lane).filter(|_| ctx.now >= self.commit_query_at) else {
             return;
         };
-        let streams = || ctx.cluster.origins().map(|origin| Stream { lane, origin });
+        let streams = || ctx.setup.cluster.origins().map(|origin| Stream { lane, origin });
         let tail_end = ctx
             .store
             .tail(lane)
@@ -368,7 +368,7 @@ impl Replica {
     /// Asks for the lane's state, which says what is committed and what is admitted.
     pub fn request_state(&self, ctx: &mut NodeContext) {
         let placement =
-            ctx.map.placement(self.log.lane).filter(|it| it.is_active() && !it.has_node(ctx.me.node));
+            ctx.map.placement(self.log.lane).filter(|it| it.is_active() && !it.has_node(ctx.setup.me.node));
         if let Some(member) = placement.and_then(|placement| placement.nodes().last()) {
             self.log.send(ctx, member, self.generation, ReplicationMessage::Fetch(self.log.status(ctx)));
         }
@@ -382,15 +382,15 @@ impl Replica {
     /// What the controller should know. `whole` says that it is no learner.
     pub fn status(&self, ctx: &NodeContext, whole: bool) -> ReplicaStatus {
         let lane = self.log.lane;
-        let is_named_head = ctx.map.placement(lane).is_some_and(|placement| placement.head() == ctx.me);
+        let is_named_head = ctx.map.placement(lane).is_some_and(|placement| placement.head() == ctx.setup.me);
         let laggards = match &self.role {
             Role::Head(head) => head.laggards(ctx, &self.log),
             // If the map of the generation that sealed it was lost, nothing else would move the lane on.
-            Role::Idle if is_named_head => vec![ctx.me.node],
+            Role::Idle if is_named_head => vec![ctx.setup.me.node],
             _ => Vec::new(),
         };
         let received_bytes =
-            ctx.cluster.origins().map(|origin| ctx.store.grown_bytes(Stream { lane, origin })).sum();
+            ctx.setup.cluster.origins().map(|origin| ctx.store.grown_bytes(Stream { lane, origin })).sum();
         let sent_bytes = ctx.health.sent_bytes(lane);
         let (tip, remote_copies) = (ctx.tip(lane).position, self.compare_remote_copies(ctx).collect());
         let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(ctx.now));
@@ -417,7 +417,7 @@ impl Replica {
     /// Only a serving member compares. Another's log may be one that the lane went on without.
     pub fn compare_remote_copies(&self, ctx: &NodeContext) -> impl Iterator<Item = (Origin, Comparison)> {
         let (generation_history, tip) = (&self.log.state.generation_history, ctx.tip(self.log.lane).position);
-        let ends = ctx.remote_copies.of_lane(self.log.lane).filter(|_| self.is_active(ctx));
+        let ends = ctx.known.remote_copies.of_lane(self.log.lane).filter(|_| self.is_active(ctx));
         ends.map(move |(region, end)| (region, Comparison::of(end, generation_history, tip)))
     }
 
@@ -425,18 +425,19 @@ impl Replica {
     fn why_idle(&self, ctx: &NodeContext) -> String {
         let members =
             ctx.map.placement(self.log.lane).into_iter().flat_map(|placement| placement.replica_set.nodes());
-        let others =
-            members.filter(|node| *node != ctx.me.node).map(|node| format!("{} and ", ctx.map.name_of(node)));
+        let others = members
+            .filter(|node| *node != ctx.setup.me.node)
+            .map(|node| format!("{} and ", ctx.map.name_of(node)));
         format!(
             "{} has restarted, and needs {}a controller",
-            ctx.map.name_of(ctx.me.node),
+            ctx.map.name_of(ctx.setup.me.node),
             others.collect::<String>()
         )
     }
 
     /// Why the lane is not serving, for the log. A follower leaves that to its head.
     pub fn stall(&self, ctx: &NodeContext) -> Option<String> {
-        let is_placed = ctx.map.placement(self.log.lane).is_some_and(|it| it.has_node(ctx.me.node));
+        let is_placed = ctx.map.placement(self.log.lane).is_some_and(|it| it.has_node(ctx.setup.me.node));
         let is_spoken_for = matches!(self.role, Role::Follower(_)) && !self.log.has_diverged();
         if is_placed && !is_spoken_for { self.why_waiting(ctx) } else { None }
     }

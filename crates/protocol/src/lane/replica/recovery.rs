@@ -37,7 +37,7 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn begin(ctx: &mut NodeContext, log: &Log, placement: Placement) -> Self {
-        assert_eq!(placement.head(), ctx.me, "R2: lane {}: the process that recovers it", log.lane);
+        assert_eq!(placement.head(), ctx.setup.me, "R2: lane {}: the process that recovers it", log.lane);
         let now = ctx.now;
         let (answers, joined, abroad) = Default::default();
         let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetched: None, abroad };
@@ -57,7 +57,7 @@ impl Recovery {
         let mut nodes: Vec<_> = replica_sets
             .flat_map(ReplicaSet::nodes)
             .chain(holders)
-            .filter(|node| *node != ctx.me.node)
+            .filter(|node| *node != ctx.setup.me.node)
             .collect();
         nodes.sort();
         nodes.dedup();
@@ -76,8 +76,9 @@ impl Recovery {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
-        self.answers
-            .retain(|node, (_, heard)| ctx.now - ctx.links.silent_since(*node, *heard) < LOG_STATUS_TIMEOUT);
+        self.answers.retain(|node, (_, heard)| {
+            ctx.now - ctx.flow.links.silent_since(*node, *heard) < LOG_STATUS_TIMEOUT
+        });
         if ctx.now - self.asked >= SEAL_RESEND_INTERVAL {
             self.send_seals(ctx, log);
         }
@@ -87,8 +88,9 @@ impl Recovery {
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Head> {
         log.rejoin_orphans(ctx);
         let mine = log.status(ctx);
-        self.handle_status(ctx.now, ctx.me.node, mine.clone());
-        let copies = ctx.remote_copies.of_lane(log.lane).filter(|(it, _)| !ctx.map.retired.contains(it));
+        self.handle_status(ctx.now, ctx.setup.me.node, mine.clone());
+        let copies =
+            ctx.known.remote_copies.of_lane(log.lane).filter(|(it, _)| !ctx.map.retired.contains(it));
         let ends = copies.map(|(_, end)| end).filter(|end| end.generation < self.generation());
         self.abroad = ends.max().unwrap_or_default();
         let (holder, best) = self.best();
@@ -110,7 +112,7 @@ impl Recovery {
             }
             return Some(head);
         }
-        let is_due = |at| ctx.now - ctx.links.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
+        let is_due = |at| ctx.now - ctx.flow.links.silent_since(holder, at) >= LOG_FETCH_INTERVAL;
         let may_bridge = best > mine.last && !log.orphans.is_empty();
         if (overruled || may_bridge || self.is_complete(&ctx.map, best)) && self.fetched.is_none_or(is_due) {
             reached!("a new head fetched a better log than its own");

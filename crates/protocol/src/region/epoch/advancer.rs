@@ -43,7 +43,7 @@ pub(crate) struct EpochAdvancer {
 impl EpochAdvancer {
     pub fn new(ctx: &NodeContext) -> Self {
         Self {
-            lanes: ctx.layout.all_lanes().map(|_| LaneProgress::default()).collect(),
+            lanes: ctx.setup.layout.all_lanes().map(|_| LaneProgress::default()).collect(),
             remotes: ctx.remote_origins().map(RemoteAdmissions::new).collect(),
             remote_topics: RemoteTopics::default(),
             provenance: Provenance::default(),
@@ -61,7 +61,7 @@ impl EpochAdvancer {
         let stood_still = known.epoch >= progress.epoch;
         known.merge(progress);
         self.is_dirty = true;
-        stood_still && progress.epoch < ctx.tip(ctx.layout.epoch_lane()).clock.epoch()
+        stood_still && progress.epoch < ctx.tip(ctx.setup.layout.epoch_lane()).clock.epoch()
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, origin: Origin, ticket: Ticket, answer: Answer) {
@@ -112,7 +112,7 @@ impl EpochAdvancer {
         self.is_dirty = false;
         self.timing.begin_look();
         let (present, admitted) = (builder.clock.epoch(), *builder.deps());
-        assert_eq!(builder.stream.lane, ctx.layout.epoch_lane(), "E1: the lane that opens epochs");
+        assert_eq!(builder.stream.lane, ctx.setup.layout.epoch_lane(), "E1: the lane that opens epochs");
         for remote in &mut self.remotes {
             remote.record_admitted(&admitted);
             remote.read_on(ctx, &admitted);
@@ -149,7 +149,7 @@ impl EpochAdvancer {
         let brings_entries =
             deps.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
         let count = builder.state.admissions.count();
-        let has_entries = newest_entries[ctx.origin] >= present;
+        let has_entries = newest_entries[ctx.setup.origin] >= present;
         let is_due =
             has_entries && deps != admitted && ctx.now - self.admitted_at >= EMPTY_ADMISSION_INTERVAL;
         let admits = (brings_entries || is_due)
@@ -176,7 +176,7 @@ impl EpochAdvancer {
             for remote in self.remotes.iter().filter(|it| deps[it.origin()] > admitted[it.origin()]) {
                 let (origin, newest) = (remote.origin(), deps[remote.origin()]);
                 let mut causes = remote.deps_through(newest);
-                causes[ctx.origin] = Epoch(0);
+                causes[ctx.setup.origin] = Epoch(0);
                 assert!(newest <= copied[origin], "E2: some replica lacks {newest:?} of {origin}");
                 assert!(deps.covers(&causes), "E3: {newest:?} of {origin} depends on {causes:?}");
                 assert!(newest <= admissible[origin], "E4: {newest:?} of {origin} may be of another history");
@@ -190,7 +190,7 @@ impl EpochAdvancer {
             return false;
         }
         self.is_epoch_wanted = false;
-        self.timing.record_opened(ctx.now, ctx.tuning.epoch);
+        self.timing.record_opened(ctx.now, ctx.setup.tuning.epoch);
         true
     }
 
@@ -212,7 +212,7 @@ impl EpochAdvancer {
                 let step = epochs.max(bound[origin].0.saturating_sub(admitted[origin].0) / MAX_PARTS);
                 bound[origin] = bound[origin].min(Epoch(admitted[origin].0.saturating_add(step)));
             }
-            let cut = max_consistent_cut(&self.remotes, ctx.origin, admitted, &bound);
+            let cut = max_consistent_cut(&self.remotes, ctx.setup.origin, admitted, &bound);
             let brings_entries = cut.iter().any(|(it, epoch)| epoch.min(newest_entries[it]) > admitted[it]);
             if brings_entries || bound == *admissible {
                 return cut;
@@ -247,7 +247,7 @@ impl EpochAdvancer {
             ));
         }
         let causes = self.remotes.iter().find(|it| it.origin() == origin)?.deps_through(copied);
-        Some(match causes.iter().find(|(third, epoch)| *third != ctx.origin && *epoch > deps[*third]) {
+        Some(match causes.iter().find(|(third, epoch)| *third != ctx.setup.origin && *epoch > deps[*third]) {
             Some((third, epoch)) => format!("it depends on epoch {epoch} of {}", ctx.region_name(third)),
             None => {
                 "it is copied, but not known to be of one history, or the other regions are behind".into()

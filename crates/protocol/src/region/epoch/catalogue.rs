@@ -34,7 +34,7 @@ pub(crate) fn create_topic(
     new: &NewTopic,
     is_disk_full: bool,
 ) -> Result<Response, Refusal> {
-    let (first, mut definition) = new.define(ctx.origin).map_err(|_| Refusal::Malformed)?;
+    let (first, mut definition) = new.define(ctx.setup.origin).map_err(|_| Refusal::Malformed)?;
     let (catalogue, known) = (&builder.state.catalogue, &builder.state.catalogue.topics);
     let topic = match catalogue.latest(first) {
         None => first,
@@ -109,7 +109,7 @@ pub(crate) fn set_retention(
     if let Some(known) = known.filter(|it| it.retention.revision() + 1 == revision) {
         reached!("a head began to change a topic's retention");
         tracing::info!(name = known.name, %retain, "changing a topic's retention");
-        let retention = known.retention.changed(ctx.origin, retain);
+        let retention = known.retention.changed(ctx.setup.origin, retain);
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });
     }
     Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
@@ -198,18 +198,18 @@ pub(super) fn merge_retention(
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let Catalogue { topics, logged_for, .. } = &builder.state.catalogue;
-    if !topics.is_empty() && *logged_for < regions(&ctx.cluster) {
+    if !topics.is_empty() && *logged_for < regions(&ctx.setup.cluster) {
         let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
         for definition in definitions {
             builder.write_definition(ctx.now, &definition);
         }
-        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.setup.cluster)));
     }
 }
 
 fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
     if builder.state.catalogue.topics.is_empty() {
-        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.setup.cluster)));
     }
     let topic = definition.validate().expect("only valid definitions are logged");
     builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));
@@ -223,7 +223,7 @@ fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefiniti
         }
     }
     builder.write_definition(ctx.now, &definition);
-    change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
+    change(ctx, builder, CatalogueChange::Logged(ctx.setup.origin, definition));
 }
 
 fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
@@ -237,7 +237,7 @@ fn regions(cluster: &Cluster) -> u8 {
 /// Whether every region has logged the topic, or if it is deleted, its deletion.
 fn is_settled(ctx: &NodeContext, topic: &CatalogueEntry) -> bool {
     // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
-    let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
+    let awaited = ctx.setup.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
     let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
     everyone & if topic.is_deleted() { topic.deleted_by } else { topic.logged_by } == everyone
 }
@@ -248,8 +248,8 @@ impl Catalogue {
         let listing = |topic: &CatalogueEntry| TopicListing {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
-            key_modulus: topic.key_moduli.get(&ctx.origin).copied().unwrap_or(0),
-            settled_among: if is_settled(ctx, topic) { regions(&ctx.cluster) } else { 0 },
+            key_modulus: topic.key_moduli.get(&ctx.setup.origin).copied().unwrap_or(0),
+            settled_among: if is_settled(ctx, topic) { regions(&ctx.setup.cluster) } else { 0 },
         };
         let topics = if limit == 1 {
             // A lookup is given its topic, and the last of that name.

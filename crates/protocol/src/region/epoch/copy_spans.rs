@@ -38,8 +38,9 @@ impl Successions {
     /// Those that this node has seen, that `deps` admit, and that have yet to be logged.
     pub fn unlogged(&self, ctx: &NodeContext, lane: Lane, deps: &EpochVector) -> Vec<Succession> {
         let is_new = |new: &Succession| self.0.iter().all(|it| it.origin != new.origin || it.next < new.next);
-        let seen =
-            ctx.remote_origins().flat_map(|origin| ctx.remembered.successions.of(Stream { lane, origin }));
+        let seen = ctx
+            .remote_origins()
+            .flat_map(|origin| ctx.known.remembered.successions.of(Stream { lane, origin }));
         let admitted = seen.filter(|it| it.is_exact && it.closed < deps[it.succession.origin]);
         admitted.map(|it| it.succession).filter(is_new).collect()
     }

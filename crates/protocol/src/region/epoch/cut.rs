@@ -64,7 +64,7 @@ impl RemoteAdmissions {
         self.passed = admitted;
         self.admissions.retain(|admission| admission.epoch > admitted);
         self.sources.retain(|(epoch, _)| *epoch > admitted);
-        let stream = Stream { lane: ctx.layout.epoch_lane(), origin };
+        let stream = Stream { lane: ctx.setup.layout.epoch_lane(), origin };
         if self.reading.is_none()
             && self.admissions.len() < WINDOW
             && ctx.store.tip(stream).position.index >= self.next
@@ -91,16 +91,16 @@ impl RemoteAdmissions {
     /// Has what is missing copied to this node. The region's own admissions are read from far back. Another's
     /// are all here, but only the record before them can show that.
     fn take_or_request(&mut self, ctx: &mut NodeContext, answer: Answer) {
-        let stream = Stream { lane: ctx.layout.epoch_lane(), origin: self.origin };
+        let stream = Stream { lane: ctx.setup.layout.epoch_lane(), origin: self.origin };
         if let Some(gap) = ctx.store.gaps(stream).last().filter(|_| answer == Answer::Missing) {
-            let first = match self.origin == ctx.origin {
+            let first = match self.origin == ctx.setup.origin {
                 true => RangeMap::first_lacking(ctx, stream, self.seek()),
                 false => *gap.end(),
             };
-            ctx.ranges.request(ctx.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
+            ctx.known.ranges.request(ctx.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
         }
         self.take(answer);
-        if self.origin == ctx.origin {
+        if self.origin == ctx.setup.origin {
             self.claims.clear();
         }
     }
@@ -153,7 +153,7 @@ impl RemoteAdmissions {
 
     /// Whether it has read to the end of this node's copy, or as far as it will until more is admitted.
     pub fn has_read_all(&self, ctx: &NodeContext) -> bool {
-        ctx.store.tip(Stream { lane: ctx.layout.epoch_lane(), origin: self.origin }).position.index
+        ctx.store.tip(Stream { lane: ctx.setup.layout.epoch_lane(), origin: self.origin }).position.index
             < self.next
             || self.admissions.len() >= WINDOW
     }

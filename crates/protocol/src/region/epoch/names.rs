@@ -39,12 +39,12 @@ pub(crate) fn claim_name(
 ) -> Result<Response, Refusal> {
     let mut claim = NameClaim {
         name,
-        origin: ctx.origin,
+        origin: ctx.setup.origin,
         principal,
         reach: reach.outline(),
         rank: 0,
         committed_through: takeover.unwrap_or(0),
-        regions: ctx.cluster.regions.len() as u8,
+        regions: ctx.setup.cluster.regions.len() as u8,
         overrules,
         is_restored: false,
     };
@@ -70,7 +70,7 @@ fn ownership(ctx: &NodeContext, asker: &NameClaim, competing: Vec<LoggedClaim>) 
     let rival = others.iter().map(|it| &it.claim).max_by_key(|it| it.rank);
     let Some(own) = own.first().filter(|own| rival.is_none_or(|rival| rival.rank < own.claim.rank)) else {
         let owner = match rival.filter(|it| !it.is_restored) {
-            Some(rival) if rival.origin == ctx.origin => OtherOwner::Token,
+            Some(rival) if rival.origin == ctx.setup.origin => OtherOwner::Token,
             Some(_) => OtherOwner::Region,
             None => OtherOwner::Restored,
         };
@@ -94,7 +94,7 @@ pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Orig
             log(ctx, builder, rival);
         } else if builder.state.name_owners.is_incomplete && claim.rank == 0 {
             // This region may have lost an earlier claim, and so cannot confirm a first use.
-            log(ctx, builder, &NameClaim { origin: ctx.origin, is_restored: true, ..claim.clone() });
+            log(ctx, builder, &NameClaim { origin: ctx.setup.origin, is_restored: true, ..claim.clone() });
         }
         log(ctx, builder, &claim);
     }
@@ -103,5 +103,5 @@ pub(super) fn merge(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Orig
 
 fn log(ctx: &NodeContext, builder: &mut RecordBuilder, claim: &NameClaim) {
     builder.write_to_catalogue(ctx.now, [&[CLAIM_PREFIX][..], &claim.to_bytes()].concat().into());
-    builder.change(ctx, Change::NameClaim(ctx.origin, Box::new(claim.clone())));
+    builder.change(ctx, Change::NameClaim(ctx.setup.origin, Box::new(claim.clone())));
 }

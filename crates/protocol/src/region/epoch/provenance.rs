@@ -18,7 +18,7 @@ use crate::state::Sources;
 
 pub(super) fn sources(ctx: &NodeContext, deps: &EpochVector) -> Sources {
     let mut sources = Sources::default();
-    deps.iter().for_each(|(origin, _)| sources[origin] = ctx.copy_end(ctx.layout.epoch_lane(), origin));
+    deps.iter().for_each(|(origin, _)| sources[origin] = ctx.copy_end(ctx.setup.layout.epoch_lane(), origin));
     sources
 }
 
@@ -62,13 +62,13 @@ impl Provenance {
     }
 
     fn is_confirmed(&self, ctx: &NodeContext, origin: Origin, position: Position) -> bool {
-        block(position) == block(ctx.copy_end(ctx.layout.epoch_lane(), origin))
+        block(position) == block(ctx.copy_end(ctx.setup.layout.epoch_lane(), origin))
             || self.confirmed.get(&(origin, block(position))).is_some_and(|index| position.index <= *index)
     }
 
     fn investigate(&mut self, ctx: &mut NodeContext, claim: Claim) {
         let Claim { region, origin, position } = claim;
-        let stream = Stream { lane: ctx.layout.epoch_lane(), origin };
+        let stream = Stream { lane: ctx.setup.layout.epoch_lane(), origin };
         let ours = ctx.store.tip(stream).position;
         if self.lookup.is_some() || self.disagreeing.contains(&region) {
             // The answer is on its way, or has been given.
@@ -84,9 +84,9 @@ impl Provenance {
             }
         } else if position.generation < ours.generation {
             self.disagree(ctx, claim);
-        } else if origin == ctx.origin {
+        } else if origin == ctx.setup.origin {
             // Either this head has been deposed, or the region has lost a controller's work.
-            ctx.remote_copies.record(stream.lane, region, position);
+            ctx.known.remote_copies.record(stream.lane, region, position);
         }
     }
 
@@ -103,8 +103,8 @@ impl Provenance {
             // Every region had admitted it before it was trimmed, and no region has a record whose loss is accepted.
             Answer::Trimmed | Answer::Lost(_) => Some(position.generation),
             Answer::Page(_) | Answer::Missing => {
-                let stream = Stream { lane: ctx.layout.epoch_lane(), origin };
-                return ctx.ranges.request(ctx.now, stream, position.index..=position.index);
+                let stream = Stream { lane: ctx.setup.layout.epoch_lane(), origin };
+                return ctx.known.ranges.request(ctx.now, stream, position.index..=position.index);
             }
         };
         match generation {
@@ -122,10 +122,10 @@ impl Provenance {
         reached!("a region had admitted another history");
         tracing::error!(%region, %origin, "a region has admitted another history of an origin than we hold");
         self.disagreeing.insert(region);
-        if origin == ctx.origin {
-            ctx.remote_copies.record(ctx.layout.epoch_lane(), region, position);
+        if origin == ctx.setup.origin {
+            ctx.known.remote_copies.record(ctx.setup.layout.epoch_lane(), region, position);
         } else {
-            ctx.regions.record_disagreement(region, origin);
+            ctx.known.regions.record_disagreement(region, origin);
         }
     }
 }

@@ -66,9 +66,9 @@ impl RemoteTopics {
         let is_merged = remotes.iter().all(|it| it.definitions.is_empty());
         // How many regions there were at the last trim that this one missed. Only those are sure to have the topics.
         let points = builder.state.retention.trims.values().map(|point| point.regions);
-        let witnesses = points.filter(|regions| *regions <= ctx.origin.0).max();
+        let witnesses = points.filter(|regions| *regions <= ctx.setup.origin.0).max();
         let is_witness = |it: &RemoteAdmissions| witnesses.is_some_and(|count| it.origin().0 < count);
-        let is_read = |it: &RemoteAdmissions| it.read_deps[ctx.origin] > Epoch(0);
+        let is_read = |it: &RemoteAdmissions| it.read_deps[ctx.setup.origin] > Epoch(0);
         let is_committed = is_merged && self.logged_at.is_none_or(|at| builder.has_committed(ctx, at));
         self.has_old_topics |= is_committed
             && living.iter().all(|it| is_read(it))
@@ -117,20 +117,22 @@ impl RemoteTopics {
         }
         let check = self.check.get_or_insert(Check::begin(ctx, builder, shipped));
         let mut is_done = true;
-        for remote in living.iter().filter(|it| it.read_deps[ctx.origin] < check.epoch).collect::<Vec<_>>() {
+        for remote in
+            living.iter().filter(|it| it.read_deps[ctx.setup.origin] < check.epoch).collect::<Vec<_>>()
+        {
             let answer = check.answers.get(&remote.origin());
             is_done &= answer.is_some_and(|epoch| *epoch <= remote.known_through());
             if answer.is_none() && (is_new || ctx.is_period_start(RETENTION_RESEND_INTERVAL)) {
-                let query = HeadMessage::CatalogueQuery(ctx.origin, check.began);
-                ctx.send_to_remote_head(remote.origin(), ctx.layout.epoch_lane(), query);
+                let query = HeadMessage::CatalogueQuery(ctx.setup.origin, check.began);
+                ctx.send_to_remote_head(remote.origin(), ctx.setup.layout.epoch_lane(), query);
             }
             // Until it has read an admission of its own epochs, a new region may have entries of unknown topics.
             if answer.is_some_and(|epoch| *epoch > remote.known_through())
-                && remote.read_deps[ctx.origin] > Epoch(0)
+                && remote.read_deps[ctx.setup.origin] > Epoch(0)
                 && ctx.is_period_start(RETENTIONS_QUERY_INTERVAL)
             {
-                let query = HeadMessage::RetentionsQuery(ctx.origin, check.began);
-                ctx.send_to_remote_head(remote.origin(), ctx.layout.epoch_lane(), query);
+                let query = HeadMessage::RetentionsQuery(ctx.setup.origin, check.began);
+                ctx.send_to_remote_head(remote.origin(), ctx.setup.layout.epoch_lane(), query);
             }
         }
         // It follows the topics in the log, so whoever has it has them.
@@ -162,7 +164,7 @@ impl RemoteTopics {
 }
 
 pub(crate) fn send_retentions(ctx: &mut NodeContext, log: &Log, to: Origin, asked: HeadTime) {
-    let (region, lane) = (ctx.origin, ctx.layout.epoch_lane());
+    let (region, lane) = (ctx.setup.origin, ctx.setup.layout.epoch_lane());
     let topics =
         log.state.catalogue.topics.iter().map(|(id, it)| (*id, it.definition.retention.clone())).collect();
     ctx.send_to_remote_head(to, lane, HeadMessage::Retentions { region, asked, topics });
@@ -170,7 +172,7 @@ pub(crate) fn send_retentions(ctx: &mut NodeContext, log: &Log, to: Origin, aske
 
 /// Answers another region's query. The epoch lane's only entries are definitions.
 pub(crate) fn send_catalogued(ctx: &mut NodeContext, to: Origin, asked: HeadTime) {
-    let (region, lane) = (ctx.origin, ctx.layout.epoch_lane());
+    let (region, lane) = (ctx.setup.origin, ctx.setup.layout.epoch_lane());
     let newest_definition = ctx.tip(lane).newest_entry;
     ctx.send_to_remote_head(to, lane, HeadMessage::Catalogued { region, asked, newest_definition });
 }

@@ -55,10 +55,10 @@ impl ReadService {
         is_serving: bool,
     ) {
         let (stream, key) = (read.stream, (from, read.id.cursor));
-        if !is_serving || ctx.cluster.region(stream.origin).is_none() {
+        if !is_serving || ctx.setup.cluster.region(stream.origin).is_none() {
             return answer(ctx, from, read.id, ReadAnswer::Elsewhere);
         }
-        if !read.selection.fits(ctx.layout) {
+        if !read.selection.fits(ctx.setup.layout) {
             return answer(ctx, from, read.id, ReadAnswer::Forbidden);
         }
         let queue = self.queues.entry(stream).or_insert_with(|| SubscriptionIndex::new(stream));
@@ -100,7 +100,7 @@ impl ReadService {
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, key: ReadKey, ticket: Ticket, answer: Answer) {
-        ctx.scheduler.refund(Background::Replay, self.slots.release(ticket));
+        ctx.flow.scheduler.refund(Background::Replay, self.slots.release(ticket));
         self.resume(ctx, key, Wait::Disk(ticket), |read, ctx, slots| read.handle_answer(ctx, slots, answer));
     }
 
@@ -124,7 +124,7 @@ impl ReadService {
         while let Some((place, key)) = self.slots.dequeue(ReadClass::Memory) {
             self.resume(ctx, key, Wait::Slot(place), Subscription::attempt_now);
         }
-        if ctx.interval.is_turn() {
+        if ctx.flow.interval.is_turn() {
             self.queues.values_mut().for_each(|queue| queue.wake(ctx, &mut self.turns, &mut self.slots));
             for turn in self.turns.take_due(ctx.now) {
                 self.take_turn(ctx, turn);
@@ -136,21 +136,21 @@ impl ReadService {
         self.advance_replays(ctx, ReadClass::Bucket);
         self.advance_replays(ctx, ReadClass::Replay);
         if self.slots.wants_round() {
-            ctx.scheduler.wake_by(ctx.now);
+            ctx.flow.scheduler.wake_by(ctx.now);
         }
     }
 
     /// A page from memory takes this thread's time, so a round has one at most.
     fn advance_replays(&mut self, ctx: &mut NodeContext, class: ReadClass) {
         while self.slots.can_dequeue(class) {
-            if !ctx.scheduler.may_send(ctx.now, Background::Replay) {
+            if !ctx.flow.scheduler.may_send(ctx.now, Background::Replay) {
                 reached!("a replay waited for the scheduler");
                 return;
             }
             let (place, key) = self.slots.dequeue(class).expect("there is a read and a slot");
             self.resume(ctx, key, Wait::Slot(place), Subscription::find);
             if !matches!(wait_of(&self.queues, key), Some(Wait::Disk(_))) {
-                return ctx.scheduler.wake_by(ctx.now);
+                return ctx.flow.scheduler.wake_by(ctx.now);
             }
         }
     }
@@ -195,7 +195,7 @@ impl ReadService {
                     read.tick(ctx, slots, is_serving)
                 });
             }
-            if stream.origin == ctx.origin && !queue.is_empty() {
+            if stream.origin == ctx.setup.origin && !queue.is_empty() {
                 ctx.stream_users.tailed_lanes.push(stream.lane);
             }
         }

@@ -390,7 +390,7 @@ impl Subscription {
         let Read { stream, seek, is_tailing, .. } = self.read;
         let stream_bytes = match &self.read.selection {
             Selection::Only(shards) if self.pace.sent_bytes() < MAX_GUESSED_BYTES => {
-                let lane_shards = u64::from(ctx.layout.shards / u32::from(ctx.layout.lanes));
+                let lane_shards = u64::from(ctx.setup.layout.shards / u32::from(ctx.setup.layout.lanes));
                 MAX_TAIL_BYTES * (lane_shards / shards.len().max(1) as u64).max(1)
             }
             _ => MAX_TAIL_BYTES,
@@ -412,7 +412,8 @@ impl Subscription {
     /// Looks for a page, with leave to use the disk. Returns whether the read goes on.
     pub fn find(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots) -> bool {
         (self.wait, self.is_untried) = (Wait::Window, false);
-        let paced_bytes = (REPLAY_PAGE_QUANTA * ctx.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
+        let paced_bytes =
+            (REPLAY_PAGE_QUANTA * ctx.flow.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
         let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
         let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
         // A read that has an end asks for a page larger than its window, in the hope that it needs no other.
@@ -430,7 +431,7 @@ impl Subscription {
             Ok(answer) => self.handle_answer(ctx, slots, answer),
             Err(ticket) => {
                 let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
-                ctx.scheduler.reserve(Background::Replay, reserved_bytes);
+                ctx.flow.scheduler.reserve(Background::Replay, reserved_bytes);
                 let class = self.class(ctx);
                 self.stay = Stay { class, reminded: ctx.now, served: slots.served(class) };
                 slots.acquire(class, self.principal, ticket, reserved_bytes);
@@ -454,7 +455,7 @@ impl Subscription {
                     .for_each(|it| *it = chunks_with_tombstones(it, |shard| cutoffs.of(shard)));
             }
             if self.is_replay {
-                ctx.scheduler.record_sent(Background::Replay, page.bytes() as u64);
+                ctx.flow.scheduler.record_sent(Background::Replay, page.bytes() as u64);
             }
             self.search.take_if(|(after, selection)| {
                 let mut chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
@@ -516,7 +517,7 @@ impl Subscription {
         }
         (self.is_answered, page.is_crowded) = (true, self.is_crowded);
         page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
-        if stream.origin == ctx.origin && page.bytes() > 0 {
+        if stream.origin == ctx.setup.origin && page.bytes() > 0 {
             page.signature = ctx.sign_commit(Anchor { lane: stream.lane, position: page.through.position });
         }
         slots.charge(self.principal, page.bytes() / BYTES_PER_COST);

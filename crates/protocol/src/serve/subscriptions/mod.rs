@@ -85,7 +85,8 @@ impl Subscriptions {
         for (stream, change) in changes {
             match change {
                 SubscriptionChange::Add(selection) => {
-                    let is_allowed = selection.fits(ctx.layout) && self.shares.admits(principal, MAX_SHARDS);
+                    let is_allowed =
+                        selection.fits(ctx.setup.layout) && self.shares.admits(principal, MAX_SHARDS);
                     match is_allowed && is_serving(ctx, replicas, stream) {
                         true => self.add(ctx, from, stream, &selection),
                         false => self.end(from, stream),
@@ -182,7 +183,9 @@ impl Subscriptions {
     fn spacing(&self, ctx: &NodeContext) -> Duration {
         match self.due.len() {
             0..=UNCROWDED_SUBSCRIBERS => Duration::ZERO,
-            waiting if !ctx.interval.is_batching() => (UPDATE_COST_INTERVAL * waiting as u32).min(MAX_LINGER),
+            waiting if !ctx.flow.interval.is_batching() => {
+                (UPDATE_COST_INTERVAL * waiting as u32).min(MAX_LINGER)
+            }
             waiting => (UPDATE_COST_INTERVAL * waiting as u32).clamp(CROWDED_UPDATE_INTERVAL, MAX_LINGER),
         }
     }
@@ -205,7 +208,7 @@ impl Subscriptions {
         if self.sources.is_empty() && self.admissions.through > Epoch(0) {
             self.admissions = Admissions::default();
         }
-        if !ctx.interval.is_turn() || self.sources.is_empty() && self.due.is_empty() {
+        if !ctx.flow.interval.is_turn() || self.sources.is_empty() && self.due.is_empty() {
             return;
         }
         let mut has_grown = self.follow_admissions(ctx, replicas);
@@ -234,13 +237,13 @@ impl Subscriptions {
         }
         // One round's updates could not have shared a write, however many they are.
         if ctx.outputs.len() > outputs {
-            ctx.interval.record_background(ctx.now);
+            ctx.flow.interval.record_background(ctx.now);
         }
     }
 
     /// Returns whether more is known.
     fn follow_admissions(&mut self, ctx: &NodeContext, replicas: &[Replica]) -> bool {
-        let local = (0..ctx.layout.lanes).map(|lane| ctx.local(Lane(lane)));
+        let local = (0..ctx.setup.layout.lanes).map(|lane| ctx.local(Lane(lane)));
         let epoch = |stream: &Stream| ctx.committed(*stream).tip().clock.epoch();
         let ahead = local
             .filter(|stream| epoch(stream) > self.admissions.through && is_serving(ctx, replicas, *stream));
@@ -316,7 +319,7 @@ impl Subscriptions {
                 ctx.health.record_sent(part.stream.lane, bytes);
             }
         }
-        update.spacing_us = (spacing + ctx.interval.delay()).as_micros().try_into().unwrap_or(u32::MAX);
+        update.spacing_us = (spacing + ctx.flow.interval.delay()).as_micros().try_into().unwrap_or(u32::MAX);
         update.is_crowded = self.is_crowded();
         ctx.respond(connection, Response::Update(Box::new(update)));
     }
@@ -343,7 +346,7 @@ impl Subscriptions {
 /// Whether this node is up to date with a stream, and will hear of its next record.
 fn is_serving(ctx: &NodeContext, replicas: &[Replica], stream: Stream) -> bool {
     replicas.get(usize::from(stream.lane.0)).is_some_and(Replica::serves_reads)
-        && ctx.cluster.region(stream.origin).is_some()
+        && ctx.setup.cluster.region(stream.origin).is_some()
         && !ctx.is_outside(stream.lane)
         && doubtful_end(ctx, stream).is_none()
 }

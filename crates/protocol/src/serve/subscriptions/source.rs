@@ -47,7 +47,7 @@ impl Source {
     /// Moves on to the next record, if there is one. A remote stream goes only as far as `admitted`.
     pub fn take_next(&mut self, ctx: &NodeContext, admitted: Epoch) -> Result<Option<Record>, Irregular> {
         let (committed, position) = (ctx.committed(self.stream), self.through.position);
-        let is_remote = self.stream.origin != ctx.origin;
+        let is_remote = self.stream.origin != ctx.setup.origin;
         if is_remote && self.through.closed >= admitted {
             return Ok(None);
         } else if committed.tip().position == position {
@@ -72,7 +72,7 @@ impl Source {
     }
 
     pub fn sign(&mut self, ctx: &NodeContext) {
-        if self.stream.origin == ctx.origin {
+        if self.stream.origin == ctx.setup.origin {
             self.signature =
                 ctx.sign_commit(Anchor { lane: self.stream.lane, position: self.through.position });
         }

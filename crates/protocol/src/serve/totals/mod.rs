@@ -30,7 +30,7 @@ pub(crate) struct Counter {
 impl Counter {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
         for origin in Vec::from_iter(ctx.remote_origins()) {
-            for stream in (0..ctx.layout.lanes).map(|lane| Stream { lane: Lane(lane), origin }) {
+            for stream in (0..ctx.setup.layout.lanes).map(|lane| Stream { lane: Lane(lane), origin }) {
                 let Some((head, _)) = replicas[usize::from(stream.lane.0)].head() else {
                     self.talliers.remove(&stream);
                     continue;
@@ -76,7 +76,7 @@ impl Counter {
         shards: &[Shard],
         at: CountAt,
     ) -> Response {
-        let is_in_lane = |shard: &Shard| ctx.layout.of(stream.origin).lane_of(*shard) == stream.lane;
+        let is_in_lane = |shard: &Shard| ctx.setup.layout.of(stream.origin).lane_of(*shard) == stream.lane;
         if shards.len() > MAX_COUNTED_SHARDS || !shards.iter().all(is_in_lane) {
             return Response::Refused { id, refusal: Refusal::Malformed };
         }
@@ -130,7 +130,7 @@ impl Counter {
         at: Stamp,
     ) -> Option<u64> {
         // With a stagger, another lane has this origin's entries of the shard.
-        if ctx.layout.of(stream.origin).lane_of(shard) != stream.lane {
+        if ctx.setup.layout.of(stream.origin).lane_of(shard) != stream.lane {
             return None;
         }
         let counting = self
@@ -149,11 +149,11 @@ impl Counter {
         CountAt { at, finds_following }: CountAt,
     ) -> Option<Vec<Counting>> {
         let (head, log) = replica.head()?;
-        if !head.is_active(ctx) || ctx.is_rolled_back() || ctx.cluster.region(stream.origin).is_none() {
+        if !head.is_active(ctx) || ctx.is_rolled_back() || ctx.setup.cluster.region(stream.origin).is_none() {
             return None;
         }
         let committed;
-        let (logged, unlogged) = if stream.origin == ctx.origin {
+        let (logged, unlogged) = if stream.origin == ctx.setup.origin {
             committed =
                 Tally { through: committed_through(ctx, &log.state.totals, stream), ..Tally::default() };
             (&log.state.totals, &committed)
@@ -181,7 +181,7 @@ impl Counter {
 
 fn committed_through(ctx: &NodeContext, totals: &Totals, stream: Stream) -> Tallied {
     let logged = totals.through(stream.origin);
-    if stream.origin != ctx.origin {
+    if stream.origin != ctx.setup.origin {
         return logged;
     }
     let (tip, open) = (ctx.tip(stream.lane), ctx.store.open_reservations_at_tip(stream));

@@ -52,7 +52,7 @@ impl Tallier {
             self.hole.as_ref().filter(|hole| hole.page.is_none() && (is_due || has_taken_page))
         {
             let query =
-                HeadMessage::TotalsQuery { region: ctx.origin, origin: stream.origin, from: hole.from };
+                HeadMessage::TotalsQuery { region: ctx.setup.origin, origin: stream.origin, from: hole.from };
             for region in Vec::from_iter(ctx.remote_origins()) {
                 ctx.send_to_remote_head(region, stream.lane, query.clone());
             }
@@ -146,7 +146,7 @@ impl Tallier {
                 let first = RangeMap::first_lacking(ctx, stream, self.seek());
                 let gap = ctx.store.gaps(stream).find(|gap| gap.contains(&first));
                 if let Some(gap) = gap {
-                    ctx.ranges.request(ctx.now, stream, first..=(first + MAX_RECORDS).min(*gap.end()));
+                    ctx.known.ranges.request(ctx.now, stream, first..=(first + MAX_RECORDS).min(*gap.end()));
                 }
                 false
             }

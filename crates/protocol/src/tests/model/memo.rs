@@ -171,7 +171,7 @@ impl Memo {
     ) -> Rc<Outcome> {
         let promised = process.server.promised().to_bytes();
         let (has_jobs, (ctx, replicas)) = (process.has_jobs(), process.server.parts());
-        let (me, replicas) = (ctx.me, &replicas[..replicas.len() - 1]);
+        let (me, replicas) = (ctx.setup.me, &replicas[..replicas.len() - 1]);
         let logs = (0..replicas.len() as u16)
             .map(|lane| (*ctx.tip(Lane(lane)), ctx.store.tail(Lane(lane)).cloned().collect()));
         let logs: Vec<(_, Vec<_>)> = logs.collect();
