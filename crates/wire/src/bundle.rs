@@ -203,7 +203,8 @@ impl Record {
 
     /// Each tombstone, with the last of the records that it stands for entries of.
     pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
-        self.placed_entries().filter_map(|(index, shard, entry)| Some((index, entry.tombstone(shard)?)))
+        let entries = (!self.is_original()).then(|| self.placed_entries()).into_iter().flatten();
+        entries.filter_map(|(index, shard, entry)| Some((index, entry.tombstone(shard)?)))
     }
 
     /// The same record or bundle, with entries from another copy in place of its tombstones. `copy` is consecutive records.

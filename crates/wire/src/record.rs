@@ -10,6 +10,7 @@
 
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -190,6 +191,7 @@ struct Parsed {
     topics_at: usize,
     /// Each chunk's shard and offset. It is made for the first reader of only some shards, and serves the rest.
     directory: OnceLock<Box<[(Shard, u32)]>>,
+    is_original: AtomicBool,
 }
 
 impl PartialEq for Parsed {
@@ -282,6 +284,7 @@ impl Record {
             chunks_at,
             topics_at,
             directory: OnceLock::new(),
+            is_original: AtomicBool::new(false),
         }))
     }
 
@@ -304,7 +307,18 @@ impl Record {
             chunks_at,
             topics_at,
             directory: OnceLock::new(),
+            is_original: AtomicBool::new(false),
         })))
+    }
+
+    /// Whether it is known to be just as its head wrote it, and so to have no tombstones. That is not encoded.
+    pub fn is_original(&self) -> bool {
+        self.0.is_original.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_original(&self) {
+        debug_assert!(self.tombstones().next().is_none(), "T5: {self:?} has been trimmed");
+        self.0.is_original.store(true, Ordering::Relaxed);
     }
 
     pub fn header(&self) -> &Header {
