@@ -82,6 +82,10 @@ pub struct Tuning {
     #[doc(hidden)]
     #[serde(skip)]
     pub numbers_controllers_alike: bool,
+    /// For tests: a node fetches a state of more than this before it joins the lane.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub large_state_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -103,6 +107,7 @@ impl Default for Tuning {
             max_keys: 12_000_000,
             unsynced_copy_bytes: 2 << 20,
             numbers_controllers_alike: false,
+            large_state_bytes: 1 << 20,
         }
     }
 }

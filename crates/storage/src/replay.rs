@@ -63,19 +63,34 @@ impl LogReplay {
         while let Some(mut scanned) = scanner.next()? {
             if self.keeps_records
                 && let Item::MetaRecord(meta) = &mut scanned.item
-                && let MetaRecord::SnapshotApart { lane, ref tip, offset, bytes } = **meta
             {
-                match states::read(disk, id, offset, bytes)? {
-                    Ok(state) => {
-                        **meta = MetaRecord::Snapshot { lane, tip: tip.clone(), state: state.into() }
-                    }
-                    Err(flaw) => self.damage += u64::from(flaw == states::Flaw::Damaged),
-                }
+                self.read_state_apart(disk, id, meta)?;
             }
             self.salvaged.extend(scanner.has_salvaged.then_some((id.number, scanned.location.offset)));
             self.apply(id, scanned);
         }
         self.damage += scanner.damage;
+        Ok(())
+    }
+
+    /// Turns an item that names a file into one that has its state, if that can be read.
+    fn read_state_apart(&mut self, disk: &dyn Disk, id: SegmentId, meta: &mut MetaRecord) -> io::Result<()> {
+        match *meta {
+            MetaRecord::SnapshotApart { lane, ref tip, offset, bytes } => {
+                match states::read(disk, id, offset, bytes)? {
+                    Ok(state) => *meta = MetaRecord::Snapshot { lane, tip: tip.clone(), state: state.into() },
+                    Err(flaw) => self.damage += u64::from(flaw == states::Flaw::Damaged),
+                }
+            }
+            // Its file was whole before it was written.
+            MetaRecord::InstallApart { lane, from, tip, salt, bytes } => {
+                match states::read(disk, SegmentId { salt, ..id }, 0, bytes)? {
+                    Ok(state) => *meta = MetaRecord::Install { lane, from, tip, state },
+                    Err(_) => self.damage += 1,
+                }
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -147,6 +162,17 @@ impl LogReplay {
                     self.restart(lane, Tip { stream_state: tip, open_reservations: None }, state);
                 }
             }
+            MetaRecord::InstallApart { lane, from, tip, .. } if !self.keeps_records => {
+                self.learn(id, MetaRecord::Install { lane, from, tip, state: Bytes::new() })
+            }
+            // Its state is damaged, so the lane stays where it was, and knows that it has lost something.
+            MetaRecord::InstallApart { lane, from, tip, .. } => {
+                self.prove(lane, from);
+                self.see_commit(lane, tip.position.index);
+            }
+            MetaRecord::InstallChanges { lane, from, records } => {
+                self.install_changes(id, lane, from, records)
+            }
             MetaRecord::RemoteTip(stream, tip) if stream.origin != self.origin => {
                 let held = &mut self.catalog.stream(stream).tip;
                 if (held.index()..MAX_NUMBER).contains(&tip.index()) {
@@ -175,6 +201,25 @@ impl LogReplay {
                 self.recovered.lanes.entry(lane).or_default().attachments.insert(name, body);
             }
             _ => {}
+        }
+    }
+
+    fn install_changes(&mut self, id: SegmentId, lane: Lane, from: Position, records: Vec<Record>) {
+        let Some(tip) = records.last().map(|last| *last.stream_state()) else { return };
+        if !self.keeps_records {
+            return self.learn(id, MetaRecord::Install { lane, from, tip, state: Bytes::new() });
+        }
+        self.prove(lane, from);
+        self.see_commit(lane, tip.position.index);
+        // Damage may have left the lane short of `from`. And replay can be ahead of it, as of a snapshot.
+        let log = self.catalog.stream(self.local(lane));
+        let mut positions = [from].into_iter().chain(records.iter().map(Record::position));
+        if let Some(known) = positions.position(|it| it == log.tip.stream_state.position)
+            && (log.tip.index()..MAX_NUMBER).contains(&tip.position.index)
+        {
+            log.tail = Tail::default();
+            log.tip.jump_to(tip, None);
+            self.recovered.lanes.entry(lane).or_default().records.extend_from_slice(&records[known..]);
         }
     }
 

@@ -112,9 +112,10 @@ impl CommitProofs {
                 self.add((header.stream.lane, Position { index, ..position }));
             }
             Item::MetaRecord(meta) => match **meta {
-                MetaRecord::Commit(lane, position) | MetaRecord::Install { lane, from: position, .. } => {
-                    self.add((lane, position))
-                }
+                MetaRecord::Commit(lane, position)
+                | MetaRecord::Install { lane, from: position, .. }
+                | MetaRecord::InstallApart { lane, from: position, .. }
+                | MetaRecord::InstallChanges { lane, from: position, .. } => self.add((lane, position)),
                 _ => {}
             },
             Item::Staged(_) | Item::History(_) => {}

@@ -99,6 +99,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     }
     let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
     let mut bucket = BucketFaults::of(seed, &mut shape);
+    if seed % 13 < 3 {
+        // No seed has time to make a state of the real size.
+        shape.tuning.large_state_bytes = 200;
+    }
     *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {burst:?}, operator: {has_operator}");
     choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
 

@@ -425,6 +425,7 @@ impl Controller {
             tracing::info!("leading the controller");
             Planner::new(ctx.now)
         });
+        planner.send_orders(ctx);
         if consensus.can_propose()
             && self.detector.take_dirty()
             && let Some(map) = planner.plan(ctx, &self.detector, &self.divergence, consensus.map())

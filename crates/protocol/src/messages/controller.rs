@@ -107,6 +107,20 @@ pub(crate) struct ReplicaStatus {
     pub remote_copies: Vec<(Origin, Comparison)>,
     /// It is fetching the lane's state in parts, or is sending it so to a member.
     pub is_moving_state: bool,
+    /// A new member should fetch the state before it joins.
+    pub has_large_state: bool,
+    /// From a node that has been told to.
+    pub prefetch: Option<PrefetchStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum PrefetchStatus {
+    Fetching,
+    /// The next part is overdue, though it may be on its way.
+    Slow,
+    Stalled,
+    /// It has the state on disk, and lacks only the last few changes.
+    Following,
 }
 
 /// What a node has measured of its disk, and of its links inside the region. Very slow nodes are found by these.

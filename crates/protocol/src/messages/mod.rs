@@ -24,8 +24,8 @@ pub(crate) use self::atomic::AtomicEncoder;
 pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
 pub use self::controller::ControlMessage;
 pub(crate) use self::controller::{
-    BucketAccess, Heartbeat, LinkBacklog, NodeHealth, Probe, Promise, RaftEntry, RaftMessage, ReplicaStatus,
-    SyncTime, Vitals, Work,
+    BucketAccess, Heartbeat, LinkBacklog, NodeHealth, PrefetchStatus, Probe, Promise, RaftEntry, RaftMessage,
+    ReplicaStatus, SyncTime, Vitals, Work,
 };
 pub use self::head::HeadMessage;
 pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress, TotalsPage};
@@ -203,6 +203,11 @@ impl Message {
     pub(crate) fn channel(&self) -> Channel {
         match self {
             Message::Replica(_, ReplicaMessage { body: ReplicationMessage::KeyRun { .. }, .. }) => {
+                Channel::Bulk
+            }
+            Message::Replica(_, ReplicaMessage { body: ReplicationMessage::CatchUpPart(part), .. })
+                if part.is_background =>
+            {
                 Channel::Bulk
             }
             Message::Replica(..) | Message::Head(..) | Message::Lanes(_) => Channel::Data,

@@ -55,6 +55,10 @@ pub enum ReplicationMessage {
         id: u64,
         offset: u64,
     },
+    /// From the controller, to a node that is to join the lane: fetch its state first, and follow its changes.
+    Prefetch,
+    /// From such a node, to every member.
+    KeepChanges,
 }
 
 /// Which message is being sent in parts. Two replicas have one transfer of each at most.
@@ -69,6 +73,8 @@ pub(crate) enum Subject {
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct CatchUpPart {
     pub subject: Subject,
+    /// No lane waits for it.
+    pub is_background: bool,
     /// Drawn at random for each transfer.
     pub id: u64,
     pub total_bytes: u64,
@@ -122,10 +128,13 @@ pub(crate) struct LogStatus {
 pub(crate) struct CatchUp {
     pub generation_history: GenerationHistory,
     pub tip: StreamState,
-    /// The state at `tip`, unless the receiver can work it out from its own records.
+    /// The state at `tip`, unless the receiver can work it out from its own records, or from `changes`.
     pub state: Option<Rope>,
+    /// The records from the receiver's tip to `tip`, without their entries, if the sender has kept them.
+    pub changes: Vec<Record>,
     pub tail: Vec<Record>,
     pub admitted: AdmittedHistories,
+    pub is_for_outsider: bool,
 }
 
 /// A member's account of the committed log, for a node outside the lane.

@@ -19,6 +19,7 @@ impl Server {
             ctx.store.last(it.log().lane).index > 0
                 || it.as_head().is_some()
                 || it.log().parts.is_receiving(ctx)
+                || it.log().prefetch_status(ctx).is_some()
         });
         NodeHealth {
             leaving: self.lifecycle != Lifecycle::Serving

@@ -65,6 +65,29 @@ impl AgreementBatch {
     pub fn changes(&self) -> impl Iterator<Item = Result<AgreementChange, Malformed>> + use<> {
         Decoder::new(self.changes.clone()).into_items()
     }
+
+    /// The same batch, with a copy of each entry that it refers to in `record`.
+    pub fn detached_from(&self, record: &Record) -> Result<Self, Malformed> {
+        let (mut out, mut entries) = (Encoder::default(), None);
+        for change in self.changes() {
+            change?.with_entry(record, &mut entries)?.encode(&mut out);
+        }
+        Ok(Self { oldest_open: self.oldest_open, changes: out.take_bytes() })
+    }
+}
+
+impl AgreementChange {
+    /// Gives a decision its entry. `entries` are the record's, once some change has needed them.
+    fn with_entry(
+        self,
+        record: &Record,
+        entries: &mut Option<FxHashMap<Stamp, AtomicEntry>>,
+    ) -> Result<Self, Malformed> {
+        let Self::DecideInPlace { attempt, stamp, reservations } = self else { return Ok(self) };
+        let entry = entries.get_or_insert_with(|| atomic_entries(record)).remove(&stamp);
+        let entry = entry.ok_or(Malformed("a decision's entry is not in its record"))?;
+        Ok(Self::Decide(attempt, Decision { entry, reservations }))
+    }
 }
 
 impl OpenAgreements {
@@ -79,14 +102,7 @@ impl OpenAgreements {
     pub fn apply_batch(&mut self, record: &Record, batch: &AgreementBatch) -> Result<(), Malformed> {
         let mut entries = None;
         for change in batch.changes() {
-            match change? {
-                AgreementChange::DecideInPlace { attempt, stamp, reservations } => {
-                    let entry = entries.get_or_insert_with(|| atomic_entries(record)).remove(&stamp);
-                    let entry = entry.ok_or(Malformed("a decision's entry is not in its record"))?;
-                    self.decisions.insert(attempt, Decision { entry, reservations });
-                }
-                change => self.apply(change),
-            }
+            self.apply(change?.with_entry(record, &mut entries)?);
         }
         Ok(())
     }

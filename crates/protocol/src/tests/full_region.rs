@@ -15,7 +15,10 @@ use super::full_state::Filler;
 use super::process::{cluster, member, open};
 use super::requests::batch;
 use crate::config::{Config, Tuning};
-use crate::messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BYTES, PeerMessage};
+use crate::messages::{
+    Channel, ConnectionId, Input, LinkEvent, Message, Now, Output, PART_BYTES, PeerMessage, ReplicaMessage,
+    ReplicationMessage,
+};
 use crate::server::Server;
 use crate::state::{ClusterMap, LaneState};
 
@@ -28,10 +31,11 @@ struct Node {
     server: Option<Server>,
     disk: MemoryDisk,
     restarts: u8,
-    /// How fast it receives on each other node's data channel, and how fast it writes its log.
+    /// How fast it receives on each other node's data and bulk channels, and how fast it writes its log.
     link_bytes_per_s: u64,
     disk_bytes_per_s: u64,
-    link_free_at: BTreeMap<NodeId, Time>,
+    link_free_at: BTreeMap<(NodeId, Channel), Time>,
+    /// Of the parts of states.
     received_bytes: u64,
     /// Its link carries small messages, and loses those that have a part of a state.
     loses_bulk: bool,
@@ -158,26 +162,27 @@ impl FullRegion {
     }
 
     fn send(&mut self, from: usize, to: usize, message: PeerMessage) {
-        let (from, is_data, bytes) =
-            (NodeId(from as u16), message.channel() == Channel::Data, message.to_bytes());
+        let (from, channel, bytes) = (NodeId(from as u16), message.channel(), message.to_bytes());
         if self.nodes[to].loses_bulk && bytes.len() > 32 << 10 {
             return;
         }
         let mut at = self.now;
-        if is_data {
+        if channel != Channel::Control {
             let (node, length) = (&mut self.nodes[to], bytes.len() as u64);
-            let free_at = node.link_free_at.entry(from).or_default();
+            let free_at = node.link_free_at.entry((from, channel)).or_default();
             let (began, rate) = (at.max(*free_at), node.link_bytes_per_s);
             at = began + time_for(length, rate);
-            (*free_at, node.received_bytes) = (at, node.received_bytes + length);
+            *free_at = at;
+            if let Message::Replica(_, ReplicaMessage { body: ReplicationMessage::CatchUpPart(_), .. }) =
+                message.message
+            {
+                node.received_bytes += length;
+            }
             for arrived in (0..length).step_by(PART_BYTES).skip(1) {
                 self.give(
                     began + time_for(arrived, rate),
                     to,
-                    Input::Link(
-                        from,
-                        LinkEvent::Progress { channel: Channel::Data, arrived_bytes: arrived as usize },
-                    ),
+                    Input::Link(from, LinkEvent::Progress { channel, arrived_bytes: arrived as usize }),
                 );
             }
         }
@@ -346,6 +351,56 @@ fn a_restarted_node_rejoins_though_its_disk_takes_long_over_the_states() {
     region.assert_got_each_state_once(2);
     region.assert_has_rejoined(2);
     assert_eq!(region.set_aside, BTreeSet::new());
+}
+
+/// BUG-361. One state takes a link 3 s, and a disk half a second.
+#[test]
+fn no_append_waits_while_a_new_member_gets_and_writes_a_large_state() {
+    for (nodes, drained) in [(3, None), (4, None), (4, Some(0)), (4, Some(1))] {
+        let (mut region, new) = (FullRegion::new(nodes), usize::from(nodes) - 1);
+        region.stop(new);
+        region.nodes[new].disk = MemoryDisk::new();
+        for node in &mut region.nodes {
+            (node.link_bytes_per_s, node.disk_bytes_per_s) = (2 * MB, 10 * MB);
+        }
+        region.start(new);
+        drained.into_iter().for_each(|node| region.order(AdminCommand::Drain(NodeId(node))));
+        let longest = region.longest_wait_in(seconds(30));
+        assert_eq!(longest, Duration::ZERO, "with {nodes} nodes, and {drained:?} drained");
+        let (map, wanted) = (region.map(), if nodes == 4 && drained.is_none() { 1 } else { 5 });
+        let seats = map.lanes.iter().filter(|it| it.has_node(NodeId(nodes - 1))).count();
+        assert_eq!(region.set_aside, BTreeSet::new(), "with {nodes} nodes, and {drained:?} drained");
+        assert!(region.is_whole() && seats >= wanted, "it has {seats} seats, with {drained:?} drained");
+    }
+}
+
+/// BUG-361.
+#[test]
+fn a_failover_does_not_wait_for_the_spare_node_to_get_a_large_state() {
+    let mut region = FullRegion::new(4);
+    let placement = region.map().lanes[0].clone();
+    region.nodes.iter_mut().for_each(|node| node.link_bytes_per_s = 2 * MB);
+    region.nodes[usize::from(placement.head().node.0)].server = None;
+    let longest = region.longest_wait_in(seconds(20));
+    assert!(longest < seconds(1) && region.is_whole(), "an append waited for {longest:?}");
+}
+
+/// BUG-361. The state is in a file, and the changes since are in the log without their entries.
+#[test]
+fn a_member_that_fetched_its_state_first_finds_it_again_as_it_starts() {
+    let mut region = FullRegion::new(3);
+    region.stop(2);
+    (region.nodes[2].disk, region.nodes[2].link_bytes_per_s) = (MemoryDisk::new(), 10 * MB);
+    region.start(2);
+    region.run_until_whole(seconds(20));
+    assert!(region.nodes[2].server.as_ref().unwrap().store().given_bytes() < MB);
+    (0..500).for_each(|_| region.step());
+    let states = [0, 2].map(|node| {
+        region.start(node);
+        let (ctx, replicas) = region.nodes[node].server.as_mut().unwrap().parts();
+        replicas[0].log().state_after_tail(ctx).to_bytes()
+    });
+    assert!(states[0] == states[1]);
 }
 
 /// BUG-580.

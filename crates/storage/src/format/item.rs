@@ -63,6 +63,12 @@ pub enum MetaRecord {
         tip: StreamState,
         state: Bytes,
     },
+    /// The same, for a state that is in a [file](super::states) with this segment's number and another salt.
+    #[wire(tag = 16, since = 6)]
+    InstallApart { lane: Lane, from: Position, tip: StreamState, salt: u64, bytes: u64 },
+    /// The same, by way of the committed records that follow `from`. They have no entries.
+    #[wire(tag = 17, since = 6)]
+    InstallChanges { lane: Lane, from: Position, records: Vec<Record> },
     #[wire(tag = 5)]
     RemoteTip(Stream, Tip),
     /// This record is committed, and so are all before it.

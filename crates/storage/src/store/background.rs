@@ -64,6 +64,7 @@ impl Store {
         let background_job = self
             .plan_deletion()
             .or_else(|| self.plan_state_files())
+            .or_else(|| self.plan_installs())
             .or_else(|| self.plan_index())
             .or_else(|| self.plan_trim_scan());
         let background_job =
@@ -119,7 +120,10 @@ impl Store {
                 self.attachments.handle_written(id, bytes);
                 self.totals.written_bytes += bytes;
             }
-            BackgroundOutcome::StatePartWritten(id, bytes) => self.handle_state_part(id, bytes),
+            BackgroundOutcome::StatePartWritten(id, bytes) => {
+                self.handle_state_part(id, bytes);
+                self.handle_install_part(id, bytes);
+            }
             BackgroundOutcome::Ballasted => self.space_tracker.has_ballast = true,
             BackgroundOutcome::Indexed { number, extents, index_bytes } => {
                 let segment = self.catalog.segment(number);

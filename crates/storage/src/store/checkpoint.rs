@@ -67,7 +67,11 @@ impl Checkpoints {
 
     pub fn next_id(&mut self, is_pack: bool) -> SegmentId {
         self.newest += 1;
-        SegmentId { number: self.newest, salt: self.salts.u64(..), is_pack }
+        SegmentId { number: self.newest, salt: self.next_salt(), is_pack }
+    }
+
+    pub fn next_salt(&mut self) -> u64 {
+        self.salts.u64(..)
     }
 }
 
@@ -85,7 +89,8 @@ impl Store {
             && (self.checkpoints.follows_bulk || self.is_bulky());
         // The new label is a second record of the version, in case the first is damaged.
         let is_due = is_due || self.checkpoints.version < self.version;
-        self.state_files.is_refused() || (open == self.checkpoints.durable && (full || old || is_due))
+        let is_settled = open == self.checkpoints.durable && !self.installs.is_any_prepared();
+        self.state_files.is_refused() || (is_settled && (full || old || is_due))
     }
 
     /// W4: takes the newest checkpoint that is synced for durable, unless its file of states is unfinished.
@@ -96,9 +101,10 @@ impl Store {
         }
     }
 
-    /// The size of the open segment, with its file of states.
+    /// The size of the open segment, with its files of states.
     fn open_bytes(&self) -> u64 {
-        self.writer.segment_bytes() + self.state_files.bytes_beside(self.writer.open_segment())
+        let open = self.writer.open_segment();
+        self.writer.segment_bytes() + self.state_files.bytes_beside(open) + self.installs.bytes_beside(open)
     }
 
     /// Whether the open segment has its full size.

@@ -13,6 +13,7 @@ mod compaction;
 mod cutoffs;
 mod eviction;
 mod find;
+mod install;
 mod read_back;
 mod release;
 mod retention;
@@ -37,6 +38,7 @@ use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
 pub(crate) use self::cutoffs::DropRules;
 use self::find::Reads;
+use self::install::Installs;
 use self::read_back::ReadBack;
 pub use self::release::HeldRange;
 use self::retention::Retention;
@@ -46,7 +48,6 @@ use self::scrub::Scrubber;
 pub use self::space::Space;
 use self::space::SpaceTracker;
 use self::state_files::StateFiles;
-use crate::cache::Cache;
 use crate::catalog::{Catalog, StreamLog};
 use crate::format::item::{ItemKind, MetaRecord};
 use crate::job::{JobKind, JobOutcome};
@@ -84,6 +85,7 @@ pub struct Store {
     retention: Retention,
     space_tracker: SpaceTracker,
     state_files: StateFiles,
+    installs: Installs,
     scrubber: Scrubber,
     read_back: ReadBack,
     retries: Retries,
@@ -123,6 +125,7 @@ impl Store {
             checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
             attachments: Attachments::new(attachment_files),
             state_files: StateFiles::new(state_files),
+            installs: Installs::default(),
             compactor: Compactor::default(),
             reads: Reads::default(),
             retention: Retention::new(trims_files),
@@ -190,17 +193,6 @@ impl Store {
     /// a crash may bring it back.
     pub fn drop_tail(&mut self, lane: Lane) {
         self.catalog.stream(self.local(lane)).tail = Tail::default();
-    }
-
-    /// Moves a lane's tip forward to another replica's. It drops the tail, and leaves a gap.
-    pub fn install(&mut self, lane: Lane, tip: StreamState, state: Bytes) {
-        let stream = self.local(lane);
-        let from = self.tip(stream).position;
-        assert!(tip.position.index >= from.index, "R7: a tip never goes back");
-        self.writer.put_meta(&MetaRecord::Install { lane, from, tip, state });
-        let log = self.catalog.stream(stream);
-        log.tip.jump_to(tip, None);
-        (log.tail, log.cache, log.proven) = (Tail::default(), Cache::default(), tip.position.index);
     }
 
     /// Stores a record that is known to be committed: a remote copy, which may leap ahead, or the

@@ -115,6 +115,7 @@ impl Store {
             + self.writer.segment_bytes()
             + self.compactor.file_bytes
             + self.state_files.file_bytes()
+            + self.installs.file_bytes()
     }
 
     pub(super) fn count_rolled_bytes(&mut self) {

@@ -78,10 +78,12 @@ impl Store {
     /// from a damaged log. And only the log can wait for a full disk.
     pub(super) fn should_write_apart(&self, state_bytes: u64) -> bool {
         state_bytes > self.options.full_segment_bytes() / INLINE_FRACTION
-            && self.version >= SINCE
             && self.writer.open_segment() == Some(self.checkpoints.durable)
-            && self.space() == Space::Plenty
-            && self.spare_bytes() > 2 * state_bytes
+            && self.has_room_for_state_file(state_bytes)
+    }
+
+    pub(super) fn has_room_for_state_file(&self, state_bytes: u64) -> bool {
+        self.version >= SINCE && self.space() == Space::Plenty && self.spare_bytes() > 2 * state_bytes
     }
 
     /// Puts the states, or else their places in its file, in the checkpoint that opens this segment.

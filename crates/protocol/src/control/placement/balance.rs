@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{Lane, NodeId, Time};
+use sennit_wire::{Generation, Lane, NodeId, Time};
 
+use super::candidates::Candidates;
 use super::load::{Loads, Traffic, Utilisation};
 use crate::control::health::view::{ClusterView, min_members};
 use crate::state::{ClusterMap, Member, Placement};
@@ -20,6 +21,9 @@ const MAX_IMBALANCE: f64 = 1.1;
 
 pub(crate) struct Balance {
     pub loads: Loads,
+    pub candidates: Candidates,
+    /// A move that waits for a candidate: the lane, the generation that it was chosen in, and the new replica set.
+    awaited: Option<(Lane, Generation, Vec<NodeId>)>,
     move_at: Time,
     /// Since when some move has been worthwhile.
     uneven_since: Option<Time>,
@@ -31,6 +35,8 @@ impl Balance {
     pub fn new(now: Time) -> Self {
         Self {
             loads: Loads::new(now),
+            candidates: Candidates::default(),
+            awaited: None,
             move_at: now + 3 * LOAD_SAMPLE_INTERVAL,
             uneven_since: None,
             moved: BTreeSet::new(),
@@ -90,6 +96,7 @@ impl Balance {
                 view.is_disk_full(it.node),
                 !was_member(it.node),
                 clashes,
+                self.candidates.rank(view, lane, it.node),
                 utilisation.of(it.node) as u64,
             )
         };
@@ -134,7 +141,9 @@ impl Balance {
             return;
         }
         self.move_at = view.ctx.now + MOVE_SEARCH_INTERVAL;
-        let best = self.move_for_zones(view, map).or_else(|| self.move_for_load(view, map));
+        let awaited = self.take_awaited_move(view, map);
+        let best =
+            awaited.or_else(|| self.move_for_zones(view, map)).or_else(|| self.move_for_load(view, map));
         let Some((lane, nodes)) = best else {
             self.uneven_since = None;
             self.moved.clear();
@@ -142,6 +151,12 @@ impl Balance {
         };
         let uneven_since = *self.uneven_since.get_or_insert(view.ctx.now);
         if view.ctx.now - uneven_since >= MIN_IMBALANCE_AGE {
+            let placement = &map.lanes[usize::from(lane.0)];
+            if let Some(&node) = nodes.iter().find(|it| !Candidates::is_ready(view, lane, placement, **it)) {
+                self.candidates.want(view.ctx.now, lane, node);
+                self.awaited = Some((lane, placement.generation(), nodes));
+                return;
+            }
             reached!("a lane was moved for balance");
             let members = nodes.iter().map(|node| view.alive[node]).collect();
             self.moved.insert(lane);
@@ -149,6 +164,12 @@ impl Balance {
             map.lanes[usize::from(lane.0)].reconfigure(base, members);
             self.move_at = view.ctx.now + LANE_MOVE_COOLDOWN;
         }
+    }
+
+    fn take_awaited_move(&mut self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+        let (lane, generation, nodes) = self.awaited.take()?;
+        let is_current = map.placement(lane)?.generation() == generation;
+        (is_current && nodes.iter().all(|node| view.fit.contains(node))).then_some((lane, nodes))
     }
 
     fn may_move(&self, view: &ClusterView, lane: Lane, placement: &Placement) -> bool {

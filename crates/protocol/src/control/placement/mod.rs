@@ -1,6 +1,7 @@
 //! Which nodes hold which lane. [`planner`] makes each new map, from a view of the healthy nodes.
 
 pub(crate) mod balance;
+mod candidates;
 pub(crate) mod churn;
 pub(crate) mod load;
 pub(crate) mod planner;

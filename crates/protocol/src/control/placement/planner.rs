@@ -9,6 +9,7 @@ use std::time::Duration;
 use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Time};
 
 use super::balance::Balance;
+use super::candidates::Candidates;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::control::divergence::Divergence;
 use crate::control::health::ejection::Outliers;
@@ -58,6 +59,10 @@ impl Planner {
         if !self.commands.contains(&command) && self.commands.len() < MAX_COMMANDS {
             self.commands.push(command);
         }
+    }
+
+    pub fn send_orders(&mut self, ctx: &mut NodeContext) {
+        self.balance.candidates.send_orders(ctx);
     }
 
     pub fn plan(
@@ -328,7 +333,9 @@ impl Planner {
                 map.set_aside.remove(&node);
             }
         }
-        for (node, reason) in Outliers::new(view, &map.set_aside).find() {
+        let laggards = self.balance.candidates.laggards(view).into_iter();
+        let laggards = laggards.map(|node| (node, "it is slow to fetch a lane's state"));
+        for (node, reason) in Outliers::new(view, &map.set_aside).find().into_iter().chain(laggards) {
             if !map.set_aside.contains(&node) && map.set_aside.len() < max_set_aside(map) {
                 reached!("a slow node was set aside");
                 self.set_aside(view, map, node, reason);
@@ -392,7 +399,7 @@ impl Planner {
         }
         let is_hurt = members.len() < present.len();
 
-        // A new member owes no history, so it is taken at once.
+        // A new member owes no history, so it is taken at once, unless the state is large.
         while members.len() < wanted
             && (is_hurt || placement.is_active() || members.len() < min_members)
             && let Some(recruit) = self
@@ -400,6 +407,10 @@ impl Planner {
                 .recruit(view, map, lane, &members, members.len() < min_members)
                 .or_else(|| self.second_choice(view, map, &members, min_members))
         {
+            if members.len() >= min_members && !Candidates::is_ready(view, lane, placement, recruit.node) {
+                self.balance.candidates.want(ctx.now, lane, recruit.node);
+                break;
+            }
             members.push(recruit);
         }
         // Any other member that is slow, full or draining goes as soon as another can take its seat. They go
@@ -415,8 +426,12 @@ impl Planner {
             && let Some(unfit) = members.iter().position(should_go)
             && let Some(recruit) = self.balance.recruit(view, map, lane, &members, false)
         {
-            reached!("a member that was slow, full or draining was replaced");
-            members[unfit] = recruit;
+            if Candidates::is_ready(view, lane, placement, recruit.node) {
+                reached!("a member that was slow, full or draining was replaced");
+                members[unfit] = recruit;
+            } else {
+                self.balance.candidates.want(ctx.now, lane, recruit.node);
+            }
         }
         if members.len() < min_members {
             return None;

@@ -11,7 +11,8 @@
 //! ```
 //!
 //! To the rest of the protocol this is only a message that was delayed. One part is in flight at a time, so other lanes'
-//! records and acks pass between them.
+//! records and acks pass between them. A state for an outsider goes in the *background*: on the bulk channel, where no
+//! record is behind it, and with longer timeouts, since nothing tells of a part that is still arriving there.
 //!
 //! Nothing here has a timer for resending. Whoever needs a catch-up keeps asking for one, and is offered the same again.
 //! It then asks once more for a part that is overdue, unless other parts are still arriving, which it may be behind.
@@ -24,7 +25,9 @@ use sennit_wire::{Generation, NodeId, Rope, Time, Wire};
 
 use crate::context::NodeContext;
 use crate::messages::{CatchUpPart, ReplicationMessage, Subject};
-use crate::timeouts::{CATCH_UP_PART_IDLE_TIMEOUT, CATCH_UP_PART_RESEND_DELAY};
+use crate::timeouts::{
+    BACKGROUND_PART_RESEND_DELAY, CATCH_UP_PART_IDLE_TIMEOUT, CATCH_UP_PART_RESEND_DELAY, MAX_TRANSFER_WAIT,
+};
 
 pub(crate) const CATCH_UP_PART_BYTES: usize = 1 << 20;
 
@@ -38,6 +41,7 @@ pub(crate) struct CatchUpParts {
 #[derive(Debug)]
 struct Outgoing {
     subject: Subject,
+    is_background: bool,
     id: u64,
     generation: Generation,
     whole: Rope,
@@ -49,6 +53,7 @@ struct Outgoing {
 #[derive(Debug)]
 struct Incoming {
     id: u64,
+    is_background: bool,
     /// None once the whole has been handled, so that a late offer does not begin it again.
     received: Option<Vec<u8>>,
     asked: Time,
@@ -59,6 +64,7 @@ impl Outgoing {
         let (total_bytes, bytes) = (self.whole.len() as u64, self.whole.part(offset as usize, max_bytes));
         ReplicationMessage::CatchUpPart(CatchUpPart {
             subject: self.subject,
+            is_background: self.is_background,
             id: self.id,
             total_bytes,
             offset,
@@ -88,7 +94,9 @@ impl CatchUpParts {
         message: ReplicationMessage,
     ) -> ReplicationMessage {
         let state_bytes = || match &message {
-            ReplicationMessage::CatchUp(catch_up) => catch_up.state.as_ref().map_or(0, Rope::len),
+            ReplicationMessage::CatchUp(catch_up) if catch_up.changes.is_empty() => {
+                catch_up.state.as_ref().map_or(0, Rope::len)
+            }
             _ => message.to_versioned_rope(ctx.peer_version()).len(),
         };
         if state_bytes() <= CATCH_UP_PART_BYTES {
@@ -97,6 +105,7 @@ impl CatchUpParts {
         let whole = message.to_versioned_rope(ctx.peer_version());
         let outgoing = Outgoing {
             subject,
+            is_background: matches!(&message, ReplicationMessage::CatchUp(it) if it.is_for_outsider),
             id: ctx.random.u64(..),
             generation,
             whole,
@@ -133,7 +142,7 @@ impl CatchUpParts {
         &mut self,
         ctx: &mut NodeContext,
         from: NodeId,
-        CatchUpPart { subject, id, total_bytes, offset, bytes }: CatchUpPart,
+        CatchUpPart { subject, is_background, id, total_bytes, offset, bytes }: CatchUpPart,
     ) -> Option<ReplicationMessage> {
         let request =
             |offset: usize| Some(ReplicationMessage::CatchUpPartRequest { id, offset: offset as u64 });
@@ -143,7 +152,10 @@ impl CatchUpParts {
             if !bytes.is_empty() || received.try_reserve_exact(total_bytes as usize).is_err() {
                 return None;
             }
-            self.incoming.insert((from, subject), Incoming { id, received: Some(received), asked: ctx.now });
+            self.incoming.insert(
+                (from, subject),
+                Incoming { id, is_background, received: Some(received), asked: ctx.now },
+            );
             return request(0);
         };
         let received = incoming.received.as_mut()?;
@@ -151,9 +163,11 @@ impl CatchUpParts {
             ctx.flow.links.record_state_part(ctx.now, from);
         }
         let silence = ctx.now - ctx.flow.links.stalled_since(from, incoming.asked);
+        let resend_delay =
+            if is_background { BACKGROUND_PART_RESEND_DELAY } else { CATCH_UP_PART_RESEND_DELAY };
         if !bytes.is_empty() && offset == received.len() as u64 {
             bytes.pieces().iter().for_each(|piece| received.extend_from_slice(piece));
-        } else if !bytes.is_empty() || silence < CATCH_UP_PART_RESEND_DELAY {
+        } else if !bytes.is_empty() || silence < resend_delay {
             return None;
         }
         incoming.asked = ctx.now;
@@ -178,8 +192,10 @@ impl CatchUpParts {
     /// Forgets the transfers that have ended or stopped.
     pub fn tick(&mut self, ctx: &NodeContext) {
         let idle = |node: &NodeId, asked| ctx.now - ctx.flow.links.stalled_since(*node, asked);
-        self.outgoing.retain(|(node, _), it| idle(node, it.asked) < CATCH_UP_PART_IDLE_TIMEOUT);
+        let timeout =
+            |is_background| if is_background { MAX_TRANSFER_WAIT } else { CATCH_UP_PART_IDLE_TIMEOUT };
+        self.outgoing.retain(|(node, _), it| idle(node, it.asked) < timeout(it.is_background));
         // The receiver waits longer, since its sender offers the same for as long as it has it.
-        self.incoming.retain(|(node, _), it| idle(node, it.asked) < 2 * CATCH_UP_PART_IDLE_TIMEOUT);
+        self.incoming.retain(|(node, _), it| idle(node, it.asked) < 2 * timeout(it.is_background));
     }
 }

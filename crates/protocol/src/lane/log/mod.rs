@@ -7,6 +7,8 @@ mod clock;
 mod key_fetch;
 mod lease;
 mod pending;
+mod prefetch;
+mod recent_changes;
 mod record_builder;
 mod region_action;
 mod trims;
@@ -21,6 +23,8 @@ use sennit_wire::{
 pub(crate) use self::catch_up_parts::CatchUpParts;
 use self::key_fetch::RunFetcher;
 pub(crate) use self::pending::{PendingAppend, ReplyTo};
+use self::prefetch::Prefetch;
+use self::recent_changes::RecentChanges;
 pub(crate) use self::record_builder::record_time;
 pub(crate) use self::record_builder::{OnCommit, RecordBuilder, RunPlace};
 pub(crate) use self::region_action::RegionAction;
@@ -31,8 +35,7 @@ use crate::messages::{
     CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage, Subject,
 };
 use crate::state::{
-    Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState,
-    Placement, RunName,
+    Admissions, AdmittedHistories, Change, Comparison, ControllerEpoch, GenerationHistory, LaneState, RunName,
 };
 
 #[derive(Debug)]
@@ -51,6 +54,8 @@ pub(crate) struct Log {
     heard_trims: PerOrigin<Index>,
     fetcher: RunFetcher,
     pub parts: CatchUpParts,
+    pub recent: RecentChanges,
+    prefetch: Prefetch,
 }
 
 impl Log {
@@ -59,7 +64,7 @@ impl Log {
         recovered: Option<RecoveredLane>,
         ctx: &NodeContext,
     ) -> Result<Self, Malformed> {
-        let (state, heard_trims, fetcher, parts) = Default::default();
+        let (state, heard_trims, fetcher, parts, recent, prefetch) = Default::default();
         let mut log = Self {
             lane,
             state,
@@ -70,13 +75,17 @@ impl Log {
             heard_trims,
             fetcher,
             parts,
+            recent,
+            prefetch,
         };
         if let Some(RecoveredLane { state, records, orphans, commit_seen, attachments }) = recovered {
             (log.commit_seen, log.orphans) = (commit_seen, orphans);
             if let Some(state) = state {
+                log.recent = RecentChanges::new(state.len());
                 log.state = LaneState::from_versioned_bytes(state)?;
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.setup.tuning))?;
+            records.iter().for_each(|record| log.recent.push(record));
             log.state.agreements.read_all()?;
             log.diverged = log.has_lost_copy(ctx, &AdmittedHistories::default());
             for (name, body) in attachments {
@@ -225,6 +234,7 @@ impl Log {
             assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
             assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
             self.state.apply_record(&record, &ctx.setup.tuning).expect("a head writes only valid changes");
+            self.recent.push(&record);
             self.apply_trims(ctx);
         }
         self.orphans.retain(|it| it.position() > ctx.tip(self.lane).position);
@@ -362,16 +372,26 @@ impl Log {
         let has_tip = shared.is_some()
             || theirs.committed >= tip.position.index
             || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
-        if !has_tip && let Some(offer) = self.parts.repeat_offer(to, Subject::CatchUp, generation) {
+        let changes = Vec::from_iter(self.recent.after(theirs.committed).filter(|_| !has_tip).cloned());
+        let needs_state = !has_tip && changes.is_empty();
+        if needs_state && let Some(offer) = self.parts.repeat_offer(to, Subject::CatchUp, generation) {
             return self.send(ctx, to, generation, offer);
         }
-        let catch_up = CatchUp {
+        let mut catch_up = CatchUp {
             generation_history: self.state.generation_history.clone(),
             tip,
-            state: (!has_tip).then(|| self.state.to_versioned_rope(ctx.store.version())),
+            state: needs_state.then(|| self.state.to_versioned_rope(ctx.store.version())),
+            changes,
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
             admitted: self.admitted_histories(ctx),
+            is_for_outsider: ctx
+                .map
+                .placement(self.lane)
+                .is_some_and(|it| it.generation() == generation && !it.has_node(to)),
         };
+        if catch_up.is_for_outsider {
+            prefetch::shorten(&mut catch_up);
+        }
         let message = self.parts.begin(
             ctx,
             to,
@@ -382,26 +402,9 @@ impl Log {
         self.send(ctx, to, generation, message);
     }
 
-    /// Takes the state and nothing uncommitted, so that this node can hold and verify the lane's old records.
-    pub fn accept_for_repair(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
-        // H4: a wiped member that took a state of its own generation would pass for one of the lane's own disks.
-        let is_outside = |it: &Placement| {
-            it.is_active() && it.active == catch_up.tip.position.generation && !it.has_node(ctx.setup.me.node)
-        };
-        if ctx.map.placement(self.lane).is_some_and(is_outside) {
-            reached!("a node took a lane's state in order to repair its history");
-            let uncommitted = ctx.store.tail(self.lane).len();
-            self.accept(ctx, CatchUp { tail: Vec::new(), ..catch_up });
-            assert!(
-                ctx.store.tail(self.lane).len() <= uncommitted,
-                "H4: an outsider took uncommitted records"
-            );
-        }
-    }
-
     /// Only records that the sender's log replaces are dropped, and those were never committed.
     pub fn accept(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
-        let CatchUp { generation_history, tip, state, tail, admitted } = catch_up;
+        let CatchUp { generation_history, tip, state, mut changes, tail, admitted, .. } = catch_up;
         let mine = ctx.tip(self.lane).position;
         let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
         if (mine.index <= tip.position.index && generation_history.contradicts(mine))
@@ -412,14 +415,26 @@ impl Log {
         }
         self.commit_confirmed(ctx, &generation_history, tip.position.index);
         if ctx.tip(self.lane).position.index < tip.position.index {
-            let Some(state) = state.map(Rope::into_bytes) else { return };
-            let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
-            reached!("a replica leapt to another's state");
-            decoded.keys.share_bodies(&self.state.keys);
-            self.state = decoded;
+            let (next, given_bytes) = (ctx.tip(self.lane).position.index + 1, ctx.store.given_bytes());
+            changes.retain(|record| record.index() >= next);
+            if changes.first().is_some_and(|first| first.index() == next) {
+                reached!("a replica caught up by changes alone");
+                for record in &changes {
+                    self.state
+                        .apply_record(record, &ctx.setup.tuning)
+                        .expect("a head writes only valid changes");
+                    self.recent.push(record);
+                }
+                ctx.store.install_changes(self.lane, changes);
+            } else {
+                let Some(state) = state.map(Rope::into_bytes) else { return };
+                let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
+                reached!("a replica leapt to another's state");
+                decoded.keys.share_bodies(&self.state.keys);
+                (self.state, self.recent) = (decoded, RecentChanges::new(state.len()));
+                ctx.store.install(self.lane, tip, state);
+            }
             self.store_key_runs(&mut ctx.store);
-            let given_bytes = ctx.store.given_bytes();
-            ctx.store.install(self.lane, tip, state);
             ctx.known.ranges.is_stale = true;
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
             self.apply_trims(ctx);

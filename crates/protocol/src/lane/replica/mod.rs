@@ -260,7 +260,11 @@ impl Replica {
             (ReplicationMessage::Copied(closed), Role::Head(head)) => {
                 head.handle_copied(ctx.now, from, &closed)
             }
-            (ReplicationMessage::CatchUp(catch_up), Role::Idle) => log.accept_for_repair(ctx, *catch_up),
+            (ReplicationMessage::CatchUp(catch_up), Role::Idle) => {
+                log.accept_as_outsider(ctx, generation, *catch_up)
+            }
+            (ReplicationMessage::Prefetch, Role::Idle) => log.handle_prefetch_order(ctx, generation),
+            (ReplicationMessage::KeepChanges, _) => log.recent.keep(ctx.now),
             (ReplicationMessage::CommitQuery, _) if is_verified => {
                 log.send_commit_info(ctx, from, generation)
             }
@@ -324,6 +328,7 @@ impl Replica {
     pub fn tick(&mut self, ctx: &mut NodeContext) {
         self.log.parts.tick(ctx);
         self.log.tick_keys(ctx, self.generation);
+        self.log.tick_prefetch(ctx, self.generation);
         match &mut self.role {
             Role::Idle => self.query_commits(ctx),
             Role::Follower(_) => {}
@@ -367,11 +372,7 @@ impl Replica {
 
     /// Asks for the lane's state, which says what is committed and what is admitted.
     pub fn request_state(&self, ctx: &mut NodeContext) {
-        let placement =
-            ctx.map.placement(self.log.lane).filter(|it| it.is_active() && !it.has_node(ctx.setup.me.node));
-        if let Some(member) = placement.and_then(|placement| placement.nodes().last()) {
-            self.log.send(ctx, member, self.generation, ReplicationMessage::Fetch(self.log.status(ctx)));
-        }
+        self.log.request_state(ctx, self.generation);
     }
 
     /// Whether it knows that its generation has committed a record.
@@ -405,6 +406,8 @@ impl Replica {
             is_crowded,
             remote_copies,
             is_moving_state,
+            has_large_state: self.log.recent.is_state_large(ctx),
+            prefetch: self.log.prefetch_status(ctx),
         }
     }
 
