@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Damage, Index, Lane, Record, Stamp, Stream, StreamState, Time};
 
+use super::partial::PartialCopy;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::refill::Refill;
 use super::source_log::SourceLog;
@@ -13,7 +14,7 @@ use crate::keep::history::Repair;
 use crate::lane::log::Log;
 use crate::lane::replica::Replica;
 use crate::messages::FeedKey;
-use crate::timeouts::{BACKFILL_RETRY_DELAY, STATE_REQUEST_INTERVAL};
+use crate::timeouts::{BACKFILL_RETRY_DELAY, PARTIAL_COPY_RETRY_DELAY, STATE_REQUEST_INTERVAL};
 
 /// Works on one gap at a time.
 #[derive(Default)]
@@ -31,6 +32,9 @@ pub(super) struct Backfill {
     tried_unshipped: bool,
     /// Whether the receiver is to pass over another region's tombstones, and so says nothing of its gap.
     is_leaping: bool,
+    /// Where the receiver's records go, if not to the disk. It then says nothing of its gap either.
+    partial: Option<PartialCopy>,
+    partial_at: Time,
     /// H3: a record that must be copied before a range can be, because the range's first ends beyond what is admitted.
     lead_in: Option<(Stream, Index)>,
     damage: DamageDetector,
@@ -47,7 +51,7 @@ impl Backfill {
         if let Some(receiver) =
             self.receiver.take_if(|receiver| receiver.fault.is_some() && !receiver.is_ready())
         {
-            if !self.is_leaping {
+            if !self.is_leaping && self.partial.is_none() {
                 self.refill.handle_failure(ctx, &receiver, false);
             }
             self.fail(ctx.now, &receiver);
@@ -111,6 +115,10 @@ impl Backfill {
     }
 
     fn begin(&mut self, ctx: &mut NodeContext, log: &Log, repairs: &[Repair]) {
+        if let Some(partial) = self.partial.take() {
+            let has_uploaded = partial.upload(ctx);
+            self.partial_at = if has_uploaded { ctx.now } else { ctx.now + PARTIAL_COPY_RETRY_DELAY };
+        }
         let mut gaps: Vec<_> = repairs.iter().flat_map(|repair| lacking(ctx, repair)).collect();
         let everyone = all_sources(ctx);
         self.damage.judge(ctx, log.lane, &everyone, &mut gaps);
@@ -126,7 +134,10 @@ impl Backfill {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.setup.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
         };
-        let ((stream, range), source) = mendable.or(led_in).unwrap_or(((stream, range), source));
+        let is_partial_due = mendable.or(led_in).is_none() && ctx.now >= self.partial_at;
+        let partial = if is_partial_due { self.refill.next_partial(ctx, &everyone) } else { None };
+        self.partial = partial.map(|((_, lost), source)| PartialCopy::new(source.0, lost));
+        let ((stream, range), source) = mendable.or(led_in).or(partial).unwrap_or(((stream, range), source));
         self.source_log.record(
             source,
             if self.turn == 0 {
@@ -138,10 +149,15 @@ impl Backfill {
         let is_local = stream.origin == ctx.setup.origin;
         let shipped = RemoteRegions::shipped(ctx)[ctx.setup.origin];
         let unshipped_first = is_local
+            && partial.is_none()
             && !std::mem::replace(&mut self.tried_unshipped, true)
             && shipped < ctx.store.tip(stream).newest_entry;
         let after = if unshipped_first { Stamp::end_of(shipped) } else { Stamp::ZERO };
-        let leap = if mendable.is_some() { None } else { self.refill.leap(ctx.now, stream, range.0, source) };
+        let leap = if mendable.or(partial).is_some() {
+            None
+        } else {
+            self.refill.leap(ctx.now, stream, range.0, source)
+        };
         self.is_leaping = leap.is_some();
         let after = leap.unwrap_or(after);
         let committed =
@@ -204,6 +220,11 @@ impl Backfill {
         reached!("a gap was filled from a peer");
         let bytes = records.iter().map(Record::bytes).map(|bytes| bytes.len() as u64).sum();
         ctx.totals.repaired_bytes += bytes;
+        if let Some(partial) = &mut self.partial {
+            let wants_more = partial.extend(records, ctx.store.archived(stream));
+            self.receiver.take_if(|_| !wants_more);
+            return bytes;
+        }
         let mut records = records.into_iter();
         while let Some(record) = records.next() {
             // O16: a gap record is no copy, so it fills only a gap that nothing else can.

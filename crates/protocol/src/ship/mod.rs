@@ -21,6 +21,7 @@ mod inputs;
 mod mirror;
 mod mirrors;
 mod outflow;
+mod partial;
 mod receiver;
 mod refill;
 mod sender;

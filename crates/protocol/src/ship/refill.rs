@@ -194,6 +194,19 @@ impl Refill {
         }
     }
 
+    /// Some records that no region has whole, and a node that may have a [partial copy](super::partial) of them.
+    pub fn next_partial(&self, ctx: &mut NodeContext, sources: &[Source]) -> Option<(Gap, Source)> {
+        let mut copies = self.trimmed.iter().flat_map(|(gap, regions)| regions.iter().map(|it| (*gap, *it)));
+        let (gap, region) = copies.find_map(|((stream, (first, last)), region)| {
+            let is_final = ctx.known.ranges.sought.get(&stream)?.nowhere.overlaps(first..=first);
+            let records = ctx.store.next_partial(stream, region, first..=last)?;
+            (is_final && accepted_through(ctx, stream, first).is_none())
+                .then(|| ((stream, records.into_inner()), region))
+        })?;
+        let nodes = Vec::from_iter(sources.iter().filter(|source| source.0 == region));
+        Some((gap, *ctx.random.choice(nodes)?))
+    }
+
     /// Keeps the records that were not taken, since they may mend another region's.
     pub fn keep(&mut self, source: Origin, records: Vec<Record>) {
         self.copies.insert((records[0].header().stream, source), records);

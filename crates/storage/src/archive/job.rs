@@ -37,6 +37,7 @@ pub(crate) enum Task {
         first: Index,
         records: Vec<Record>,
     },
+    UploadPartial(ArchiveReader, RangeInclusive<Index>, Vec<Record>),
     Check(ArchiveReader, Object, Expectation),
     FindObject(Stream, Object),
     Survey(Expectation),
@@ -118,6 +119,10 @@ impl Task {
             Self::Upload { reader, id, first, records } => {
                 marker.expect(bucket, folder, known)?;
                 upload(bucket, &reader, id, first, &records).map(Product::Upload)
+            }
+            Self::UploadPartial(reader, lost, records) => {
+                marker.expect(bucket, folder, known)?;
+                reader.upload_partial(bucket, lost, records).map(|()| Product::Nothing)
             }
             Self::Check(reader, object, expected) => {
                 marker.expect(bucket, folder, known)?;
@@ -230,7 +235,7 @@ impl fmt::Debug for BucketJob {
             Task::Read(..) => "read",
             Task::TrimScan(..) => "survey",
             Task::Sample(..) => "sample",
-            Task::Upload { .. } => "upload",
+            Task::Upload { .. } | Task::UploadPartial(..) => "upload",
             Task::Check(..) => "check",
             Task::FindObject(..) => "find",
             Task::Verify(..) => "verify",

@@ -27,6 +27,7 @@ mod cache;
 pub(crate) mod job;
 mod legacy;
 mod marker;
+mod partial;
 mod reader;
 mod standing;
 mod writer;
@@ -35,8 +36,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sennit_wire::{
-    Generation, Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, ShardStamps,
-    Stamp, Stream, StreamState, Wire,
+    Generation, Index, Lane, OpenReservation, Origin, Position, RegionUuid, Schema, Selection, Shard,
+    ShardStamps, Stamp, Stream, StreamState, Wire,
 };
 
 pub use self::bucket::{Bucket, FileIdentity, MemoryBucket, NAMES_PER_PAGE};
@@ -225,8 +226,8 @@ impl Archive {
     ///
     /// A listing also has objects that no lane committed, which may be of a history that was overruled. But only one
     /// head writes a generation's records (R2). So a record is of the same log as any later one of its generation.
-    fn is_of_its_log(&self, object: &Object) -> bool {
-        self.ends.get(&object.end.position.generation).is_some_and(|last| object.last() <= *last)
+    fn is_in_its_log(&self, record: Position) -> bool {
+        self.ends.get(&record.generation).is_some_and(|last| record.index <= *last)
     }
 
     /// Whether it has an entry of a selected shard that is stamped above `after`.

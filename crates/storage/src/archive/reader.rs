@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
 
+use super::partial::{PartialAnswer, is_partial};
 use super::writer::{MAX_OBJECT_BYTES, damaged, read_trailer};
 use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder, records_named, sortable};
 use crate::format::pack::Section;
@@ -149,8 +150,13 @@ impl ArchiveReader {
             let Some(from) = Lost::in_error(&error).map(|lost| *lost.records.start()) else {
                 return Err(error);
             };
-            let Some(stand_in) = self.stand_in(bucket, &self.list(bucket)?, from)? else {
-                query.seek.from = self.after_accepted(bucket, &query.seek, from)?.ok_or(error)?;
+            let names = self.list(bucket)?;
+            let Some(stand_in) = self.stand_in(bucket, &names, from)? else {
+                query.seek.from = match self.answer_from_partial(bucket, &names, from, query.clone())? {
+                    Some(PartialAnswer::Found(answer)) => return Ok(answer),
+                    Some(PartialAnswer::After(last)) => last + 1,
+                    None => self.after_accepted(bucket, &query.seek, from)?.ok_or(error)?,
+                };
                 continue;
             };
             if query.seek.is_reached_by(&stand_in.end) {
@@ -288,7 +294,8 @@ impl ArchiveReader {
     /// one, so the only one that does is it, unless the bucket has lost that too.
     fn list_earlier(&self, bucket: &dyn Bucket, lost: &Object) -> io::Result<(Vec<Object>, bool)> {
         reached!("the objects before a lost one were found by listing");
-        let names = bucket.list(&self.folder.of_stream(self.stream), &sortable(lost.first))?;
+        let mut names = bucket.list(&self.folder.of_stream(self.stream), &sortable(lost.first))?;
+        names.retain(|name| !is_partial(name));
         let Some((object, directory)) = self.first_intact(bucket, names.iter().rev())? else {
             return Ok((Vec::new(), false));
         };
@@ -320,7 +327,7 @@ impl ArchiveReader {
     /// An intact object that has this record, whether or not any directory names it.
     fn stand_in(&self, bucket: &dyn Bucket, names: &[String], record: Index) -> io::Result<Option<Object>> {
         let holders = names.iter().filter(|name| records_named(name).is_some_and(|it| it.contains(&record)));
-        Ok(self.first_intact(bucket, holders)?.map(|(object, _)| object))
+        Ok(self.first_intact(bucket, holders.filter(|name| !is_partial(name)))?.map(|(object, _)| object))
     }
 
     /// The first of these objects that is intact, and is of the archive's log.
@@ -332,7 +339,8 @@ impl ArchiveReader {
         for name in names.take(MAX_OBJECTS_AT_ONCE) {
             let path = format!("{}/{name}", self.folder.of_stream(self.stream));
             if let Some(bytes) = unless_lost(bucket.get(&path, None))?
-                && let Some(object) = read_trailer(&bytes).filter(|it| self.archive.is_of_its_log(it))
+                && let Some(object) =
+                    read_trailer(&bytes).filter(|it| self.archive.is_in_its_log(it.end.position))
                 && let Some(directory) = object.directory.value::<ObjectDirectory>(0, &bytes)
                 && directory.blocks.iter().all(|(_, block)| block.open(0, &bytes).is_some())
             {

@@ -111,7 +111,7 @@ pub(super) fn checked(bytes: Bytes) -> Option<Bytes> {
 }
 
 /// What fails is deleted if possible, so `path` must be one that nothing refers to.
-fn put_and_verify(bucket: &dyn Bucket, path: &str, bytes: Bytes) -> io::Result<()> {
+pub(super) fn put_and_verify(bucket: &dyn Bucket, path: &str, bytes: Bytes) -> io::Result<()> {
     bucket.put(path, bytes.clone())?;
     let verified = bucket.get(path, None).and_then(|stored| match stored == bytes {
         true => Ok(()),

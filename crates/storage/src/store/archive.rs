@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sennit_wire::{
-    BucketReport, Damage, Index, Lane, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream,
+    BucketReport, Damage, Index, Lane, Origin, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream,
 };
 
 use super::{HeldRange, Store};
@@ -61,6 +61,8 @@ struct Archived {
     lost: RangeSet,
     /// Those of them that it last found a stand-in for. It may also have records that are no longer lost.
     stand_ins: RangeSet,
+    /// The lost records of which it has uploaded each other region's partial copy.
+    partial: BTreeMap<Origin, RangeSet>,
     /// The records whose loss is accepted, and that it has read after all.
     recovered: RangeSet,
     /// The records of the last replacement. A job with an earlier ticket does not know of it, and may call them lost.
@@ -80,6 +82,7 @@ enum Purpose {
     Scrub(Stream),
     /// With the last record that is wanted.
     Eviction(Stream, Index),
+    Partial(Stream, Origin, RangeInclusive<Index>),
     /// The store's caller began it.
     Archiving,
 }
@@ -271,6 +274,33 @@ impl Store {
         let reader =
             ArchiveReader { archive: Arc::new(archive), ..self.archive_reader(records[0].header().stream) };
         self.submit_for_caller(Task::Upload { reader, id, first, records })
+    }
+
+    /// Uploads what another region has of some lost records, for the readers of the shards that it has not trimmed.
+    pub fn upload_partial(&mut self, source: Origin, lost: RangeInclusive<Index>, records: Vec<Record>) {
+        let (ticket, stream) = (self.new_ticket(), records[0].header().stream);
+        let task = Task::UploadPartial(self.archive_reader(stream), lost.clone(), records);
+        self.submit(ticket, Purpose::Partial(stream, source, lost), task);
+    }
+
+    /// The first of these lost records of which it has yet to upload that region's copy. None while it is uploading one.
+    pub fn next_partial(
+        &self,
+        stream: Stream,
+        source: Origin,
+        lost: RangeInclusive<Index>,
+    ) -> Option<RangeInclusive<Index>> {
+        let is_uploading = |it: &Purpose| matches!(it, Purpose::Partial(of, ..) if *of == stream);
+        if !self.marker().is_present()
+            || !self.may_submit()
+            || self.archives.running.values().any(is_uploading)
+        {
+            return None;
+        }
+        match self.archives.streams.get(&stream)?.partial.get(&source) {
+            Some(uploaded) => uploaded.gaps(lost).next(),
+            None => Some(lost),
+        }
     }
 
     /// Finds out whether this node can read an object that another has uploaded.
@@ -486,6 +516,10 @@ impl Store {
                 self.handle_seen(stream, last, verified);
                 return None;
             }
+            (Purpose::Partial(stream, source, lost), Ok(_)) => {
+                self.archives.streams.get_mut(&stream)?.partial.entry(source).or_default().insert(lost);
+                return None;
+            }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(Product::Surveyed(standing))) => BucketOutcome::Surveyed(standing),
             (_, Ok(Product::Found(is_found))) => BucketOutcome::Found(is_found),
@@ -500,7 +534,7 @@ impl Store {
                 Lost::in_error(&error).into_iter().for_each(|lost| self.record_loss(ticket, lost));
                 match purpose {
                     Purpose::Read(..) => BucketOutcome::Answer(Answer::Missing),
-                    Purpose::TrimScan(_) | Purpose::Sample(..) => return None,
+                    Purpose::TrimScan(_) | Purpose::Sample(..) | Purpose::Partial(..) => return None,
                     Purpose::Eviction(stream, _) => {
                         let known = self.archives.streams.get_mut(&stream)?;
                         (known.seen, known.failed_ms) = (RangeSet::default(), self.wall_ms);
@@ -533,7 +567,7 @@ impl Store {
             tracing::info!(?marker, "looked for the region's identity in the bucket");
         }
         for known in self.archives.streams.values_mut().filter(|_| marker.is_missing()) {
-            (known.lost, known.seen, known.recovered) = Default::default();
+            (known.lost, known.seen, known.recovered, known.partial) = Default::default();
         }
     }
 

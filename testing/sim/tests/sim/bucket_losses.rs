@@ -753,11 +753,9 @@ fn a_shard_that_another_region_has_trimmed_does_not_keep_the_others_from_being_r
     assert!(matches!(read(&mut world, 1, Start::Beginning).1, Err(ReadError::Trimmed { .. })));
 }
 
-/// The other region has every entry of shard 0.
+/// BUG-1480. The other region has every entry of shard 0.
 #[test]
-#[ignore = "open bug: BUG-1480"]
-#[should_panic(expected = "the read ended with Err(Unavailable")]
-fn open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operator() {
+fn a_shard_that_another_region_has_whole_is_repaired_without_an_operator() {
     let (mut world, appends) = world_with_trims_elsewhere(&[&[1]]);
     world.empty_bucket(EAST);
     world.mark_bucket(EAST);
@@ -765,6 +763,26 @@ fn open_bug_a_shard_that_another_region_has_whole_is_repaired_without_an_operato
     let (entries, ending) = read(&mut world, 0, Start::Beginning);
     assert!(ending.is_ok(), "the read ended with {ending:?}\n{}", world.status());
     assert_eq!(entries.len(), appends[0].len());
+}
+
+/// BUG-1480. Each shard is whole in one other region.
+#[test]
+fn partial_copies_serve_their_whole_shards_and_hide_no_loss() {
+    for trims in [&[&[1][..]][..], &[&[0], &[1]]] {
+        let (mut world, appends) = world_with_trims_elsewhere(trims);
+        objects(&world).iter().rev().skip(1).for_each(|path| world.harm_object(path, ObjectHarm::Delete));
+        world.run_for(60 * SECOND);
+        assert!(has_problem(&world, "accept-loss --region east"), "{}", world.status());
+        assert_eq!(read(&mut world, 0, Start::Beginning), (appends[0].clone(), Ok(())));
+        let (entries, ending) = read(&mut world, 1, Start::Beginning);
+        match trims.len() {
+            1 => assert!(entries.is_empty() && format!("{ending:?}").contains("Unavailable"), "{ending:?}"),
+            _ => assert_eq!((entries, ending), (appends[1].clone(), Ok(()))),
+        }
+        world.put_back_objects();
+        world.run_until("the loss to end", |world| !has_problem(world, "has lost"));
+        assert_eq!(read(&mut world, 1, Start::Beginning), (appends[1].clone(), Ok(())));
+    }
 }
 
 /// BUG-640. What follows the trimmed entries is repaired meanwhile.
