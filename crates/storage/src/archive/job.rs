@@ -10,7 +10,7 @@ use sennit_wire::{BucketRequests, Index, Lane, Record, Stream};
 
 use super::marker::write_marker;
 use super::standing::exists;
-use super::writer::is_full;
+use super::writer::{is_full, is_intact};
 use super::{
     ArchiveReader, Bucket, Expectation, FileIdentity, Lost, Marker, NAMES_PER_PAGE, Object, Publication,
     RegionFolder, Standing, Unlisted, Upload, Verified, upload,
@@ -44,6 +44,10 @@ pub(crate) enum Task {
     FindUnlisted(ArchiveReader, Index),
     Verify(ArchiveReader, RangeInclusive<Index>),
     Publish(Publication),
+    CheckManifest {
+        path: String,
+        is_second_copy: bool,
+    },
     Knock(Lane),
     FindKnock(Lane),
     FindMarker,
@@ -152,6 +156,9 @@ impl Task {
                 marker.expect(bucket, folder, known)?;
                 publication.write(bucket, folder, *marker).map(Product::Surveyed)
             }
+            Self::CheckManifest { path, is_second_copy } => {
+                is_intact(bucket, &path, is_second_copy).map(Product::Found)
+            }
             Self::Knock(lane) => {
                 marker.expect(bucket, folder, known)?;
                 let text = Bytes::from_static(b"A region that has just started is about to write here.\n");
@@ -236,7 +243,7 @@ impl fmt::Debug for BucketJob {
             Task::TrimScan(..) => "survey",
             Task::Sample(..) => "sample",
             Task::Upload { .. } | Task::UploadPartial(..) => "upload",
-            Task::Check(..) => "check",
+            Task::Check(..) | Task::CheckManifest { .. } => "check",
             Task::FindObject(..) => "find",
             Task::Verify(..) => "verify",
             Task::FindMarker | Task::WriteMarker(..) => "marker",

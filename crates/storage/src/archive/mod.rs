@@ -305,7 +305,7 @@ impl RegionFolder {
         format!("{}/{}/{}", self.name(), stream.lane.0, stream.origin.0)
     }
 
-    fn of_manifests(self, lane: Lane) -> String {
+    pub(crate) fn of_manifests(self, lane: Lane) -> String {
         format!("{}/{}/manifests", self.name(), lane.0)
     }
 

@@ -175,6 +175,11 @@ impl Publication {
         Ok(standing)
     }
 
+    /// What its manifest is called, in a bucket with this marker.
+    pub fn name(&self, marker: Marker) -> String {
+        self.expected.name_file(self.as_of, self.id, marker)
+    }
+
     fn frees_room(&self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<bool> {
         for (stream, last) in &self.trimmed {
             if !bucket.list(&folder.of_stream(*stream), &sortable(last + 1))?.is_empty() {
@@ -198,7 +203,7 @@ impl Publication {
         if self.records_original {
             marker.record_as_original(bucket, folder)?;
         }
-        let (lane, name) = (self.expected.lane, self.expected.name_file(self.as_of, self.id, marker));
+        let (lane, name) = (self.expected.lane, self.name(marker));
         let (manifests, cutoffs) = (folder.of_manifests(lane), folder.of_cutoffs(lane));
         if let Some((epoch, body)) = self.cutoffs.clone() {
             put_twice(bucket, &format!("{cutoffs}/{}-{name}", sortable(epoch.0)), body.into_bytes())?;
@@ -236,6 +241,12 @@ fn put_twice(bucket: &dyn Bucket, path: &str, body: Bytes) -> io::Result<()> {
     let bytes = checksummed(body);
     put_and_verify(bucket, path, bytes.clone())?;
     put_and_verify(bucket, &format!("{path}{SECOND_COPY}"), bytes)
+}
+
+/// Whether one of a manifest's two copies is there, and passes its checksum.
+pub(super) fn is_intact(bucket: &dyn Bucket, path: &str, is_second_copy: bool) -> io::Result<bool> {
+    let suffix = if is_second_copy { SECOND_COPY } else { "" };
+    Ok(unless_lost(bucket.get(&format!("{path}{suffix}"), None))?.and_then(checked).is_some())
 }
 
 /// The body of the lane's newest manifest, if it has any.

@@ -99,7 +99,7 @@ pub enum BucketOutcome {
     /// Of [`Store::survey`], [`Store::check_upload`] or [`Store::publish`]. The last two have succeeded only if the
     /// bucket is accounted for.
     Surveyed(Standing),
-    /// Of [`Store::find_object`] or [`Store::find_knock`].
+    /// Of [`Store::find_object`], [`Store::check_manifest`] or [`Store::find_knock`].
     Found(bool),
     /// Of [`Store::find_unlisted`].
     Unlisted(Unlisted),
@@ -335,6 +335,12 @@ impl Store {
     /// Writes a lane's manifest, and then deletes the objects that are trimmed.
     pub fn publish(&mut self, publication: Publication) -> Ticket {
         self.submit_for_caller(Task::Publish(publication))
+    }
+
+    /// Finds out, with one request, whether a copy of the manifest with this [name](Publication::name) is intact.
+    pub fn check_manifest(&mut self, lane: Lane, name: &str, is_second_copy: bool) -> Ticket {
+        let path = format!("{}/{name}", self.archives.folder.of_manifests(lane));
+        self.submit_for_caller(Task::CheckManifest { path, is_second_copy })
     }
 
     /// [Verifies](ArchiveReader::verify) untrimmed records, and brings [`Self::lost_in_bucket`] up to date.

@@ -49,6 +49,10 @@ impl BucketFaults {
         shape.cluster.stagger = [0, 0, 1][seed as usize / 7 % 3] % shape.cluster.lanes;
         shape.storage.local_bytes = random.pick(&[Some(0), Some(0), Some(16 << 10), Some(128 << 10), None]);
         shape.tuning.upload_after = ms(random.pick(&[100, 100, 300, 1000]));
+        if seed / 7 % 5 == 4 {
+            // Routine polls are then rare, so only the checks before each write, deletion and eviction find a fault.
+            shape.tuning.upload_after = ms([3000, 8000][seed as usize / 35 % 2]);
+        }
         let mean_gap = ms(random.pick(&[150, 600, 3000]));
         let losses = (seed / 7 % 2 == 1).then(|| Losses {
             random: Rng::with_seed(seed.rotate_left(16)),

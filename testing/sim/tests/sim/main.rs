@@ -6,6 +6,7 @@ mod balance;
 mod bucket_cost;
 mod bucket_losses;
 mod bucket_standing;
+mod bucket_windows;
 mod buckets;
 mod catch_up;
 mod clocks;

@@ -20,6 +20,7 @@ use sennit_wire::{
 use super::cost::poll_scale;
 use super::knock::{Knocker, Manifest};
 use super::marker::is_marker_shared;
+use super::spot_check::SpotCheck;
 use super::surveyor::{Surveyor, expectation};
 use super::witness::{Poll, PollResult};
 use super::{LaneManifest, losses, send};
@@ -106,10 +107,12 @@ struct Publisher {
     written: Option<(Position, Time)>,
     /// How far some manifest's job had deleted, and when the lane is to commit that.
     swept: Option<(Swept, Time)>,
+    spot_check: SpotCheck,
 }
 
 #[derive(Default)]
 struct Published {
+    name: String,
     manifest: Rope,
     cutoffs: ExplicitCutoffs,
     settings_revision: u64,
@@ -207,6 +210,7 @@ impl Archivist {
             manifest => manifest == Manifest::EndKnock,
         };
         self.publisher.commit_swept(ctx, builder);
+        self.publisher.check_if_due(ctx, log.lane);
         // O8: a copy of an idle region's disks would account for the bucket for ever, if its manifests never moved on.
         let is_idle = self.publisher.written.is_some_and(|(as_of, _)| as_of == ctx.tip(log.lane).position);
         if is_idle && ctx.now >= self.publisher.rewrite_at && log.lane == ctx.setup.layout.epoch_lane() {
@@ -500,6 +504,12 @@ impl Publisher {
         builder.change(ctx, Change::Swept(Box::new(swept)));
     }
 
+    fn check_if_due(&mut self, ctx: &mut NodeContext, lane: Lane) {
+        if self.written.is_some() && self.running.is_none() {
+            self.spot_check.tick(ctx, lane, &self.published.name, self.published.manifest.len());
+        }
+    }
+
     /// O8: a trim in a manifest ends every restore from before it. So it waits for a lane that may have just been overruled.
     fn tick(&mut self, ctx: &mut NodeContext, log: &Log, may_trim: bool, ends_knock: bool) {
         let is_trimmed = |origin| log.state.retention.trimmed_through(origin) > self.trimmed(origin);
@@ -559,7 +569,9 @@ impl Publisher {
         let is_committed =
             |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
         assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
+        let name = publication.name(ctx.store.marker());
         let ticket = ctx.store.publish(publication);
+        self.spot_check.cancel();
         let swept = Swept {
             location: ctx.store.settings().bucket.clone(),
             marker: if let Marker::Present(sum) = ctx.store.marker() { Some(sum) } else { None },
@@ -568,13 +580,27 @@ impl Publisher {
         };
         self.running = Some((
             ticket,
-            Published { manifest, cutoffs, settings_revision, trimmed, swept, ends_knock, began: ctx.now },
+            Published {
+                name,
+                manifest,
+                cutoffs,
+                settings_revision,
+                trimmed,
+                swept,
+                ends_knock,
+                began: ctx.now,
+            },
         ));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 
     /// Returns whether the job was its own.
     fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) -> bool {
+        if self.spot_check.handle_outcome(ticket, outcome) {
+            // O9: the job that writes it again first compares the bucket with the log.
+            self.rewrite_at = now;
+            self.checked_at = None;
+        }
         let Some((_, published)) = self.running.take_if(|(awaited, _)| *awaited == ticket) else {
             return false;
         };

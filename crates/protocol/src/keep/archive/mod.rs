@@ -21,6 +21,7 @@ pub mod restore;
 mod restored_totals;
 mod scrub_pace;
 mod scrubber;
+mod spot_check;
 mod surveyor;
 mod uploader;
 mod witness;

@@ -47,7 +47,7 @@ struct StreamScrub {
     listed: Marker,
     /// The records that had no object then, or that an earlier head had found to be lost, and that have yet to be looked for. The oldest are last.
     unlisted: Vec<RangeInclusive<Index>>,
-    oldest_at: Time,
+    oldest_read_at: Option<Time>,
     relist_at: Time,
     /// After the bucket has failed.
     retry_at: Time,
@@ -213,7 +213,7 @@ impl StreamScrub {
             (Check::Suspect, suspect..=*archived.end())
         } else if let Some(records) = self.unlisted.last() {
             (Check::Unlisted, records.clone())
-        } else if ctx.now >= self.oldest_at && is_head {
+        } else if is_head && self.is_oldest_due(ctx, stream) {
             (Check::Oldest, 0..=*archived.start())
         } else if let Some(records) = self.next_lost(ctx, stream, is_head) {
             (Check::Lost, records)
@@ -226,6 +226,14 @@ impl StreamScrub {
         };
         let records = *records.start().max(archived.start())..=*records.end();
         self.running = Some((ctx.store.verify_archive(stream, records), check));
+    }
+
+    /// A lifecycle rule takes every stream's oldest object. So one stream keeps the full pace, and a loss wakes the rest.
+    fn is_oldest_due(&self, ctx: &NodeContext, stream: Stream) -> bool {
+        let Some(age) = self.oldest_read_at.map(|at| ctx.now - at) else { return true };
+        let is_watched =
+            || stream == ctx.local(ctx.setup.layout.epoch_lane()) || RangeMap::has_loss_in_bucket(ctx);
+        age >= OLDEST_OBJECT_INTERVAL && (age >= OLDEST_OBJECT_INTERVAL * poll_scale(ctx) || is_watched())
     }
 
     /// Returns the next record to read, in a new round if the last has ended. `inherited` is what an earlier head left unread.
@@ -301,7 +309,7 @@ impl StreamScrub {
                     self.unlisted.pop().map(|records| verified.next.max(*records.start())..=*records.end());
                 self.unlisted.extend(rest.filter(|records| !records.is_empty()));
             }
-            Check::Oldest => self.oldest_at = now + OLDEST_OBJECT_INTERVAL * scale,
+            Check::Oldest => self.oldest_read_at = Some(now),
             Check::Lost => self.lost = Cursor { next, at: now + LOST_OBJECT_INTERVAL },
             Check::All => {
                 self.advance_round(verified.next);
