@@ -66,7 +66,7 @@ impl Options {
         self.has_bucket = settings.bucket.is_some();
     }
 
-    pub(crate) fn full_segment_bytes(&self) -> u64 {
+    pub fn full_segment_bytes(&self) -> u64 {
         let limits =
             [self.retain_bytes, self.max_bytes, self.local_bytes.map(|bytes| bytes.max(MIN_LOCAL_BYTES))]
                 .into_iter()

@@ -8,6 +8,7 @@ use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, 
 
 use super::backfill::Backfill;
 use super::bundler::Bundler;
+use super::headroom::Headroom;
 use super::mirror::Mirror;
 use super::receiver::{MirrorReceiver, SourceFault};
 use super::senders::offers;
@@ -38,6 +39,7 @@ pub(crate) struct Mirrors {
     unsynced_bytes: u64,
     /// The disk could not take all that had arrived, so the rest does not wait for the interval's turn.
     is_behind: bool,
+    headroom: Headroom,
 }
 
 struct LaneMirrors {
@@ -206,8 +208,10 @@ impl Mirrors {
                     store_history(ctx, &mut self.sessions, backfill, replicas[usize::from(lane.0)].log());
             }
         }
+        let headroom_bytes = self.headroom.measure(ctx);
         // On a small disk, one batch could take the half of the reserve that retention needs.
         while self.unsynced_bytes < cap
+            && self.unsynced_bytes - before < headroom_bytes
             && ctx.store.space() != Space::Exhausted
             && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
         {

@@ -16,6 +16,7 @@ mod accepted_damage;
 mod backfill;
 mod bundler;
 mod gap;
+mod headroom;
 mod inflow;
 mod inputs;
 mod mirror;

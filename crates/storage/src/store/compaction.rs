@@ -65,7 +65,7 @@ impl Store {
 
     pub(super) fn plan_compaction(&mut self) -> Option<BackgroundJob> {
         self.options.compact_after?;
-        let is_paused = self.compactor.is_paused && self.space() == Space::Plenty;
+        let is_paused = self.compactor.is_paused && self.space() == Space::Plenty && !self.is_cache_crowded();
         self.compactor.is_held_up = is_paused && self.compactor.waiting.is_some();
         if self.compactor.waiting.is_some() {
             return self.compactor.waiting.take_if(|_| !is_paused).map(BackgroundJob::Compact);

@@ -243,3 +243,33 @@ fn an_idle_region_notices_a_rollback_to_before_where_its_listings_start() {
     let status = world.status();
     assert!(status.problems.iter().any(|it| it.contains("old copy")), "{status}");
 }
+
+/// BUG-2321. The link is quicker than the bucket, so the backlog must wait where it is.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_catch_up_that_is_larger_than_the_disks_does_not_fill_them() {
+    const CENTRAL: Origin = Origin(1);
+    let mut shape = Shape { entry_bytes: 6000, ..Shape::of(&[4, 4], 2, 2) };
+    (shape.storage.max_bytes, shape.storage.retain_age) = (Some(4 << 20), Some(60 * MINUTE));
+    (shape.storage.has_bucket, shape.tuning.upload_after) = (true, SECOND);
+    let mut world = World::healthy(shape);
+    let sessions = [EAST, CENTRAL].map(|region| world.new_session(region));
+    world.isolate(CENTRAL);
+    let appends = Vec::from_iter((0..2000).map(|_| {
+        let append = world.append(sessions[0], &[0]);
+        world.await_append(append).unwrap();
+        world.run_for(SECOND / 100);
+        append
+    }));
+    world.set_bucket_fault(CENTRAL, BucketFault { delay: SECOND / 2, ..BucketFault::default() });
+    world.mend_all();
+    for step in 0..4000 {
+        world.run_for(SECOND / 100);
+        for node in world.nodes_of(CENTRAL) {
+            let disk = world.server(node).unwrap().report().disk;
+            assert!(!disk.full && !disk.is_cramped, "{node} is full at step {step}: {disk:?}");
+        }
+    }
+    world.set_bucket_fault(CENTRAL, BucketFault::default());
+    assert_eq!(world.replay(CENTRAL, &[0]), appends);
+}
