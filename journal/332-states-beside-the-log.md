@@ -14,4 +14,4 @@ States stay in the log if they are under a 256th of a segment, if space is short
 
 With a state of 5 MiB, a record that follows a checkpoint is durable after under 64 KiB of writes, where it waited for all 5 MiB.
 
-A member that joins a lane still gets the state before the lane opens, and logs it in one write. That half was not built.
+[420](420-a-new-member-fetches-first.md) does the same for a member that joins a lane.

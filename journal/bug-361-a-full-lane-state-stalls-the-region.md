@@ -4,7 +4,7 @@
 
 **Kind.** Outages and stalls.
 
-**What happens.** With tens of thousands of writers, or millions of shards, lanes' states have hundreds of MB. A lane's appends wait while its state is sent to a node that joins it, and written there.
+**What happens.** With tens of thousands of writers, or millions of shards, lanes' states have hundreds of MB. Appends wait for such a state to be copied if a lane has fewer than `min_replicas` members left, and to be written if a disk is nearly full.
 
 **How to avoid it.** Reuse writers' names, and use fast disks and links.
 
@@ -57,9 +57,8 @@ Each new container is also tested against the plain one that it replaced, down t
 
 ## What is left
 
-1. **A state is still sent whole to each new member, which logs it in one write.** The lane waits for that, and the member's other lanes for the write. Checkpoints [no longer hold up appends](332-states-beside-the-log.md).
-   It costs no node its lanes ([BUG-522](bug-522-a-long-catch-up-never-ends.md), [BUG-580](bug-580-a-node-was-blamed-for-writing-states.md)). Writers and receipts come to 18 MB a lane at most. Uneven numbers can come to 270 MB a lane or more, if all 65,536 names have 4,096. We did not run that.
-   Tests: `open_bug_a_checkpoint_does_not_grow_with_…`. The next step is for a lane that still has `min_replicas` to open without such a newcomer, which fetches the state as an outsider and joins afterwards.
+1. **A lane that is short of `min_replicas` waits for its new member's state, and a nearly full disk puts states in its log.** Otherwise neither [a checkpoint](332-states-beside-the-log.md) nor [a new member](420-a-new-member-fetches-first.md) holds up an append.
+   Writers and receipts come to 18 MB a lane at most. Uneven numbers can come to 270 MB a lane or more, if all 65,536 names have 4,096. We did not run that. Tests: `open_bug_a_checkpoint_does_not_grow_with_…`.
 2. **A few paths still handle a row for each shard.** A full catalogue gives a lane 640,000 rows in each such table, and we did not run that on real nodes. A region that joins after a trim is sent that trim as one message, of up to 15 MB,
    and logs it as one record. A trim's or an upload's record has a row for each shard that it changed. A node that is told of a newer trim compares it with its own, page by page, and row by row where the pages differ. None of these has a test.
 3. **Until an upgrade is finalized,** a state is converted row by row, and sent whole. With full tables of writers, a restart cost a wait of 0.6 s and no node was taken for silent. But with 7,600 names on one lane, or 300 on each of 16, the restarted node

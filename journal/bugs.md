@@ -181,7 +181,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1422](bug-1422-a-repair-from-trimmed-copies-was-slow.md) | low | fixed | A repair from two trimmed copies took 3 s for each bundle |
 | [1440](bug-1440-a-backlog-waited-on-holders-out-of-reach.md) | medium | fixed | A backlog waited on holders that the other region could not reach |
 | [1460](bug-1460-a-new-member-skipped-the-end-of-its-load.md) | high | fixed | A new member sometimes skipped the end of loading its group |
-| [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | **open** | A repair waits for an operator if the other regions have trimmed a shard |
+| [1480](bug-1480-a-repair-waits-for-an-operator-after-a-trim-elsewhere.md) | medium | fixed | A repair waits for an operator if the other regions have trimmed a shard |
 | [1500](bug-1500-recent-damage-on-every-replica-stops-a-lane.md) | low | fixed | Recent damage on every replica stops a lane, though intact copies exist |
 | [1501](bug-1501-detours-resend-a-large-entry.md) | medium | fixed | On a thin link, detours send one large entry again and again |
 | [1502](bug-1502-two-heals-took-just-over-a-second.md) | low | fixed | Two heals took just over a second |
@@ -257,6 +257,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | **open** | Shipping's sessions can hold more than the node's shared credit |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | **open** | A load that begins just after regions meet waits for credit |
 | [2190](bug-2190-former-members-took-turns-to-refuse.md) | high | fixed | Former members took turns to refuse a copy for ever |
+| [2320](bug-2320-an-idle-streams-last-entries-stayed-in-the-bucket.md) | low | fixed | Retention left an idle stream's last entries in the bucket |
+| [2321](bug-2321-a-catch-up-filled-small-disks.md) | medium | fixed | A catch-up filled disks that the bucket would have freed |
 
 <!-- end -->
 
