@@ -39,13 +39,16 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, type and text.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("page/style.css")),
     ("/console/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
     ("/console/main.js", SCRIPT, include_str!("page/main.js")),
     ("/console/dom.js", SCRIPT, include_str!("page/dom.js")),
     ("/console/format.js", SCRIPT, include_str!("page/format.js")),
+    ("/console/parts.js", SCRIPT, include_str!("page/parts.js")),
+    ("/console/group.js", SCRIPT, include_str!("page/group.js")),
+    ("/console/topic.js", SCRIPT, include_str!("page/topic.js")),
     ("/console/status.js", SCRIPT, include_str!("page/status.js")),
     ("/console/timeline.js", SCRIPT, include_str!("page/timeline.js")),
 ];

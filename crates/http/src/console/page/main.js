@@ -1,10 +1,14 @@
 // Polls the node that served the page, and handles what the user does.
 
 import { byId, html, render } from "./dom.js";
+import { drawGroup, groupPath } from "./group.js";
+import { address, note } from "./parts.js";
 import { CHART_READINGS, drawStatus } from "./status.js";
 import { drawTimeline } from "./timeline.js";
+import { drawEntries, entriesPath } from "./topic.js";
 
 const POLL_MS = 700;
+const GROUP_POLL_MS = 2000;
 const SAMPLE_MS = 900;
 const REQUEST_TIMEOUT_MS = 30_000;
 const NO_ENTRIES = { entries: [], unread: {} };
@@ -19,10 +23,16 @@ let isOutOfTouch = false;
 
 const regionNames = () => readings.at(-1).regions.map((region) => region.name);
 
+/** The topic's or group's page that the address names, or null for the overview. */
+function currentPage() {
+  const fields = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  return fields.topic || fields.group ? fields : null;
+}
+
 /** A GET, or a POST if there is a body. The token is kept for this tab alone, and never put in a URL or a cookie. */
 async function request(path, body) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(`console/${path}`, {
+  const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
     body: body && JSON.stringify(body),
@@ -45,8 +55,11 @@ function notify(text) {
 function signOut(why) {
   sessionStorage.removeItem("token");
   [readings, timeline, selected] = [[], NO_ENTRIES, null];
-  for (const id of ["health", "served-by", "timeline", "entry", "regions", "problems", "topics", "groups"]) render(byId(id));
-  document.querySelector("main").hidden = byId("dev-tools").hidden = byId("sign-out").hidden = true;
+  for (const id of ["health", "served-by", "timeline", "entry", "regions", "problems", "topics", "groups", "page-body"]) {
+    render(byId(id));
+  }
+  showCurrentPage();
+  byId("dev-tools").hidden = byId("sign-out").hidden = true;
   byId("sign-in").hidden = byId("samples").checked = false;
   notify(why);
 }
@@ -62,10 +75,11 @@ async function repeat(pauseMs, step, onError) {
 }
 
 async function pollStatus() {
-  const status = { ...(await request("status")), at: performance.now() };
+  const status = { ...(await request("console/status")), at: performance.now() };
   readings = [...readings, status].slice(-CHART_READINGS);
   if (isOutOfTouch) notify(null);
-  isOutOfTouch = document.querySelector("main").hidden = false;
+  isOutOfTouch = false;
+  showCurrentPage();
   document.body.classList.remove("stale");
   byId("dev-tools").hidden = !status.may_inject_faults;
   byId("sign-out").hidden = !sessionStorage.getItem("token");
@@ -84,9 +98,9 @@ function redrawTimeline() {
 }
 
 async function pollTimeline() {
-  if (byId("paused").checked || readings.length === 0) return;
+  if (byId("paused").checked || readings.length === 0 || currentPage()) return;
   const shards = byId("shards").value.replaceAll(" ", "");
-  timeline = await request(shards ? `timeline?${new URLSearchParams({ shards })}` : "timeline");
+  timeline = await request(shards ? `console/timeline?${new URLSearchParams({ shards })}` : "console/timeline");
   redrawTimeline();
 }
 
@@ -94,6 +108,42 @@ function showNoTimeline(error) {
   [timeline, selected] = [NO_ENTRIES, null];
   redrawTimeline();
   render(byId("timeline-note"), `No entries: ${error.message}.`);
+}
+
+function showCurrentPage() {
+  document.querySelector("main").hidden = readings.length === 0 || currentPage() !== null;
+  byId("page").hidden = readings.length === 0 || currentPage() === null;
+}
+
+function openPage() {
+  const page = currentPage();
+  showCurrentPage();
+  render(byId("page-body"), page && note("Loading…"));
+  if (!page) return;
+  render(byId("page-title"), page.topic ? `Topic ${page.topic}` : `Group ${page.group}`);
+  byId("seek").hidden = !page.topic;
+  byId("seek-start").value = page.start ?? "";
+  byId("seek-shard").value = page.shard ?? "";
+  scrollTo({ top: 0 });
+  loadPage();
+}
+
+/** An answer is dropped if the user has gone to another page meanwhile. */
+async function loadPage() {
+  const [page, hash] = [currentPage(), location.hash];
+  try {
+    const answer = await request(page.topic ? entriesPath(page) : groupPath(page));
+    if (hash !== location.hash) return;
+    if (page.topic) drawEntries(page, answer);
+    else drawGroup(answer);
+  } catch (error) {
+    if (hash !== location.hash || error.name === "AbortError") return;
+    render(byId("page-body"), html("p", { role: "alert" }, `That failed: ${error.message}.`));
+  }
+}
+
+async function pollGroup() {
+  if (currentPage()?.group) await loadPage();
 }
 
 /** For each sample order under way, by number: the text and region of its last step, and the steps left. */
@@ -111,12 +161,12 @@ async function appendSample() {
     timeline.entries.some((it) => it.preview === text && it.origin === writer && !it.missing_in.includes(region));
   const [number, { steps }] = [...orders].findLast(hasArrived) ?? [++lastOrder, { steps: ["order", "payment", "shipment"] }];
   const text = `${steps[0]} ${number}`;
-  await request("dev/sample", { region, text });
+  await request("console/dev/sample", { region, text });
   orders.delete(number);
   if (steps.length > 1) orders.set(number, { text, writer: region, steps: steps.slice(1) });
 }
 
-const fault = (name, fields) => request("dev/fault", { fault: name, ...fields });
+const fault = (name, fields) => request("console/dev/fault", { fault: name, ...fields });
 
 /** What an element with `data-action` does. Its other `data-` attributes are the argument. */
 const actions = {
@@ -157,8 +207,18 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("token").value = "";
   byId("sign-in").hidden = true;
   notify(null);
+  openPage();
+});
+addEventListener("hashchange", openPage);
+byId("seek").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const [shard, start] = [byId("seek-shard").value, byId("seek-start").value.trim()];
+  history.pushState(null, "", address({ topic: currentPage().topic, shard, start }));
+  openPage();
 });
 
+openPage();
+repeat(GROUP_POLL_MS, pollGroup, showOutOfTouch);
 repeat(POLL_MS, pollStatus, showOutOfTouch);
 repeat(POLL_MS, pollTimeline, showNoTimeline);
 repeat(SAMPLE_MS, appendSample, (error) => notify(`A sample may not have been appended: ${error.message}.`));

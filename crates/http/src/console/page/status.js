@@ -2,6 +2,7 @@
 
 import { byId, html, render, svg } from "./dom.js";
 import { count, duration, plural, size } from "./format.js";
+import { badge, button, cell, figure, figureHeading, heading, link, table } from "./parts.js";
 
 /** As in `sennit status`, lag below this is the link's own. */
 const NOTABLE_LAG_MS = 1000;
@@ -22,19 +23,6 @@ export function drawStatus(readings) {
   render(byId("problems"), problems(status));
   render(byId("topics"), html("h2", {}, "Topics"), topics(status.topics));
   render(byId("groups"), html("h2", {}, "Consumer groups"), groups(status.groups));
-}
-
-const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
-const cell = (...children) => html("td", {}, children);
-const figure = (text) => html("td", { class: "figure" }, text);
-const heading = (text) => html("th", {}, text);
-const figureHeading = (text) => html("th", { class: "figure" }, text);
-const table = (headings, rows) => html("table", {}, html("tr", {}, headings), rows);
-
-/** main.js handles the click, with `data` as the action's argument. */
-function button(label, action, data, attributes = {}) {
-  const named = Object.entries({ action, ...data }).map(([name, value]) => [`data-${name}`, value]);
-  return html("button", { class: "small", ...Object.fromEntries(named), ...attributes }, label);
 }
 
 function regionCard(region, index, readings, earlier) {
@@ -194,7 +182,7 @@ function topics(list) {
     html(
       "tr",
       {},
-      cell(name, !settled && badge("warn", "not yet in every region")),
+      cell(link(name, { topic: name }), !settled && badge("warn", "not yet in every region")),
       figure(shards),
       figure(button("Watch", "watch", { topic: name })),
     );
@@ -207,7 +195,7 @@ function groups(list) {
     html(
       "tr",
       {},
-      [group.name, group.topic, group.region].map((text) => cell(text)),
+      [link(group.name, { group: group.name }), group.topic, group.region].map((text) => cell(text)),
       figure(group.members.length),
       figure(`${count(group.lag_entries)}${group.lag_is_exact ? "" : "+"}`),
       figure(group.lag_entries > 0 ? duration(1000 * group.lag_seconds) : "caught up"),
