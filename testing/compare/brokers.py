@@ -53,6 +53,7 @@ class Scene:
 SCENES = [
     Scene("light", 50_000),
     Scene("1-partition", 50_000, partitions=1, producers=1),
+    Scene("1-partition-fast", 200_000, partitions=1, producers=1),
     Scene("400-partitions", 200_000, partitions=400, has_keys=True, consumers=1),
     Scene("8-consumers", 100_000, has_keys=True, consumers=8),
     Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),

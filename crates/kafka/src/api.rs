@@ -51,17 +51,22 @@ const MAX_OTHER_BYTES: usize = 1 << 20;
 /// A request that is waiting for the connection's earlier ones to begin.
 pub enum Arrival {
     /// Its barrier is already under way, and holds only for that client.
-    Produce(Request, Client, Pending),
+    Produce {
+        request: Request,
+        client: Client,
+        barrier: Pending,
+        is_at_limit: bool,
+    },
     Other(Request),
 }
 
-pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
+pub async fn arrive(caller: &Caller, request: Request, is_at_limit: bool) -> Result<Arrival> {
     check_version(&request)?;
     Ok(match request.key {
         ApiKey::Produce => {
             let client = caller.client().await?;
             let barrier = client.barrier();
-            Arrival::Produce(request, client, barrier)
+            Arrival::Produce { request, client, barrier, is_at_limit }
         }
         _ => Arrival::Other(request),
     })
@@ -70,8 +75,8 @@ pub async fn arrive(caller: &Caller, request: Request) -> Result<Arrival> {
 /// Does the part of a request that must come before the connection's next. That is all of it, but for waiting on appends.
 pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival) -> Result<Answer> {
     let request = match arrival {
-        Arrival::Produce(request, client, barrier) => {
-            return produce::begin(caller, request, client, barrier).await;
+        Arrival::Produce { request, client, barrier, is_at_limit } => {
+            return produce::begin(caller, request, client, barrier, is_at_limit).await;
         }
         Arrival::Other(request) => request,
     };

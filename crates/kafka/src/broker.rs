@@ -20,10 +20,10 @@ const MAX_DECOMPRESSED_BYTES: usize = 256 << 20;
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// Each partition that a connection fetches has one.
 const MAX_CURSORS: usize = 16_384;
-/// For records that have been read for consumers that are behind. Each such partition reserves 3 MiB, and the rest wait their turn.
+/// For records that have been read for consumers that are behind. Each such partition reserves 5 MiB, and the rest wait their turn.
 const MAX_READ_AHEAD_BYTES: usize = 768 << 20;
-/// How far each cursor's reader fetches ahead.
-const READER_BYTES: usize = 512 << 10;
+/// How far each cursor's reader fetches ahead. A page is a quarter of this, and each page wakes four threads.
+const READER_BYTES: usize = 2 << 20;
 /// Kafka's clients wait 30 s by default, so they get our answer before they give up.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -21,6 +21,7 @@ use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Prefix};
+use crate::in_flight::InFlight;
 use crate::sasl;
 
 /// For TLS and SASL together.
@@ -63,13 +64,14 @@ pub async fn serve(
     let caller = Arc::new(Caller { broker, credentials, holder });
     let ((input, output), (begun, due)) = (tokio::io::split(socket), mpsc::channel(MAX_UNANSWERED));
     let (arrived, waiting) = mpsc::channel(MAX_WAITING);
+    let in_flight = InFlight::default();
     let work = async {
         // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
-        let receiving = receive(&caller, input, arrived).map(Ok);
+        let receiving = receive(&caller, &in_flight, input, arrived).map(Ok);
         let stages = try_join3(
             receiving,
             begin_requests(&caller, Fetcher::new(readers), waiting, begun),
-            send_answers(output, due),
+            send_answers(&in_flight, output, due),
         );
         tokio::select! {
             biased;
@@ -111,6 +113,7 @@ async fn authenticate(
 
 async fn receive(
     caller: &Caller,
+    in_flight: &InFlight,
     mut input: impl AsyncRead + Unpin,
     arrived: mpsc::Sender<(Arrival, Permit)>,
 ) -> Result<()> {
@@ -121,7 +124,8 @@ async fn receive(
         let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
         let request =
             timeout(TRANSFER_TIMEOUT, prefix.read_rest(&mut input)).await.context("a request stalled")??;
-        place.send((api::arrive(caller, request).await?, permit));
+        in_flight.record_request();
+        place.send((api::arrive(caller, request, in_flight.is_at_limit()).await?, permit));
     }
 }
 
@@ -149,6 +153,7 @@ async fn begin_requests(
 
 /// A group commit finishes many answers at once, and they go in one write.
 async fn send_answers(
+    in_flight: &InFlight,
     output: impl AsyncWrite + Unpin,
     mut due: mpsc::Receiver<(Answer, Permit)>,
 ) -> Result<()> {
@@ -166,6 +171,7 @@ async fn send_answers(
             ready = Some(next.await);
         }
         let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
+        in_flight.record_answer();
         in_time(output.write_all(&frame?)).await?;
     }
 }

@@ -37,13 +37,24 @@ struct Submitted {
 }
 
 /// Submits the records, in order. The answer waits for them to be durable, whatever `acks` is.
-pub async fn begin(caller: &Caller, request: Request, client: Client, barrier: Pending) -> Result<Answer> {
+pub async fn begin(
+    caller: &Caller,
+    request: Request,
+    client: Client,
+    barrier: Pending,
+    is_at_limit: bool,
+) -> Result<Answer> {
     let ProduceRequest { acks, topic_data, .. } = request.decode()?;
     let batches: usize = topic_data.iter().map(|topic| topic.partition_data.len().max(1)).sum();
     ensure!(batches <= MAX_BATCHES, "a request has {batches} batches, and the limit is {MAX_BATCHES}");
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
-    let mut submitter =
-        Submitter { caller, session: client.session(), client, spare_bytes: MAX_DECOMPRESSED_BYTES };
+    let mut submitter = Submitter {
+        caller,
+        session: client.session(),
+        client,
+        is_at_limit,
+        spare_bytes: MAX_DECOMPRESSED_BYTES,
+    };
     let mut topics = Vec::new();
     for topic in topic_data {
         let found = match &passed {
@@ -88,6 +99,8 @@ struct Submitter<'a> {
     caller: &'a Caller,
     client: Client,
     session: Session,
+    /// See [`crate::in_flight`].
+    is_at_limit: bool,
     /// How much more the request may decompress to.
     spare_bytes: usize,
 }
@@ -130,7 +143,7 @@ impl Submitter<'_> {
 
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence) {
-            pending.push(self.session.submit_run(run).await);
+            pending.push(self.session.submit_run(run.synchronous(self.is_at_limit)).await);
         }
         Ok(pending)
     }

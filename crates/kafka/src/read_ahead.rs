@@ -29,7 +29,7 @@ const SMALL_WINDOW_BYTES: usize = 32 << 10;
 const MAX_UNSENT_BYTES: usize = 1 << 20;
 const MAX_WINDOW_BYTES: usize = 2 << 20;
 /// For a full window, and for what its reader fetches ahead.
-const RESERVATION_BYTES: usize = 3 << 20;
+const RESERVATION_BYTES: usize = 5 << 20;
 /// How long it may keep a reservation that others are waiting for.
 const TURN: Duration = Duration::from_secs(1);
 /// How often it asks for the partition's end, while records are being sent.

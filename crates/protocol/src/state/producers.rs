@@ -67,7 +67,7 @@ impl Row for Producer {
 }
 
 impl ProducedRun {
-    pub fn of(principal: Principal, &RunHeader { shard, entries, sequence }: &RunHeader) -> Option<Self> {
+    pub fn of(principal: Principal, &RunHeader { shard, entries, sequence, .. }: &RunHeader) -> Option<Self> {
         Some(Self { principal, shard, sequence: sequence?, entries })
     }
 

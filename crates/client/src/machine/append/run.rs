@@ -38,7 +38,7 @@ impl Run {
 
     /// The same, with room for entries of about so many bytes.
     pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
-        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None };
+        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None, is_synchronous: false };
         Self { header, encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)) }
     }
 
@@ -46,6 +46,13 @@ impl Run {
     /// a repeat succeeds and appends nothing, through any client of this token and region.
     pub fn sequenced(mut self, sequence: RecordSequence) -> Self {
         self.header.sequence = Some(sequence);
+        self
+    }
+
+    /// Says whether its producer can send no more until it is answered. Waiting for a group commit would only slow such
+    /// a producer, so its runs wait only if other appends have made the node batch.
+    pub fn synchronous(mut self, is_synchronous: bool) -> Self {
+        self.header.is_synchronous = is_synchronous;
         self
     }
 

@@ -287,7 +287,9 @@ impl Head {
             }
             (answer, _) => answer,
         });
-        ctx.flow.interval.record_batch(count);
+        if !pending.append.body.run().is_some_and(|run| run.is_synchronous) {
+            ctx.flow.interval.record_batch(count);
+        }
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
     }
