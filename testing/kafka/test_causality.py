@@ -1,6 +1,7 @@
 """A record follows, in every region, all that its region had acknowledged or delivered before it was sent."""
 
 import gzip
+import itertools
 import time
 
 from confluent_kafka import KafkaError
@@ -62,3 +63,13 @@ def test_a_merged_topic_has_an_atomic_entry_once_for_each_shard_and_names_its_so
 
     assert broker.produce(merged, batch([b"x"]))[0] == KafkaError.TOPIC_EXCEPTION
     assert broker.fetch(f"_merged.{one}__missing", {0: 0})[0].error == KafkaError.UNKNOWN_TOPIC_OR_PART
+
+
+def test_an_acknowledged_offset_counts_the_records_of_other_regions(cluster):
+    topic = cluster.create_settled_topic(4)
+    brokers = [Connection(cluster.brokers(region)[f"{region}-1"]) for region in ["far", "east"]]
+    for partition, (turn, broker) in itertools.product(range(4), enumerate(2 * brokers)):
+        deadline = time.monotonic() + PATIENCE_S
+        while broker.list_offsets(topic, LATEST, [partition]) != [(0, 3 * turn)]:
+            assert time.monotonic() < deadline
+        assert broker.produce(topic, batch([b"x"] * 3), partition) == (0, 3 * turn)

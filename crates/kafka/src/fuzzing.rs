@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::FutureExt;
 use kafka_protocol::messages::{self, ApiKey};
 
@@ -37,7 +37,16 @@ pub fn request(mut frame: &[u8]) -> bool {
             ApiKey::SyncGroup => request.decode::<messages::SyncGroupRequest>().map(drop),
             ApiKey::OffsetCommit => request.decode::<messages::OffsetCommitRequest>().map(drop),
             ApiKey::OffsetFetch => request.decode::<messages::OffsetFetchRequest>().map(drop),
-            _ => bail!("it is not fuzzed"),
+            ApiKey::ApiVersions => request.decode::<messages::ApiVersionsRequest>().map(drop),
+            ApiKey::DeleteTopics => request.decode::<messages::DeleteTopicsRequest>().map(drop),
+            ApiKey::CreatePartitions => request.decode::<messages::CreatePartitionsRequest>().map(drop),
+            ApiKey::FindCoordinator => request.decode::<messages::FindCoordinatorRequest>().map(drop),
+            ApiKey::Heartbeat => request.decode::<messages::HeartbeatRequest>().map(drop),
+            ApiKey::LeaveGroup => request.decode::<messages::LeaveGroupRequest>().map(drop),
+            ApiKey::DescribeGroups => request.decode::<messages::DescribeGroupsRequest>().map(drop),
+            ApiKey::ListGroups => request.decode::<messages::ListGroupsRequest>().map(drop),
+            ApiKey::DeleteGroups => request.decode::<messages::DeleteGroupsRequest>().map(drop),
+            key => unreachable!("the broker understands {key:?}, so it must be fuzzed"),
         }
     };
     matches!(decode.now_or_never(), Some(Ok(())))

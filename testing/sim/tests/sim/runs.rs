@@ -82,6 +82,10 @@ fn retry_runs(stagger: u16) {
             } else {
                 world.run_until("the runs", |_| answers.is_ready());
                 for (number, receipt, offset) in answers.take().unwrap() {
+                    assert!(
+                        receipt.known_offset().is_none_or(|known| Some(known) == offset),
+                        "{receipt:?} is at {offset:?}"
+                    );
                     repeats += u32::from(receipt.is_repeat);
                     known += u32::from(receipt.offset.is_some());
                     counted += u32::from(receipt.offset.is_none() && offset.is_some());
