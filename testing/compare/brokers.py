@@ -48,6 +48,8 @@ class Scene:
     # Each is a group of its own, and reads every record as it comes.
     consumers: int = 0
     is_replayed: bool = False
+    # So many producers in each process, which wait for each record with linger.ms=0. The rate is then only a limit.
+    waiting: int = 0
 
 
 SCENES = [
@@ -59,6 +61,8 @@ SCENES = [
     Scene("lz4", 400_000, has_keys=True, settings=("compression.type=lz4",)),
     Scene("default", 400_000, is_replayed=True),
     Scene("large-batches", 1_000_000, settings=("batch.size=262144",)),
+    Scene("1-waiting", 100_000, producers=1, waiting=1),
+    Scene("300-waiting", 15_000, producers=2, waiting=150),
 ]
 # It comes first and is not reported, so that Kafka's code is compiled, and Sennit's memory touched.
 WARM_UP = Scene("warm-up", 200_000, consumers=1)
@@ -136,24 +140,27 @@ class Produced:
 
 
 def produce(brokers: Brokers, scene: Scene, payloads: Path, records: int, warm_up: int) -> Produced:
-    arguments = ["--num-records", records, "--warmup-records", warm_up, "--throughput", scene.rate // scene.producers]
+    share = scene.rate // scene.producers
+    arguments = ["--num-records", records, "--warmup-records", warm_up, "--throughput", share]
     arguments += ["--key-distribution", "random", "--record-key-range", 100_000] if scene.has_keys else []
     arguments += ["--payload-file", payloads, "--reporting-interval", 200, "--command-property", "acks=all"]
     command = tool("ProducerPerformance", brokers, scene, *arguments, *scene.settings)
+    if scene.waiting:
+        words = [brokers.bootstrap(), scene.name, payloads, scene.waiting, share, warm_up // share, records // share]
+        command = [*CLIENT_JAVA, str(Path(__file__).with_name("WaitingProducers.java")), *map(str, words)]
     sent, samples, line = 0, [], ""
-    deadline = time.monotonic() + records * scene.producers / scene.rate + GRACE_S
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         for line in process.stdout or []:
             if "records sent" in line and "99th" not in line:
                 sent += int(line.split()[0])
                 samples.append(Sample(time.monotonic(), sent, cpu_seconds(brokers)))
-            if time.monotonic() > deadline:
+            if samples and time.monotonic() > samples[0].at + records / share + GRACE_S:
                 process.kill()
     steady = [it for it in samples if it.at >= samples[0].at + warm_up * scene.producers / scene.rate]
     if len(steady) < 2:
         return Produced(*[math.nan] * 4)
     first, last = steady[0], steady[-1]
-    [(p50_ms, p99_ms)] = re.findall(r"steady state .* (\d+) ms 50th, .* (\d+) ms 99th", line) or [(math.nan, math.nan)]
+    [(p50_ms, p99_ms)] = re.findall(r"steady state .* ([\d.]+) ms 50th, .* ([\d.]+) ms 99th", line) or [(math.nan, math.nan)]
     seconds = last.at - first.at
     cores = (last.cpu_seconds - first.cpu_seconds) / seconds
     return Produced((last.records - first.records) / seconds, cores, float(p50_ms), float(p99_ms))
@@ -199,7 +206,7 @@ def main() -> None:
             for scene in SCENES:
                 if not options.scenes or scene.name in options.scenes:
                     figures = measure(brokers, scene, payloads, options)
-                    cells = ["behind" if math.isnan(it) else f"{it:,.0f}" for it in figures]
+                    cells = ["behind" if math.isnan(it) else f"{it:,.{int(it < 10)}f}" for it in figures]
                     print("|", " | ".join([scene.name, system, *cells]), "|", flush=True)
 
 
