@@ -97,8 +97,11 @@ class Connection:
         self.send(PRODUCE, 3, struct.pack(">hhi", -1, -1, 30_000) + data)
 
     def produce(self, topic, batch, partition=0):
-        """Returns the error's code and the base offset."""
         self.begin_produce(topic, batch, partition)
+        return self.finish_produce()
+
+    def finish_produce(self):
+        """Returns the error's code and the base offset."""
         answer = self.receive()
         answer.partitions()
         return answer.take("ihq")[1:]

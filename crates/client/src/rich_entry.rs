@@ -159,6 +159,7 @@ pub(crate) struct Decoded<'a> {
 }
 
 impl<'a> Decoded<'a> {
+    #[inline]
     pub fn new(encoded: &'a [u8]) -> Self {
         let mut rest = encoded;
         let flags = take_varint(&mut rest).ok().and_then(|first| first.checked_sub(SECOND_FORM));

@@ -39,7 +39,6 @@ pub struct Options {
 pub struct Broker {
     pub host: Arc<dyn Host>,
     pub options: Options,
-    pub clients: Clients,
     pub groups: Coordinators,
     pub connections: Arc<Pool>,
     pub request_bytes: Arc<Pool>,
@@ -54,7 +53,6 @@ impl Broker {
     pub fn new(host: Arc<dyn Host>, options: Options) -> Self {
         let max_connections = MAX_CONNECTIONS.min(file_limit() / FILES_PER_CONNECTION) as usize;
         Self {
-            clients: Clients::new(host.clone(), adjust),
             groups: Coordinators::new(host.clone()),
             connections: host.pool("kafka_connections", max_connections),
             request_bytes: host.pool("kafka_request_bytes", MAX_REQUEST_BYTES),
@@ -81,12 +79,14 @@ pub fn adjust(options: ClientOptions) -> ClientOptions {
 /// A connection that has authenticated.
 pub struct Caller {
     pub broker: Arc<Broker>,
+    /// Those of the thread that serves it.
+    pub clients: Arc<Clients>,
     pub credentials: Credentials,
     pub holder: Holder,
 }
 
 impl Caller {
     pub async fn client(&self) -> Result<Client, ConnectError> {
-        self.broker.clients.get(&self.credentials).await
+        self.clients.get(&self.credentials).await
     }
 }

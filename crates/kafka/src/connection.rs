@@ -1,6 +1,7 @@
 //! One connection. Its requests begin in order, and are answered in order, but a producer's may wait together.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,15 +9,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::FutureExt;
-use futures::future::{AbortHandle, Abortable, try_join3};
+use futures::future::{Abortable, Pending, abortable, pending, try_join3};
 use kafka_protocol::messages::ApiKey;
-use sennit_gateway::{Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
+use sennit_gateway::{Clients, Credentials, HandshakeSlot, Holder, Host, Permit, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tracing::debug;
 
 use crate::api::{self, Arrival};
+use crate::balance::Balancer;
 use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
@@ -42,44 +45,99 @@ const MAX_UNANSWERED: usize = 1024;
 const MAX_UNANSWERED_BEFORE_OTHERS: usize = 4;
 const IDLE_CURSORS_INTERVAL: Duration = Duration::from_secs(10);
 
-pub async fn serve(
-    broker: Arc<Broker>,
-    readers: Rc<Readers>,
-    tcp: TcpStream,
-    slot: HandshakeSlot,
-) -> Result<()> {
-    let handshake = async {
-        let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
-        let credentials = authenticate(&*broker.host, &mut socket).await?;
-        anyhow::Ok((socket, credentials))
-    };
-    let (socket, credentials) =
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.context("it did not authenticate")??;
-    let (abort, eviction) = AbortHandle::new_pair();
-    let holder = Holder { principal: credentials.authorization.principal(), abort };
-    let _permit =
-        broker.connections.try_acquire_connection(&holder).context("its token has too many connections")?;
-    drop(slot);
+/// What the connections of one thread share.
+pub struct Thread {
+    pub broker: Arc<Broker>,
+    pub clients: Arc<Clients>,
+    pub readers: Rc<Readers>,
+    pub balancer: Balancer,
+    /// Those of all the broker's threads.
+    pub inboxes: Vec<mpsc::UnboundedSender<Connection>>,
+}
 
-    let caller = Arc::new(Caller { broker, credentials, holder });
-    let ((input, output), (begun, due)) = (tokio::io::split(socket), mpsc::channel(MAX_UNANSWERED));
-    let (arrived, waiting) = mpsc::channel(MAX_WAITING);
-    let in_flight = InFlight::default();
-    let work = async {
+/// A connection that has authenticated, with all that it takes along to another thread.
+pub struct Connection {
+    socket: BufReader<Socket>,
+    address: SocketAddr,
+    /// The request that had begun to arrive when it moved.
+    prefix: Option<Prefix>,
+    credentials: Credentials,
+    holder: Holder,
+    eviction: Abortable<Pending<()>>,
+    _permit: Permit,
+}
+
+/// Why a connection that is sound stops taking requests on its thread.
+struct Move {
+    to: usize,
+    prefix: Prefix,
+}
+
+pub async fn greet(thread: Rc<Thread>, tcp: TcpStream, address: SocketAddr, slot: HandshakeSlot) {
+    let accepted = Connection::accept(&thread.broker, tcp, address).await;
+    drop(slot);
+    match accepted {
+        Ok(connection) => connection.serve(thread).await,
+        Err(error) => debug!(%address, "closed a Kafka connection: {error:#}"),
+    }
+}
+
+impl Connection {
+    async fn accept(broker: &Broker, tcp: TcpStream, address: SocketAddr) -> Result<Self> {
+        let handshake = async {
+            let mut socket = BufReader::new(Socket::accept(tcp, broker.host.tls()).await?);
+            let credentials = authenticate(&*broker.host, &mut socket).await?;
+            anyhow::Ok((socket, credentials))
+        };
+        let (socket, credentials) =
+            timeout(HANDSHAKE_TIMEOUT, handshake).await.context("it did not authenticate")??;
+        let (eviction, abort) = abortable(pending());
+        let holder = Holder { principal: credentials.authorization.principal(), abort };
+        let _permit = broker
+            .connections
+            .try_acquire_connection(&holder)
+            .context("its token has too many connections")?;
+        Ok(Self { socket, address, prefix: None, credentials, holder, eviction, _permit })
+    }
+
+    /// Serves it until it ends, or has been passed to another thread.
+    pub async fn serve(mut self, thread: Rc<Thread>) {
+        match self.serve_here(&thread).await {
+            Ok(Move { to, prefix }) => {
+                debug!(address = %self.address, to, "moved a Kafka connection to another thread");
+                thread.inboxes[to].send(Self { prefix: Some(prefix), ..self }).ok();
+            }
+            Err(error) => debug!(address = %self.address, "closed a Kafka connection: {error:#}"),
+        }
+    }
+
+    async fn serve_here(&mut self, thread: &Thread) -> Result<Move> {
+        if self.prefix.is_some() {
+            self.socket.get_mut().move_here()?;
+        }
+        let caller = Arc::new(Caller {
+            broker: thread.broker.clone(),
+            clients: thread.clients.clone(),
+            credentials: self.credentials.clone(),
+            holder: self.holder.clone(),
+        });
+        let ((input, output), (begun, due)) =
+            (tokio::io::split(&mut self.socket), mpsc::channel(MAX_UNANSWERED));
+        let ((arrived, waiting), in_flight) = (mpsc::channel(MAX_WAITING), InFlight::default());
         // A producer with `acks=0` may hang up as soon as it has sent. So what has arrived is still carried out.
-        let receiving = receive(&caller, &in_flight, input, arrived).map(Ok);
+        let receiving = receive(&caller, &thread.balancer, &in_flight, self.prefix, input, arrived).map(Ok);
         let stages = try_join3(
             receiving,
-            begin_requests(&caller, Fetcher::new(readers), waiting, begun),
+            begin_requests(&caller, Fetcher::new(thread.readers.clone()), waiting, begun),
             send_answers(&in_flight, output, due),
         );
         tokio::select! {
             biased;
+            _ = &mut self.eviction => bail!("another token needed its share"),
             ended = stages => ended.and_then(|(why_it_stopped, (), ())| why_it_stopped),
-            ended = await_revocation(&caller) => ended,
+            () = await_revocation(&caller) => bail!("its token was revoked"),
         }
-    };
-    Abortable::new(work, eviction).await.context("another token needed its share")?
+    }
 }
 
 async fn authenticate(
@@ -113,13 +171,26 @@ async fn authenticate(
 
 async fn receive(
     caller: &Caller,
+    balancer: &Balancer,
     in_flight: &InFlight,
+    mut first: Option<Prefix>,
     mut input: impl AsyncRead + Unpin,
     arrived: mpsc::Sender<(Arrival, Permit)>,
-) -> Result<()> {
+) -> Result<Move> {
+    let mut counted_in = None;
     loop {
         let place = arrived.reserve().await?;
-        let prefix = timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??;
+        let may_move = first.is_none();
+        let prefix = match first.take() {
+            Some(prefix) => prefix,
+            None => timeout(IDLE_TIMEOUT, Prefix::read(&mut input)).await.context("it was idle")??,
+        };
+        if may_move && matches!(prefix.key, ApiKey::Produce | ApiKey::Fetch) {
+            let destination = balancer.destination(&mut counted_in);
+            if let Some(to) = destination {
+                return Ok(Move { to, prefix });
+            }
+        }
         prefix.check_size(api::max_request_bytes(prefix.key))?;
         let permit = caller.broker.request_bytes.acquire(&caller.holder, prefix.bytes).await;
         let request =
@@ -185,9 +256,8 @@ async fn in_time(write: impl Future<Output = io::Result<()>>) -> Result<()> {
     Ok(timeout(TRANSFER_TIMEOUT, write).await.context("it did not take an answer")??)
 }
 
-async fn await_revocation(caller: &Caller) -> Result<()> {
+async fn await_revocation(caller: &Caller) {
     while caller.broker.host.is_valid(&caller.credentials.authorization.fingerprint) {
         sleep(REVOCATION_INTERVAL).await;
     }
-    bail!("its token was revoked")
 }

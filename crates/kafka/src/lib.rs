@@ -19,10 +19,12 @@
 //! | `group` | How do consumers share partitions, and keep their places? |
 //! | `sasl` | Which token does a caller have? |
 //! | `api` | Which requests are understood, and who handles each? |
+//! | `balance` | Which thread serves a connection? |
 //! | `connection` | In what order are a connection's requests handled and answered? |
 
 mod admin;
 mod api;
+mod balance;
 mod batch;
 mod broker;
 mod compression;
@@ -49,27 +51,71 @@ use std::net::TcpListener;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use sennit_gateway::{Host, accept};
-use tracing::debug;
+use sennit_gateway::{Clients, Host, accept};
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
 
+use self::balance::{Balancer, Loads};
 use self::broker::Broker;
 pub use self::broker::Options;
-use self::cursor::Readers;
+use self::connection::{Connection, Thread};
 pub use self::group::move_group;
 
 pub const THREAD_NAME: &str = "kafka";
 
-/// Serves Kafka's clients for ever. It must run in a local runtime.
-pub async fn serve(host: Arc<dyn Host>, listener: TcpListener, options: Options) {
-    let broker = Arc::new(Broker::new(host, options));
-    let readers = Rc::<Readers>::default();
-    let callers = accept(listener, |tcp, address, slot| {
-        let connection = connection::serve(broker.clone(), readers.clone(), tcp, slot);
-        async move {
-            if let Err(error) = connection.await {
-                debug!(%address, "closed a Kafka connection: {error:#}");
+/// The work of one of a broker's threads.
+pub struct BrokerThread {
+    broker: Arc<Broker>,
+    number: usize,
+    loads: Arc<Loads>,
+    inboxes: Vec<mpsc::UnboundedSender<Connection>>,
+    inbox: mpsc::UnboundedReceiver<Connection>,
+    /// Only the first has it.
+    listener: Option<TcpListener>,
+}
+
+/// Makes a broker of so many threads. The caller must run them all.
+pub fn threads(
+    host: Arc<dyn Host>,
+    listener: TcpListener,
+    options: Options,
+    count: usize,
+) -> Vec<BrokerThread> {
+    let (broker, loads) = (Arc::new(Broker::new(host, options)), Arc::new(Loads::new(count)));
+    let (inboxes, receivers): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::unbounded_channel()).unzip();
+    let mut listener = Some(listener);
+    let thread = |(number, inbox)| BrokerThread {
+        broker: broker.clone(),
+        number,
+        loads: loads.clone(),
+        inboxes: inboxes.clone(),
+        inbox,
+        listener: listener.take(),
+    };
+    receivers.into_iter().enumerate().map(thread).collect()
+}
+
+impl BrokerThread {
+    /// Serves Kafka's clients for ever. It must run in a local runtime.
+    pub async fn serve(self) {
+        let Self { broker, number, loads, inboxes, mut inbox, listener } = self;
+        let thread = Rc::new(Thread {
+            clients: Arc::new(Clients::new(broker.host.clone(), broker::adjust)),
+            readers: Rc::default(),
+            balancer: Balancer::new(number, loads),
+            inboxes,
+            broker,
+        });
+        let callers = async {
+            let Some(listener) = listener else { return };
+            let greet = |tcp, address, slot| connection::greet(thread.clone(), tcp, address, slot);
+            tokio::join!(accept(listener, greet), thread.broker.groups.sweep());
+        };
+        let moved_here = async {
+            while let Some(connection) = inbox.recv().await {
+                spawn_local(connection.serve(thread.clone()));
             }
-        }
-    });
-    tokio::join!(callers, broker.clients.close_revoked(), broker.groups.sweep());
+        };
+        tokio::join!(callers, moved_here, thread.clients.close_revoked());
+    }
 }

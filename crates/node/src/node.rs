@@ -144,15 +144,16 @@ impl Node {
             })?;
         }
         if let Some(listener) = kafka_listener {
-            node.spawn_async(sennit_kafka::THREAD_NAME, None, move |shared| {
-                let nodes = shared.cluster.region(shared.origin).map_or(1, |region| region.nodes.len());
-                let options = sennit_kafka::Options {
-                    creates_topics: shared.dev_socket.is_some(),
-                    replicas: nodes.min(replicas.into()),
-                    min_replicas: nodes.min(min_replicas.into()),
-                };
-                sennit_kafka::serve(shared, listener, options)
-            })?;
+            let shared = node.shared.clone();
+            let nodes = shared.cluster.region(shared.origin).map_or(1, |region| region.nodes.len());
+            let options = sennit_kafka::Options {
+                creates_topics: shared.dev_socket.is_some(),
+                replicas: nodes.min(replicas.into()),
+                min_replicas: nodes.min(min_replicas.into()),
+            };
+            for thread in sennit_kafka::threads(shared, listener, options, usual_threads().max(2)) {
+                node.spawn_async(sennit_kafka::THREAD_NAME, None, |_| thread.serve())?;
+            }
         }
         Ok(node)
     }

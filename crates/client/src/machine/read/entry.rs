@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use sennit_wire::{AtomicHeader, Origin, PerOrigin, Shard, Shards, Stamp, is_hidden_header};
 
 use crate::rich_entry::Decoded;
@@ -70,7 +70,8 @@ impl Entry {
         if shards.iter().any(|shard| shard.topic().is_some())
             && let Ok((metadata, data)) = metadata::split_payload(&self.data)
         {
-            (encoded, self.data) = (self.data.slice_ref(metadata), self.data.slice_ref(data));
+            encoded = self.data.slice_ref(metadata);
+            self.data.advance(self.data.len() - data.len());
         }
         if shards.len() > 1 || !encoded.is_empty() {
             self.details =
@@ -105,6 +106,7 @@ impl Entry {
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.
+    #[inline]
     pub fn shards(&self) -> &[Shard] {
         match &self.details {
             EntryDetails::Plain(shard) => std::slice::from_ref(shard),
