@@ -70,6 +70,7 @@ impl Broker {
 pub fn adjust(options: ClientOptions) -> ClientOptions {
     options.timeout(REQUEST_TIMEOUT).tune(|tuning| {
         tuning.reader_bytes = READER_BYTES;
+        tuning.min_window_bytes = READER_BYTES;
         tuning.has_precise_timer = true;
         // Nobody could tell this client to connect again.
         tuning.stops_on_rollback = false;

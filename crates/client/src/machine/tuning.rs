@@ -24,6 +24,9 @@ pub struct Tuning {
     pub reader_bytes: usize,
     /// The size of a page. A replica sends several without waiting for the reader.
     pub page_bytes: usize,
+    /// A read's window is at least this, however little has come lately, and a page is a quarter of its window. More
+    /// spares a reader that often pauses many small pages (journal/400), but would queue for long on a thin link.
+    pub min_window_bytes: usize,
     /// How long a reader waits for a lane that holds up its merge, before it asks that lane to advance its clock.
     pub patience: Duration,
     /// Whether the client times its short waits to the microsecond, so that what follows a barrier is in time for a
@@ -46,6 +49,7 @@ impl Default for Tuning {
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,
             page_bytes: 512 << 10,
+            min_window_bytes: 128 << 10,
             patience: Duration::from_millis(1),
             has_precise_timer: false,
             stops_on_rollback: true,

@@ -37,7 +37,6 @@ use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 /// A read's window is twice what lately came in this long. With a fixed one, pages could queue on a slow
 /// link for longer than a read's timeout, and each would then arrive after it had been asked for again.
 const WINDOW_PERIOD: Duration = Duration::from_millis(125);
-const MIN_WINDOW_BYTES: usize = 128 << 10;
 
 /// A client's cursors share this while they are behind and get little. Hundreds of least windows would be a long queue.
 const CLIENT_WINDOW_BYTES: usize = 16 << 20;
@@ -407,7 +406,7 @@ impl Cursor {
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let (limit_bytes, page_bytes) = (self.limit_bytes, self.page_bytes);
-        let carried_bytes = (2 * self.received.bytes() as usize).max(MIN_WINDOW_BYTES);
+        let carried_bytes = (2 * self.received.bytes() as usize).max(ctx.view.tuning.min_window_bytes);
         let (max_bytes, window_bytes) = match self.search {
             // A search may end with any page, so it asks for one at a time.
             Some(_) => ((limit_bytes / 2).min(SEARCH_PAGES * page_bytes).min(carried_bytes), 0),
@@ -417,7 +416,7 @@ impl Cursor {
             ),
         };
         let share_bytes = CLIENT_WINDOW_BYTES / ctx.calls.count();
-        let is_shared = self.first_end.is_none() && carried_bytes == MIN_WINDOW_BYTES;
+        let is_shared = self.first_end.is_none() && carried_bytes == ctx.view.tuning.min_window_bytes;
         let window_bytes = if is_shared { window_bytes.min(share_bytes.max(1)) } else { window_bytes };
         let first_page_bytes = self.first_page_bytes.min(page_bytes).min(limit_bytes / 4).min(share_bytes);
         let max_bytes = if self.has_answered { max_bytes } else { max_bytes.max(first_page_bytes) };
