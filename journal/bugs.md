@@ -257,6 +257,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | **open** | Shipping's sessions can hold more than the node's shared credit |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | **open** | A load that begins just after regions meet waits for credit |
 | [2190](bug-2190-former-members-took-turns-to-refuse.md) | high | fixed | Former members took turns to refuse a copy for ever |
+| [2280](bug-2280-a-change-of-coordinator-crashed-librdkafkas-admin-client.md) | low | fixed | A change of coordinator crashed librdkafka's admin client |
 | [2320](bug-2320-an-idle-streams-last-entries-stayed-in-the-bucket.md) | low | fixed | Retention left an idle stream's last entries in the bucket |
 | [2321](bug-2321-a-catch-up-filled-small-disks.md) | medium | fixed | A catch-up filled disks that the bucket would have freed |
 

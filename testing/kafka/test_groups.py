@@ -9,6 +9,7 @@ from confluent_kafka.admin import AdminClient
 
 from clients import java_tool
 from members import Member, committed, describe, new_name, poll_for, poll_until, send
+from wire import Connection
 
 
 def coordinator_of(cluster, group):
@@ -130,6 +131,17 @@ def test_a_coordinator_that_wakes_gives_no_stale_offset(own_cluster):
         cluster.run("fault", "resume", old)
         assert committed(brokers[old], "billing") == {0: offset + 1}
         cluster.wait_until_healthy()
+
+
+def test_every_broker_gives_a_groups_last_commit(cluster, topic):
+    """BUG-2280."""
+    group, brokers = new_name(), [Connection(address) for address in cluster.brokers().values()]
+    send(cluster.bootstrap(), topic, range(10))
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap(), "group.id": group})
+    for offset in range(10):
+        consumer.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
+        assert [broker.committed(group, topic) for broker in brokers] == [(0, offset)] * 3
+    consumer.close()
 
 
 def test_old_commits_are_trimmed_and_the_last_of_each_partition_is_kept(own_cluster):

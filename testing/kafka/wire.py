@@ -7,7 +7,7 @@ from io import BytesIO
 
 from clients import PATIENCE_S
 
-PRODUCE, FETCH, LIST_OFFSETS, METADATA, API_VERSIONS, INIT_PRODUCER_ID = 0, 1, 2, 3, 18, 22
+PRODUCE, FETCH, LIST_OFFSETS, METADATA, OFFSET_FETCH, API_VERSIONS, INIT_PRODUCER_ID = 0, 1, 2, 3, 9, 18, 22
 LATEST, EARLIEST = -1, -2
 GZIP = 1
 
@@ -111,6 +111,13 @@ class Connection:
         asked = one_topic(topic, [struct.pack(">iq", partition, time) for partition in partitions])
         answer = self.call(LIST_OFFSETS, 1, struct.pack(">i", -1) + asked)
         return [answer.take("ihqq")[1::2] for _ in answer.partitions()]
+
+    def committed(self, group, topic):
+        """Returns the error's code, and the group's offset on partition 0."""
+        answer = self.call(OFFSET_FETCH, 1, struct.pack(">h", len(group)) + group.encode() + one_topic(topic, [bytes(4)]))
+        answer.partitions()
+        _, offset, _, error = answer.take("iqhh")
+        return error, offset
 
     def fetch(self, topic, offsets, max_bytes=1 << 20):
         """Takes an offset for each partition, and returns what each gave."""

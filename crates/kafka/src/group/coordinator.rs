@@ -1,6 +1,7 @@
 //! The groups of one shard, on the broker that coordinates them: their members in memory, and the rest in the log.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -36,7 +37,7 @@ const MAX_GROUP_BYTES: usize = 8 << 20;
 const MAX_SHARD_BYTES: usize = 32 << 20;
 
 pub struct Coordinator {
-    pub log: Log,
+    pub log: Arc<Log>,
     began_at: Instant,
     began_ms: u64,
     /// None once it has resigned.
@@ -54,7 +55,7 @@ struct Live {
 }
 
 impl Coordinator {
-    pub fn new(log: Log) -> Self {
+    pub fn new(log: Arc<Log>) -> Self {
         Self { log, began_at: Instant::now(), began_ms: now_ms(), live: Mutex::new(Some(Live::default())) }
     }
 

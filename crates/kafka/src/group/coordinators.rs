@@ -60,7 +60,8 @@ impl Coordinators {
                 .await
                 .map_err(unavailable)?;
         }
-        let coordinator = Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?));
+        let coordinator =
+            Arc::new(Coordinator::new(Log::take(&client, shard).await.map_err(unavailable)?.into()));
         spawn_local(serve(self.host.clone(), shard, coordinator.clone()));
         Ok(slot.insert(coordinator).clone())
     }

@@ -1,6 +1,7 @@
 //! OffsetCommit and OffsetFetch. An offset holds only in its region, so each is stored with its bookmark.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::ResponseError;
@@ -148,28 +149,39 @@ pub async fn fetch(caller: &Caller, request: OffsetFetchRequest) -> OffsetFetchR
     }))
 }
 
+/// Any broker answers, since a change of coordinator would otherwise crash librdkafka's admin client (BUG-2280).
+async fn fresh_log(caller: &Caller, group: &str) -> Result<Arc<Log>, ResponseError> {
+    super::authorize(caller, group, super::Access::Read)?;
+    let (groups, shard) = (&caller.broker.groups, super::shard_of(group));
+    if let Ok(coordinator) = groups.get(shard).await
+        && coordinator.catch_up().await.is_ok()
+    {
+        return Ok(coordinator.log.clone());
+    }
+    groups.visit(shard).await?.ok_or(ResponseError::NotCoordinator)
+}
+
 async fn load(
     caller: &Caller,
     request: &OffsetFetchRequest,
 ) -> Result<Vec<OffsetFetchResponseTopic>, ResponseError> {
     let group = request.group_id.as_str();
     check_names(request.topics.iter().flatten().map(|topic| &topic.name))?;
-    let coordinator = coordinator_of(caller, group, super::Access::Read).await?;
+    let log = fresh_log(caller, group).await?;
     let client = caller.client().await.map_err(unavailable)?;
-    coordinator.catch_up().await?;
     let mut names: Vec<PartitionName> = match &request.topics {
         Some(topics) => (topics.iter())
             .flat_map(|topic| {
                 topic.partition_indexes.iter().map(|index| (topic.name.to_string(), *index as u32))
             })
             .collect(),
-        None => coordinator.log.read(group, |it| it.commits.keys().cloned().collect()).unwrap_or_default(),
+        None => log.read(group, |it| it.commits.keys().cloned().collect()).unwrap_or_default(),
     };
     names.sort_unstable();
     names.dedup();
     let answer = async |name: &PartitionName| {
         let answer = uncommitted(name.1 as i32);
-        let Some((version, commit)) = last_commit(&client, &coordinator.log, group, name).await? else {
+        let Some((version, commit)) = last_commit(&client, &log, group, name).await? else {
             return Ok(answer);
         };
         let offset = offset_here(&client, name, version, &commit).await?;
