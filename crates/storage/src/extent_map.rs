@@ -62,22 +62,23 @@ pub struct Bound {
     newest_entry: Epoch,
     wall_ms: u64,
     peak: TimePeak,
+    fence: Epoch,
 }
 
 impl Bound {
     pub fn new(stream_state: &StreamState) -> Self {
-        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms, peak } =
+        let StreamState { position, clock, closed, ref deps, entries, newest_entry, wall_ms, peak, fence } =
             *stream_state;
         let origins = deps.iter().last().map_or(0, |(origin, _)| origin.0 + 1);
         let deps = (0..origins).map(|origin| deps[Origin(origin)]).collect();
-        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak }
+        Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 
     pub fn stream_state(&self) -> StreamState {
-        let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, .. } = *self;
+        let Self { position, clock, closed, entries, newest_entry, wall_ms, peak, fence, .. } = *self;
         let mut deps = EpochVector::default();
         self.deps.iter().zip(0..).for_each(|(epoch, origin)| deps[Origin(origin)] = *epoch);
-        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms, peak }
+        StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence }
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::{BufMut, Bytes};
 
 use crate::{
-    Lane, Malformed, Numbering, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint,
+    Epoch, Era, Lane, Malformed, Numbering, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint,
     take_number, take_slice,
 };
 
@@ -20,6 +20,9 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// An atomic append costs the nodes about as much as this many bytes of batched entries. Flow control adds it to the
 /// append's size, so that under overload both kinds slow alike.
 const ATOMIC_COST_BYTES: usize = 8 << 10;
+
+/// A head looks at no more of [`Placing::first_shards`] than this.
+const MAX_FIRST_SHARDS: usize = 64;
 
 /// Whose sequence numbers an append uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
@@ -80,6 +83,26 @@ pub struct Append {
     pub body: Body,
     /// The furthest record that the client has seen in each lane, unless it has sent that on this connection already.
     pub seen: Vec<SignedCommit>,
+    pub placing: Placing,
+}
+
+/// How keys chose an append's shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Placing {
+    /// The [fence](crate::StreamState::fence) as of which its client places keys. A lane that has a later one refuses it,
+    /// unless it is a repeat (K4). None if the client has never placed a key.
+    pub fence: Option<Epoch>,
+    /// For an atomic append under an idempotency key: each shard that a key chose in a raised topic, and the one that the
+    /// key had at first. A repeat is known by those, so a raise does not make it another entry.
+    pub first_shards: Vec<(Shard, Shard)>,
+}
+
+impl Placing {
+    /// Several keys may have met on the shard.
+    pub fn as_at_first(&self, shard: Shard) -> impl Iterator<Item = Shard> {
+        let firsts = self.first_shards.iter().take(MAX_FIRST_SHARDS).filter(move |(now, _)| *now == shard).map(|(_, first)| *first);
+        firsts.clone().next().is_none().then_some(shard).into_iter().chain(firsts)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -237,6 +260,10 @@ pub enum Refusal {
     #[error("it was sent together with an entry for a topic that has just been deleted; append it again")]
     #[wire(tag = 41)]
     BatchedWithDeleted,
+    /// It has the lane's [fence](crate::StreamState::fence). The SDK places the entries again, unless their caller did that.
+    #[error("its topic's count of shards was raised after its shard was chosen; look the topic up, and append it again")]
+    #[wire(tag = 42)]
+    Resized(Epoch),
 }
 
 impl Refusal {
@@ -260,6 +287,12 @@ pub struct WriterState {
     pub gaps: Vec<(u64, u64)>,
     /// A range that has all the gaps which are no longer listed.
     pub forgotten_gaps: Option<(u64, u64)>,
+    /// The fence as of which those batches' keys were placed.
+    pub era: Epoch,
+    /// The same for earlier batches, oldest first.
+    pub earlier: Vec<Era>,
+    /// The highest number in the eras that are no longer listed.
+    pub forgotten_eras_through: u64,
     /// The numbers of the atomic appends that this lane decided, ascending.
     pub atomics: Vec<u64>,
     /// Atomic numbers at or below this are no longer listed.

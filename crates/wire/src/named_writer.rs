@@ -1,6 +1,6 @@
 //! What lets a named writer's next opening learn the truth about each number. See journal/227.
 
-use crate::Wire;
+use crate::{Epoch, Wire};
 
 /// The most gaps in a named writer's numbers that a lane lists. Numbers in and between older ones are forgotten.
 pub const MAX_GAPS: usize = 1024;
@@ -14,6 +14,20 @@ pub struct Numbering {
     pub filled: Vec<u64>,
     /// Every atomic append that was given a number up to this one is committed.
     pub atomics_through: u64,
+    /// If this is above the lane's, the batch begins an [`Era`].
+    pub era: Epoch,
+}
+
+/// The batches that a named writer gave one lane while it placed keys as of one [fence](crate::StreamState::fence).
+///
+/// A raise moves keys between lanes, so a lane that has passed a number says nothing of a key that came to it later. Each era
+/// is therefore counted afresh. The fields are as in [`WriterState`](crate::WriterState).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Era {
+    pub fence: Epoch,
+    pub batched_through: u64,
+    pub gaps: Vec<(u64, u64)>,
+    pub forgotten_gaps: Option<(u64, u64)>,
 }
 
 impl Numbering {

@@ -39,6 +39,8 @@ pub struct StreamState {
     pub wall_ms: u64,
     /// If the stream's times have ever gone back, the latest time that they went back from.
     pub peak: TimePeak,
+    /// The newest epoch that its region has opened for a [raise](crate::Raise), or zero.
+    pub fence: Epoch,
 }
 
 impl StreamState {
@@ -53,6 +55,9 @@ impl StreamState {
 
 /// A record's header cannot gain a field, so the peak is encoded in the bits of the time above these.
 const WALL_BITS: u32 = 42;
+
+/// For the same reason, this bit of the count of entries says that a fence follows the other fields.
+const HAS_FENCE: u64 = 1 << 62;
 
 /// A time, rounded up by at most 35 minutes so that it fits in 22 bits. It also says which records' times are known to be
 /// bounded by their successors':
@@ -110,9 +115,11 @@ impl Wire for StreamState {
 
     #[inline]
     fn encode(&self, out: &mut Encoder) {
-        let Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak } = *self;
+        let Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence } = *self;
+let entries = if fence > Epoch(0) { entries | HAS_FENCE } else { entries };
         let wall_ms = u64::from(peak.0) << WALL_BITS | wall_ms;
         encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms }.encode(out);
+if fence > Epoch(0) { fence.encode(out); }
     }
 
     #[inline]
@@ -120,7 +127,8 @@ impl Wire for StreamState {
         let encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms } =
             Wire::decode(input)?;
         let (wall_ms, peak) = (wall_ms % (1 << WALL_BITS), TimePeak((wall_ms >> WALL_BITS) as u32));
-        Ok(Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak })
+        let fence = if entries & HAS_FENCE == 0 { Epoch(0) } else { Wire::decode(input)? };
+Ok(Self { position, clock, closed, deps, entries: entries & !HAS_FENCE, newest_entry, wall_ms, peak, fence })
     }
 }
 

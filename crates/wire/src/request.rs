@@ -121,6 +121,12 @@ pub enum Request {
         id: u64,
         topic: TopicId,
     },
+    /// To the epoch lane's head: begins to raise a topic's count of shards, if it can have this one. The answer has the topic.
+    ResizeTopic {
+        id: u64,
+        topic: TopicId,
+        shards: u32,
+    },
     /// To the head of the stream's lane: asks how many entries each shard has there, stamped at or below `at`.
     Count {
         id: u64,

@@ -1,6 +1,6 @@
 //! Topics: names for sets of shards. docs/TOPICS.md specifies their ids, with these test vectors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId,
+    Decoder, Encoder, Epoch, Stamp, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId,
     Trailing, Wire,
 };
 
@@ -94,6 +94,24 @@ pub struct TopicOptions {
     /// How many topics had the name before this one, and were deleted. Each has [an id of its own](TopicId::incarnation).
     pub incarnation: u32,
     pub is_deleted: bool,
+    /// The highest count that anyone has raised it to, or zero.
+    pub raised_to: u32,
+    pub raises: BTreeSet<Raise>,
+}
+
+/// From this epoch of its own, a region places a topic's keys by a higher count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Raise {
+    pub origin: Origin,
+    pub epoch: Epoch,
+    pub modulus: u32,
+}
+
+impl Raise {
+    /// All that the region placed by a lower count is stamped at or below this, and all else above.
+    pub fn boundary(self) -> Stamp {
+        if self.epoch > Epoch(1) { Stamp::end_of(Epoch(self.epoch.0 - 1)) } else { Stamp::ZERO }
+    }
 }
 
 /// How long a topic keeps its entries.
@@ -133,8 +151,10 @@ pub struct TopicListing {
     pub settled_among: u8,
     /// Its count of shards when this region first logged it, which never changes.
     pub first_shards: u32,
-    /// The count by which this region places keys. Zero stands for the count of shards.
+    /// The count by which this region placed keys before any [`Raise`]. Zero stands for the count of shards.
     pub key_modulus: u32,
+    /// The region's [newest fence](crate::StreamState::fence).
+    pub fence: Epoch,
 }
 
 /// A name or a count of shards that no topic can have.
@@ -165,6 +185,10 @@ pub enum BadTopic {
     NameSpent,
     #[error("{KAFKA_GROUPS_TOPIC} holds every Kafka group, and cannot be deleted")]
     Permanent,
+    #[error("the topic has {0} shards, and can only be raised to a multiple of that")]
+    NotAMultiple(u32),
+    #[error("the topics of groups and snapshots cannot be resized")]
+    FixedCount,
 }
 
 impl TopicRetention {
@@ -325,7 +349,8 @@ impl TopicOptions {
             (self.configs_revision, &self.configs).max((other.configs_revision, &other.configs));
         let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
         let is_deleted = self.is_deleted || other.is_deleted;
-        Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, ..*self }
+        let (raised_to, raises) = (self.raised_to.max(other.raised_to), &self.raises | &other.raises);
+Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, raised_to, raises, ..*self }
     }
 }
 
@@ -511,6 +536,28 @@ impl TopicDefinition {
     pub fn with_keys_placed_by(self, count: u32) -> Self {
         let key_stride = gcd(self.key_stride, gcd(self.shards, count));
         if key_stride == self.shards { self } else { Self { key_stride, ..self } }
+    }
+
+    /// The same topic with more shards. Each key then stays in its class.
+    pub fn raised_to(&self, shards: u32) -> Result<Self, BadTopic> {
+        if after_own_prefix(&self.name).is_some() || self.name == KAFKA_GROUPS_TOPIC {
+            return Err(BadTopic::FixedCount);
+        }
+        let mut raised = Self { shards, ..self.clone() }.with_keys_placed_by(self.shards);
+        raised.options.raised_to = shards;
+        raised.validate()?;
+        if shards.is_multiple_of(self.shards) { Ok(raised) } else { Err(BadTopic::NotAMultiple(self.shards)) }
+    }
+
+    /// Oldest first.
+    pub fn raises_in(&self, origin: Origin) -> impl DoubleEndedIterator<Item = Raise> {
+        self.options.raises.iter().copied().filter(move |it| it.origin == origin)
+    }
+
+    /// Whether the region has yet to place keys by the raised count.
+    pub fn is_being_raised_in(&self, origin: Origin) -> bool {
+        self.raises_in(origin).next_back().map_or(0, |it| it.modulus) < self.options.raised_to
+            && !self.options.is_deleted
     }
 
     /// Checks the name and the count of shards, and returns the topic's id.

@@ -329,7 +329,8 @@ impl Calls {
                     | Request::CreateTopic { .. }
                     | Request::SetRetention { .. }
                     | Request::SetConfigs { .. }
-                    | Request::DeleteTopic { .. },
+                    | Request::ResizeTopic { .. }
+| Request::DeleteTopic { .. },
                 ),
                 Response::Topics { clock, .. },
             ) => view.see(*clock),

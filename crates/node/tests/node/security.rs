@@ -29,6 +29,7 @@ fn append(sequence: Sequence, body: Body) -> Request {
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body,
     })

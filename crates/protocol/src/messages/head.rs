@@ -94,6 +94,7 @@ pub(crate) struct ClockUpdate {
     pub clock: Stamp,
     pub count: u64,
     pub latest: Vec<Admission>,
+    pub fence: Epoch,
     /// The newest committed record.
     pub position: Position,
 }

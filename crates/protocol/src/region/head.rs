@@ -16,9 +16,8 @@ use crate::lane::log::{Log, RegionAction, suspend_retention};
 use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ConnectionId, HeadMessage};
 use crate::region::deletions::{DeletionFence, DeletionNotice};
-use crate::region::epoch::delete_topic;
 use crate::region::epoch::{
-    EpochAdvancer, OldLeases, claim_name, create_topic, send_catalogued, send_retentions, set_configs,
+    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, resize_topic, send_catalogued, send_retentions, set_configs,
     set_retention,
 };
 use crate::region::settings::{mark_bucket, set_settings};
@@ -181,6 +180,7 @@ impl Region {
             region.old_leases.tick(ctx);
             if ctx.is_period_start(TRIM_INTERVAL) {
                 region.deletions.query(ctx, &log.state.catalogue);
+                region.epochs.finish_raises_of_retired(ctx, head.builder());
             }
         }
     }
@@ -280,6 +280,7 @@ fn carry_out(
         Request::DeleteTopic { id, topic } => {
             RegionAction::Respond(from, delete_topic(ctx, builder, id, topic))
         }
+Request::ResizeTopic { id, topic, shards } => respond(id, resize_topic(ctx, builder, id, (topic, shards), is_disk_full)),
         Request::SetSettings { id, settings, is_bucket_copied } => {
             // Revision 0 only asks what they are.
             let revision = settings.revision;
@@ -299,7 +300,7 @@ fn carry_out(
 }
 
 fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl RangeBounds<TopicId>) {
-    let topics = log.state.catalogue.topics.range(topics);
+    let topics = log.state.catalogue.topics.range(topics).filter(|(_, it)| !it.definition.is_being_raised_in(ctx.origin));
     let counts: Vec<_> = topics.map(|(topic, it)| (*topic, ShardCount::of(&it.definition).0)).collect();
     if !counts.is_empty() {
         ctx.send_to_head(to, HeadMessage::ShardCounts(counts));

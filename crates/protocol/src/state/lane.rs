@@ -216,7 +216,7 @@ impl LaneState {
             Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
             Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
             Change::NewName(name) => self.numberings.add_name(name),
-            Change::Numbering(name, numbering) => self.numberings.record(name, &numbering),
+            Change::Numbering(name, numbering) => self.numberings.record(name, &numbering, &mut self.dedup),
             Change::NameClaim(origin, claim) => self.name_owners.record(origin, *claim),
             Change::DoubtWriters { now_ms } => {
                 self.numberings.overruled_ms = now_ms.max(self.numberings.overruled_ms + 1);

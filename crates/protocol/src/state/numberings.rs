@@ -1,10 +1,13 @@
 //! The gaps in named writers' numbers (D7). The [deduplication table](super::dedup) has only how far each has got.
 
 use sennit_storage::RangeSet;
-use sennit_wire::{MAX_GAPS, Numbering, Wire, WriterState};
+use sennit_wire::{Epoch, Era, MAX_GAPS, Numbering, Wire, WriterState};
 
-use super::dedup::WriterName;
+use super::dedup::{DedupTable, WriterName};
 use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row};
+
+/// The most earlier eras and gaps in them that a lane lists for one writer.
+const MAX_ERAS_AND_GAPS: usize = 2 * MAX_GAPS;
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Numberings {
@@ -21,11 +24,14 @@ struct Gaps {
     /// From the first to the last number of the gaps that are no longer listed.
     forgotten: Option<(u64, u64)>,
     atomics_through: u64,
+ era: Epoch,
+ earlier: Vec<Era>,
+ forgotten_eras_through: u64,
 }
 
 impl Row for Gaps {
     fn weight(&self) -> usize {
-        self.listed.iter().count()
+        self.listed.iter().count() + self.earlier_weight()
     }
 }
 
@@ -34,8 +40,12 @@ impl Numberings {
         self.update(name, |gaps| gaps.is_new = true);
     }
 
-    pub fn record(&mut self, name: WriterName, numbering: &Numbering) {
+    /// It comes before `dedup` has the batch's outcome.
+    pub fn record(&mut self, name: WriterName, numbering: &Numbering, dedup: &mut DedupTable) {
         self.update(name, |gaps| {
+            if numbering.era > gaps.era {
+                gaps.begin_era(numbering.era, dedup.end_era(name));
+            }
             gaps.atomics_through = gaps.atomics_through.max(numbering.atomics_through);
             numbering.skipped.iter().for_each(|&(first, last)| gaps.listed.insert(first..=last));
             numbering.filled.iter().for_each(|&number| gaps.listed.remove(number..=number));
@@ -52,6 +62,7 @@ impl Numberings {
             gaps: gaps.listed.iter().map(|gap| gap.into_inner()).collect(),
             forgotten_gaps: gaps.forgotten,
             atomics_through: gaps.atomics_through,
+era: gaps.era, earlier: gaps.earlier.clone(), forgotten_eras_through: gaps.forgotten_eras_through,
             ..state
         }
     }
@@ -63,8 +74,22 @@ impl Numberings {
 }
 
 impl Gaps {
+    fn begin_era(&mut self, era: Epoch, batched_through: u64) {
+        let gaps = std::mem::take(&mut self.listed).iter().map(|gap| gap.into_inner()).collect();
+        let ended = Era { fence: self.era, batched_through, gaps, forgotten_gaps: self.forgotten.take() };
+        self.earlier.extend((batched_through > 0).then_some(ended));
+        self.era = era;
+        while self.earlier_weight() > MAX_ERAS_AND_GAPS {
+            self.forgotten_eras_through = self.forgotten_eras_through.max(self.earlier.remove(0).batched_through);
+        }
+    }
+
+    fn earlier_weight(&self) -> usize {
+        self.earlier.iter().map(|era| 1 + era.gaps.len()).sum()
+    }
+
     fn forget_oldest(&mut self) {
-        let excess = self.listed.iter().take(self.weight().saturating_sub(MAX_GAPS));
+        let excess = self.listed.iter().take(self.listed.iter().count().saturating_sub(MAX_GAPS));
         let ranges = excess.map(|gap| gap.into_inner()).chain(self.forgotten);
         self.forgotten = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         if let Some((first, last)) = self.forgotten {

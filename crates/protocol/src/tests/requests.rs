@@ -26,6 +26,7 @@ pub fn batch(lane: u16, serial: u64) -> Append {
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body: Body::Batch(batch.into()),
     }
@@ -49,6 +50,7 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body,
     }
@@ -72,6 +74,7 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body,
     }
@@ -102,6 +105,7 @@ pub fn conditional(
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body,
     }

@@ -196,6 +196,7 @@ impl InFlight {
             numbering: batch.numbering.clone(),
             body: batch.body.clone(),
             seen,
+placing: Default::default(),
         };
         view.outbox.push_back((head, Request::Append(append)));
     }

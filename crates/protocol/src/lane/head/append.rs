@@ -124,7 +124,7 @@ impl Head {
         self.builder.state.dedup.prepare_for((pending.principal, append.id.writer));
         // A duplicate is looked for before any refusal.
         let reused = match pending.lookup(&self.builder) {
-            DedupStatus::New => self.check_producer(ctx, &pending).err(),
+            DedupStatus::New => self.check_placing_and_producer(ctx, &pending).err(),
             DedupStatus::KeyReused(stamp) => Some(Refusal::KeyReused(stamp)),
             DedupStatus::KeysUnavailable => {
                 reached!("a keyed append waited for its head to fetch the lane's keys");
@@ -197,6 +197,14 @@ impl Head {
         }
         self.builder.finish_if_full(ctx);
         Ok(())
+    }
+
+    /// A run that follows one which was refused for its placing is not out of sequence.
+    fn check_placing_and_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
+        match self.check_producer(ctx, pending) {
+            repeat @ Err(Refusal::Repeated(_)) => repeat,
+            checked => pending.check_placing(&self.builder).and(checked),
+        }
     }
 
     /// Checks that an idempotent producer's run is its next.

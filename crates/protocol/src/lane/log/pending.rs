@@ -44,9 +44,16 @@ impl PendingAppend {
         builder.state.lookup(self.principal, &self.append, self.claim.as_deref())
     }
 
-    /// Whether a new append may be written, as far as its writer's fence and the room for its key go.
-    /// Either can change while an atomic append is under way.
+    /// K4: refuses an append whose keys may have moved since it was placed.
+    pub fn check_placing(&self, builder: &RecordBuilder) -> Result<(), Refusal> {
+        let is_outdated = self.append.placing.fence.is_some_and(|fence| fence < builder.fence());
+        if is_outdated { Err(Refusal::Resized(builder.fence())) } else { Ok(()) }
+    }
+
+    /// Whether a new append may be written, as far as its placing, its writer's fence and the room for its key go.
+    /// Each can change while an atomic append is under way.
     pub fn check_rights(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Result<(), Refusal> {
+self.check_placing(builder)?;
         builder.state.dedup.check_fence((self.principal, self.append.id.writer))?;
         match &self.claim {
             Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity()) => {
@@ -68,13 +75,13 @@ impl PendingAppend {
         self.assert_is_first_outcome(builder, stamp, refusal);
         let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
         let receipt = outcome.receipt();
-        builder.change(ctx, Change::RecordOutcome(outcome));
         if let (Some(numbering), None) = (&self.append.numbering, refusal) {
             builder.change(
                 ctx,
                 Change::Numbering((self.principal, self.append.id.writer.key), numbering.clone()),
             );
         }
+builder.change(ctx, Change::RecordOutcome(outcome));
         if let (Some(claim), None) = (&self.claim, refusal) {
             builder.change(ctx, Change::RememberKey(**claim, stamp));
         }

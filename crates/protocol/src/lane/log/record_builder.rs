@@ -76,6 +76,7 @@ impl OnCommit {
                 BOOKKEEPING_BYTES
                     + size_of_val(&writer_state.atomics[..])
                     + size_of_val(&writer_state.gaps[..])
++ writer_state.earlier.iter().map(|it| size_of_val(it) + size_of_val(&it.gaps[..])).sum::<usize>()
             }
             Self::SendSteps(_, steps) => BOOKKEEPING_BYTES + steps.len(),
             _ => BOOKKEEPING_BYTES,
@@ -342,9 +343,21 @@ impl RecordBuilder {
         if update.clock.epoch() > self.clock.epoch() {
             let Some(missed) = update.admissions_after(self.state.admissions.count()) else { return false };
             self.enter(ctx, update.clock.epoch(), missed, Sources::default());
+self.stream_state.fence = self.fence().max(update.fence);
         }
         self.clock.observe(ctx.now, update.clock);
         true
+    }
+
+    pub fn fence(&self) -> Epoch {
+        self.stream_state.fence
+    }
+
+    /// Has the epoch lane open an epoch that is a [fence](StreamState::fence). No lane can enter it without hearing that.
+    pub fn open_fence(&mut self, ctx: &NodeContext) {
+        reached!("a region opened a fence");
+        self.stream_state.fence = Epoch(self.clock.epoch().0 + 1);
+        self.clock.enter(ctx.now, self.fence());
     }
 
     /// Only the epoch lane has `sources`, which it logs after the dependencies of its one admission.

@@ -12,7 +12,8 @@ use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::provenance::{Provenance, sources};
 use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
-use crate::context::NodeContext;
+use super::raises::finish_raises;
+use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{HeadTime, LaneProgress};
 use crate::state::{Admission, KEPT_ADMISSIONS, Sources};
@@ -38,6 +39,8 @@ pub(crate) struct EpochAdvancer {
     is_epoch_wanted: bool,
     /// Whether this head has logged the rival counts of shards.
     has_logged_counts: bool,
+    /// It has finished the raises up to this fence.
+    finished_fence: Epoch,
 }
 
 impl EpochAdvancer {
@@ -52,6 +55,7 @@ impl EpochAdvancer {
             is_dirty: false,
             is_epoch_wanted: false,
             has_logged_counts: false,
+finished_fence: Epoch(0),
         }
     }
 
@@ -96,6 +100,16 @@ impl EpochAdvancer {
         self.remote_topics.shipped(ctx, log, builder, &self.remotes)
     }
 
+    /// A retired region places no more keys, so groups need not wait for it to hear of a raise.
+    pub fn finish_raises_of_retired(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
+        for origin in ctx.remote_origins().filter(|it| RemoteRegions::is_written_off(ctx, *it)) {
+            let admitted = builder.deps()[origin];
+            if self.lanes.iter().all(|lane| lane.epoch > Epoch(0) && lane.newest_entries[origin] <= admitted) {
+                finish_raises(ctx, builder, origin, Epoch(admitted.0 + 1));
+            }
+        }
+    }
+
     pub fn want_epoch(&mut self) {
         (self.is_epoch_wanted, self.is_dirty) = (true, true);
     }
@@ -111,7 +125,7 @@ impl EpochAdvancer {
         }
         self.is_dirty = false;
         self.timing.begin_look();
-        let (present, admitted) = (builder.clock.epoch(), *builder.deps());
+        let admitted = *builder.deps();
         assert_eq!(builder.stream.lane, ctx.setup.layout.epoch_lane(), "E1: the lane that opens epochs");
         for remote in &mut self.remotes {
             remote.record_admitted(&admitted);
@@ -129,6 +143,11 @@ impl EpochAdvancer {
             catalogue::log_former_counts(ctx, builder);
         }
         catalogue::log_for_new_regions(ctx, builder);
+        let (present, fence) = (builder.clock.epoch(), builder.fence());
+        if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
+            self.finished_fence = fence;
+            finish_raises(ctx, builder, ctx.origin, fence);
+        }
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
         let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));

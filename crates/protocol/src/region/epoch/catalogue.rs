@@ -8,19 +8,20 @@
 //! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins,
 //! and so does the longest of the retentions that no later change has replaced.
 //!
-//! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
+//! A region that has logged a topic can no longer create it. So once all have, only a raise changes its count. See journal/105.
 //!
-//! A larger count adds shards, but moves no key (K1). Guards see only their own region's entries, so they meet as long
-//! as the region goes on placing keys as it began to.
+//! A rival count adds shards, but moves no key (K1). Guards see only their own region's entries, so they meet as long
+//! as the region goes on placing keys as it began to. Only [a raise](super::raises) moves keys.
 //!
 //! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Configs, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED, NewTopic,
+    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED, NewTopic,
     Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
     TopicListing, TopicRetention, validate_configs,
 };
 
+use super::raises::needs_fence;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{RecordBuilder, RegionAction};
 use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, ShardCount, bit, legacy};
@@ -73,7 +74,7 @@ pub(crate) fn create_topic(
             log(ctx, builder, TopicDefinition { retention, shards, ..known.clone() });
         }
     }
-    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+    Ok(builder.answer_lookup(ctx, id, topic))
 }
 
 /// Deletes a topic, and has the client ask again to learn that the lanes know. A full disk does not stop it.
@@ -85,7 +86,7 @@ pub(crate) fn delete_topic(
     topic: TopicId,
 ) -> Response {
     let Some(known) = builder.state.catalogue.topics.get(&topic).filter(|it| !it.is_deleted()) else {
-        return builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1);
+        return builder.answer_lookup(ctx, id, topic);
     };
     let mut definition = known.definition.clone();
     tracing::info!(name = definition.name, "deleting a topic");
@@ -112,7 +113,7 @@ pub(crate) fn set_retention(
         let retention = known.retention.changed(ctx.setup.origin, retain);
         log(ctx, builder, TopicDefinition { retention, ..known.clone() });
     }
-    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+    Ok(builder.answer_lookup(ctx, id, topic))
 }
 
 /// Replaces a topic's configs, if this is their next revision. The answer must wait for the draft's commit.
@@ -131,7 +132,7 @@ pub(crate) fn set_configs(
         (definition.options.configs_revision, definition.options.configs) = (revision, configs);
         log(ctx, builder, definition);
     }
-    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
+    Ok(builder.answer_lookup(ctx, id, topic))
 }
 
 /// Folds in what another region has logged. If that is news, this region logs it too.
@@ -152,7 +153,7 @@ pub(super) fn merge(
         merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
     }
     if known.is_none_or(|topic| topic.definition != merged) {
-        if let Some(CatalogueEntry { definition: ours, .. }) = known {
+        if let Some(CatalogueEntry { definition: ours, .. }) = known.filter(|_| merged.options.raised_to == 0) {
             if ours.shards != merged.shards {
                 reached!("two regions created one topic with different counts");
             }
@@ -161,6 +162,9 @@ pub(super) fn merge(
             {
                 tracing::warn!(?ours, theirs = ?definition, ?merged, %origin, "another region's definition of a topic wins");
             }
+        }
+        if needs_fence(known.map(|it| &it.definition), &merged) {
+            builder.open_fence(ctx);
         }
         log(ctx, builder, merged);
     }
@@ -207,12 +211,14 @@ pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder
     }
 }
 
-fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
+pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
     if builder.state.catalogue.topics.is_empty() {
         change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.setup.cluster)));
     }
     let topic = definition.validate().expect("only valid definitions are logged");
-    builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));
+    // A new shard takes no entry until every reader would meet the fence first.
+    if !definition.is_being_raised_in(ctx.origin) {
+    builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));}
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit_for_region(RegionAction::SendHorizons);
@@ -242,12 +248,19 @@ fn is_settled(ctx: &NodeContext, topic: &CatalogueEntry) -> bool {
     everyone & if topic.is_deleted() { topic.deleted_by } else { topic.logged_by } == everyone
 }
 
+impl RecordBuilder {
+    pub(super) fn answer_lookup(&self, ctx: &NodeContext, id: u64, topic: TopicId) -> Response {
+        self.state.catalogue.answer(ctx, id, (self.clock.newest(), self.fence()), topic, 1)
+    }
+}
+
 impl Catalogue {
-    /// `clock` is the lane's as of this state.
-    pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
+    /// `clock` and `fence` are the lane's as of this state.
+    pub fn answer(&self, ctx: &NodeContext, id: u64, (clock, fence): (Stamp, Epoch), from: TopicId, limit: u32) -> Response {
         let listing = |topic: &CatalogueEntry| TopicListing {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
+fence,
             key_modulus: topic.key_moduli.get(&ctx.setup.origin).copied().unwrap_or(0),
             settled_among: if is_settled(ctx, topic) { regions(&ctx.setup.cluster) } else { 0 },
         };

@@ -237,6 +237,14 @@ impl DedupTable {
         self.names.close_beyond(MAX_OPEN_WEIGHT);
     }
 
+    /// Counts the writer's batches afresh, and returns how far they had got.
+    pub fn end_era(&mut self, name: WriterName) -> u64 {
+        let mut batched_through = 0;
+        self.names.update(name, None, |named| batched_through = std::mem::take(&mut named.batched_through));
+        self.names.close_beyond(MAX_OPEN_WEIGHT);
+        batched_through
+    }
+
     pub fn record(&mut self, outcome: &AppendOutcome, remembered: usize) {
         let AppendOutcome { principal, id, stamp, .. } = *outcome;
         // A table that is set to be small has few open rows too, and so the simulator closes them.
@@ -360,8 +368,9 @@ impl NamedWriterState {
     fn record(&mut self, outcome: &AppendOutcome) {
         match (outcome.id.sequence, outcome.refusal) {
             (Sequence::Batches, None) => self.batched_through = self.batched_through.max(outcome.number),
+            // Every later batch is refused too, until the client has placed them all again.
+            (Sequence::Batches, Some(Refusal::Resized(_))) | (Sequence::Atomics, Some(_)) => {}
             (Sequence::Batches, Some(_)) => self.interrupted = true,
-            (Sequence::Atomics, Some(_)) => {}
             (Sequence::Atomics, None) => self.atomics.insert(outcome.number),
         }
     }

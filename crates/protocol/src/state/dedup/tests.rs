@@ -30,6 +30,7 @@ fn batch(key: u64, serial: u64) -> Append {
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body: Body::Batch(Bytes::new()),
     }

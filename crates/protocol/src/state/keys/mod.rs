@@ -18,7 +18,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use ring::digest::{Context, SHA256};
-use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Shards, Stamp, Wire, checksum};
+use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Shards, Stamp, Tag, Wire, checksum};
 
 /// A principal may hold this many times the capacity that is still free (the dynamic thresholds of
 /// Choudhury and Hahne, 1998). Alone it can take four fifths, and whoever comes next finds room.
@@ -77,14 +77,25 @@ impl KeyClaim {
         };
         let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
         let id = Digest::of([words.as_flattened(), kind.as_bytes()]);
+        let placing = &append.placing;
+        let shards = Shards::from_iter(ascending(shards.iter().flat_map(|shard| placing.as_at_first(*shard))));
         // The list's encoding begins with its length, so no shard can pass for data.
         let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
         // Tags are part of the entry. Guards are not: a repeat may well have read further.
         if let Some(tagging) = tagging.filter(|tagging| !tagging.tags.is_empty()) {
-            fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tagging.tags.to_bytes()]);
+let as_at_first = |&tag: &Tag| placing.as_at_first(tag.shard).map(move |shard| Tag { shard, ..tag });
+let tags = ascending(tagging.tags.iter().flat_map(as_at_first));
+fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tags.to_bytes()]);
         }
         Some(Self { principal, id, fingerprint })
     }
+}
+
+fn ascending<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort_unstable();
+    items.dedup();
+    items
 }
 
 /// What the table says of a claim.

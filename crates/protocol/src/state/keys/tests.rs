@@ -27,6 +27,7 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         number: 0,
         numbering: None,
         controller_epoch: 0,
+        placing: Default::default(),
         seen: Vec::new(),
         body,
     };

@@ -1,0 +1,52 @@
+//! Raising a topic's count of shards, which moves keys (K4). Each region does it by itself when it hears, so a split is safe.
+//!
+//! ```text
+//! log the count, and open a fence ──▶ every lane commits the fence ──▶ log a `Raise`: clients now use the new count
+//! ```
+//!
+//! A **fence** is an epoch that every later record of the region names. A lane refuses what was placed before its newest
+//! fence, and a reader that meets one looks its topics up again. See journal/410.
+
+use sennit_wire::{Epoch, Origin, Raise, Refusal, Response, TopicDefinition, TopicId};
+
+use super::catalogue::log;
+use crate::context::NodeContext;
+use crate::lane::log::RecordBuilder;
+
+/// Begins a raise, unless the topic cannot have this count. The answer must wait for the draft's commit.
+pub(crate) fn resize_topic(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    id: u64,
+    (topic, shards): (TopicId, u32),
+    is_disk_full: bool,
+) -> Result<Response, Refusal> {
+    let known = builder.state.catalogue.topics.get(&topic).filter(|it| !it.is_deleted());
+    if let Some(known) = known.filter(|it| it.definition.shards != shards)
+        && let Ok(raised) = known.definition.raised_to(shards)
+    {
+        if is_disk_full {
+            return Err(Refusal::DiskFull);
+        }
+        tracing::info!(name = raised.name, shards, "raising a topic's count of shards");
+        builder.open_fence(ctx);
+        log(ctx, builder, raised);
+    }
+    Ok(builder.answer_lookup(ctx, id, topic))
+}
+
+/// Whether readers or groups must hear of the change before they go on.
+pub(super) fn needs_fence(before: Option<&TopicDefinition>, after: &TopicDefinition) -> bool {
+    let counts = |it: &TopicDefinition| (it.shards, it.options.raised_to, it.options.raises.len());
+    after.options.raised_to > 0 && !after.options.is_deleted && before.map(counts) != Some(counts(after))
+}
+
+/// Logs that `origin` places no key by an older count from `epoch` on.
+pub(super) fn finish_raises(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, epoch: Epoch) {
+    let topics = builder.state.catalogue.topics.values().map(|it| &it.definition);
+    for mut definition in Vec::from_iter(topics.filter(|it| it.is_being_raised_in(origin)).cloned()) {
+        reached!("a region began to place keys by a raised count");
+        definition.options.raises.insert(Raise { origin, epoch, modulus: definition.shards });
+        log(ctx, builder, definition);
+    }
+}
