@@ -75,6 +75,10 @@ class Client(_base.Client):
         """Every topic that this region knows of, by name."""
         return await _finish(self._native.topics())
 
+    async def resize_topic(self, name: str, shards: int) -> Topic:
+        """Raises a topic's count of shards to a multiple, in every region. Each key keeps its order and its guards."""
+        return await _finish(self._native.resize_topic(name, shards))
+
     async def delete_topic(self, name: str) -> None:
         """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
         await _finish(self._native.delete_topic(name))

@@ -59,6 +59,10 @@ class Client(_base.Client):
         """Every topic that this region knows of, by name."""
         return self._native.topics().wait()
 
+    def resize_topic(self, name: str, shards: int) -> Topic:
+        """Raises a topic's count of shards to a multiple, in every region. Each key keeps its order and its guards."""
+        return self._native.resize_topic(name, shards).wait()
+
     def delete_topic(self, name: str) -> None:
         """Deletes a topic and all of its entries, in every region. Its name is free once they have all heard."""
         self._native.delete_topic(name).wait()

@@ -123,3 +123,13 @@ def test_a_deleted_topic_takes_no_appends_and_its_name_is_free(cluster, shard):
     with pytest.raises(sennit.Refused, match="deleted"):
         session.append(old, "late")
     assert list(session.read(new)) == []
+
+
+def test_a_resized_topic_spreads_its_keys_for_a_client_that_had_the_old_count(cluster, shard):
+    client, name = cluster.connect(), f"grown-{shard}"
+    session, topic = client.session(), client.create_topic(name, 1)
+    session.append(topic, "before", key="alice")
+    assert cluster.connect().resize_topic(name, 12).shard_count == 12
+    session.append(topic, "after", key="alice")
+    assert [entry.data for entry in session.read(topic.key("alice"))] == [b"before", b"after"]
+    assert [entry.data for entry in session.read(client.topic(name).shard(9))] == [b"after"]

@@ -111,7 +111,7 @@ def test_what_is_not_supported_says_so(cluster, admin, topic):
         (admin.create_topics([NewTopic(name, 1025)]), "INVALID_PARTITIONS"),
         (admin.create_topics([NewTopic(name, 1, config={"retention.bytes": "9"})]), "only a whole region"),
         (admin.create_topics([NewTopic(name, 1, config={"min.insync.replicas": "3"})]), "once 2 replicas"),
-        (admin.create_partitions([NewPartitions(topic, 2)]), "cannot add partitions"),
+        (admin.create_partitions([NewPartitions(topic, 1025)]), "INVALID_PARTITIONS"),
     ]:
         with pytest.raises(KafkaException, match=reason):
             outcome(futures)
@@ -119,3 +119,13 @@ def test_what_is_not_supported_says_so(cluster, admin, topic):
     assert name not in admin.list_topics().topics
     with pytest.raises(KafkaException, match="does not support Kafka's transactions"):
         Producer({"bootstrap.servers": cluster.bootstrap(), "transactional.id": name}).init_transactions()
+
+
+def test_partitions_are_added(admin):
+    name = new_name()
+    outcome(admin.create_topics([NewTopic(name, 2)]))
+    outcome(admin.create_partitions([NewPartitions(name, 4)], validate_only=True))
+    outcome(admin.create_partitions([NewPartitions(name, 6)]))
+    with pytest.raises(KafkaException, match="INVALID_PARTITIONS"):
+        outcome(admin.create_partitions([NewPartitions(name, 6)]))
+    assert len(admin.list_topics(name).topics[name].partitions) == 6

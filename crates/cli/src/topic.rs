@@ -18,7 +18,7 @@ pub enum Topic {
     Create {
         #[arg(value_parser = topic_name)]
         name: String,
-        /// How many shards it has, for good
+        /// How many shards it has. `topic resize` can raise that
         #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_TOPIC_SHARDS)))]
         shards: u32,
         /// How long it keeps entries: an age such as 12h or 30d, `forever` (until trimmed), or the cluster's `default`
@@ -35,6 +35,17 @@ pub enum Topic {
         /// An age such as 12h or 30d, `forever` (until trimmed), or the cluster's `default`
         #[arg(value_name = "AGE")]
         retain: Retain,
+        /// Print the topic as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Raise a topic's count of shards, in every region. Each key keeps its order and its guards
+    Resize {
+        #[arg(value_parser = topic_name)]
+        name: String,
+        /// A multiple of the present count. It cannot be lowered again
+        #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_TOPIC_SHARDS)))]
+        shards: u32,
         /// Print the topic as one JSON object
         #[arg(long)]
         json: bool,
@@ -76,6 +87,7 @@ impl Topic {
             Self::SetRetention { name, retain, json } => {
                 print(&client.set_retention(&name, retain).await?, json)
             }
+            Self::Resize { name, shards, json } => print(&client.resize_topic(&name, shards).await?, json),
             Self::Delete { name, .. } => client.delete_topic(&name).await?,
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {
@@ -117,9 +129,11 @@ impl Topic {
                     (&topic).into()
                 {
                     println!(
-                        "regions gave it different counts: this one puts keys on the first {modulus} shards"
+                        "it has had several counts: this region puts keys on the first {modulus} shards"
                     );
-                    println!("another may put a key on any shard that is a multiple of {stride} away");
+                    println!(
+                        "a key's older or remote entries may be on any shard that is a multiple of {stride} away"
+                    );
                 }
                 if !topic.has_strict_keys() {
                     println!("it is lax: a key may be on any shard");

@@ -207,6 +207,7 @@ impl Refused {
                         | Refusal::TooManyKeys
                         | Refusal::TooManyProducers
                         | Refusal::BatchedWithDeleted
+                        | Refusal::Resized(_)
                 )
         )
     }

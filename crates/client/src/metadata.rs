@@ -12,6 +12,7 @@ use std::borrow::Cow;
 use sennit_wire::{Malformed, ShardSet, Shards, put_varint, take_number, take_slice};
 
 pub use crate::limits::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
+use crate::machine::{Destination, Destinations};
 use crate::{BadEntry, RichEntry};
 
 /// Data with a key or headers, for an append to a topic.
@@ -144,7 +145,7 @@ impl Metadata {
 
 /// An entry as it goes to the servers.
 pub struct Addressed<'a> {
-    pub shards: Shards,
+    pub shards: Destinations,
     pub payload: Cow<'a, [u8]>,
     /// A shard of a topic was given by its id, which does not show that it exists.
     pub is_by_id: bool,
@@ -159,8 +160,8 @@ impl<'a> Addressed<'a> {
         let mut is_by_id = false;
         let note =
             |set: &ShardSet| is_by_id |= matches!(set, ShardSet::One(shard) if shard.topic().is_some());
-        let shards = choose_shards(sets.into_iter().map(Into::into).inspect(note), entry);
-        let has_topic = shards.iter().any(|shard| shard.topic().is_some());
+        let shards = choose_destinations(sets.into_iter().map(Into::into).inspect(note), entry);
+        let has_topic = shards.iter().any(|it| it.shard.topic().is_some());
         if let Some(rich) = entry.as_rich() {
             return has_topic
                 .then(|| Self { shards, payload: rich.encode().into(), is_by_id })
@@ -179,26 +180,23 @@ impl<'a> Addressed<'a> {
 /// The shards that an append of the entry goes to. Without a key its data stands in, so that a repeat agrees.
 #[inline]
 pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry: &impl AsEntry) -> Shards {
-    let key = entry.routing_key().unwrap_or(entry.data());
-    let (mut shards, mut of_keys) = (Shards::new(), Shards::new());
-    for set in sets {
-        match set.into() {
-            ShardSet::One(shard) => shards.push(shard),
-            ShardSet::Key(key) => of_keys.push(key.shard()),
-            ShardSet::Topic { id, key_hash, key_modulus, .. } => {
-                shards.push(id.shard_for(key, key_hash, key_modulus))
-            }
+    Destination::shards(&choose_destinations(sets, entry), |it| it.shard)
+}
+
+#[inline]
+pub(crate) fn choose_destinations(
+    sets: impl IntoIterator<Item = impl Into<ShardSet>>,
+    entry: &impl AsEntry,
+) -> Destinations {
+    let choose = |set| match set {
+        ShardSet::One(shard) => shard.into(),
+        ShardSet::Key(key) => Destination { shard: key.shard(), hash: Some(key.hash) },
+        ShardSet::Topic { id, key_hash, key_modulus, .. } => {
+            let hash = key_hash.of(entry.routing_key().unwrap_or(entry.data()));
+            Destination { shard: id.shard(hash % key_modulus), hash: Some(hash) }
         }
-    }
-    // A shard that is named twice is a mistake, but the caller cannot know which keys share one.
-    if !of_keys.is_empty() {
-        shards.sort_unstable();
-        of_keys.sort_unstable();
-        of_keys.dedup();
-        of_keys.retain(|shard| shards.binary_search(shard).is_err());
-        shards.extend(of_keys);
-    }
-    shards
+    };
+    sets.into_iter().map(Into::into).map(choose).collect()
 }
 
 /// Splits the payload of a topic's entry into its encoded metadata and its data.

@@ -4,7 +4,7 @@ use std::convert::identity;
 
 use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 
-use crate::machine::{self, Follow, OpenReader, TrimShards};
+use crate::machine::{self, Destination, Follow, OpenReader, TrimShards};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
     NoRoom, Pending, PendingRun, ReadError, Reader, Refused, Run, RunReceipt, Start, TrimError, Until,
@@ -39,13 +39,14 @@ macro_rules! address {
             Ok(addressed) => addressed,
             Err(mistake) => return $failed(Pending::failed(mistake)),
         };
-        if is_by_id && let Err(error) = $client.$expect(&shards)$($wait)* {
+        let chosen = || Destination::shards(&shards, |it| it.shard);
+        if is_by_id && let Err(error) = $client.$expect(&chosen())$($wait)* {
             return $failed(Pending::failed(error));
         }
         let conditions: Option<&Conditions> = None$(.or(Some($conditions)))?;
         if let Some(conditions) = conditions {
             let chooser = if is_by_id { machine::Chooser::Caller(key_of(&$data)) } else { machine::Chooser::Key };
-            if let Err(error) = $client.$check(conditions, &shards, chooser)$($wait)* {
+            if let Err(error) = $client.$check(conditions, &chosen(), chooser)$($wait)* {
                 return $failed(Pending::failed(error));
             }
         }
@@ -93,7 +94,7 @@ impl Session {
             return pending;
         }
         let Addressed { shards, payload, is_by_id } = &addressed;
-        if *is_by_id && let Err(error) = self.client.expect_shards(shards).await {
+        if *is_by_id && let Err(error) = self.client.expect_shards(&[shards[0].shard]).await {
             return Pending::failed(error);
         }
         self.client.shared().submit(|machine, now| machine.submit(now, &self.seen, shards[0], payload)).await
@@ -103,7 +104,7 @@ impl Session {
     #[inline]
     fn join_batch(&self, Addressed { shards, payload, is_by_id }: &Addressed) -> Option<Pending> {
         let machine = &mut self.client.shared().state.lock().machine;
-        if *is_by_id && machine.first_unknown(shards).is_some() {
+        if *is_by_id && machine.first_unknown(&[shards[0].shard]).is_some() {
             return None;
         }
         machine.join_batch(&self.seen, shards[0], payload)
@@ -126,7 +127,7 @@ impl Session {
             return Ok(pending);
         }
         let Addressed { shards, payload, is_by_id } = &addressed;
-        if *is_by_id && let Err(error) = self.client.expect_known_shards(shards) {
+        if *is_by_id && let Err(error) = self.client.expect_known_shards(&[shards[0].shard]) {
             return Ok(Pending::failed(error));
         }
         self.client.shared().with(|state, now| state.machine.submit(now, &self.seen, shards[0], payload))
@@ -139,13 +140,13 @@ impl Session {
 
     /// Begins to append a run, waiting only for room. Runs and entries submitted to one shard keep their order.
     pub async fn submit_run(&self, run: Run) -> PendingRun {
-        let (header, encoded) = run.into_parts();
+        let (placed_by, (header, encoded)) = (run.placed_by, run.into_parts());
         if let Err(error) = self.client.expect_shards(&[header.shard]).await {
             return PendingRun::failed(header, error);
         }
         self.client
             .shared()
-            .submit(|machine, now| machine.submit_run(now, &self.seen, header, &encoded))
+            .submit(|machine, now| machine.submit_placed_run(now, &self.seen, (header, &encoded), placed_by))
             .await
     }
 
@@ -304,7 +305,7 @@ impl Session {
     ) -> Result<(), TrimError> {
         self.client
             .shared()
-            .run(TrimShards::new(&self.seen, shards.into_iter().collect(), before.clone()))
+            .run(TrimShards::new(&self.seen, self.client.with_known_counts(shards), before.clone()))
             .await
     }
 

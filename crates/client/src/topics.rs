@@ -7,12 +7,15 @@ use sennit_wire::{
     Malformed, NewTopic, PlacedKey, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId, after_own_prefix,
 };
 
-use crate::machine::{AlterConfigs, AwaitTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, SetRetention};
+use crate::machine::{
+    AlterConfigs, AwaitTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SetRetention,
+};
 use crate::{AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
-    /// exists with this many shards. Regions that create one name in a split get one topic, with the larger count.
+    /// exists with this many shards, or was [raised](Self::resize_topic) from that.
+    /// Regions that create one name in a split get one topic, with the larger count.
     pub async fn create_topic(&self, name: &str, shards: u32) -> Result<Topic, TopicError> {
         self.shared().run(CreateTopic::new(name, shards)).await
     }
@@ -60,7 +63,34 @@ impl Client {
         self.shared().run(DeleteTopic::new(topic.id())).await
     }
 
-    /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until some topic is deleted.
+    /// Raises a topic's count of shards to a multiple of that, here at once and in the other regions as they hear of it.
+    /// It needs the grant to trim the topic, and is safe to repeat.
+    ///
+    /// Keys spread over the new shards, and each keeps its order and its guards. Writers, readers, groups and state machines
+    /// go on by themselves, with the [`Topic`] that they have.
+    pub async fn resize_topic(&self, name: &str, shards: u32) -> Result<Topic, TopicError> {
+        let topic = self.describe_topic(name).await?;
+        self.shared().run(ResizeTopic::new(&topic, shards)).await
+    }
+
+    /// Gives each whole topic the shards that the client has heard of since it was looked up.
+    pub(crate) fn with_known_counts(
+        &self,
+        sets: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> Vec<ShardSet> {
+        let mut sets = Vec::from_iter(sets.into_iter().map(Into::into));
+        let machine = &self.shared().state.lock().machine;
+        for set in &mut sets {
+            if let ShardSet::Topic { id, .. } = *set
+                && let Some(known) = machine.known_topic(id).filter(|it| it.is_raised())
+            {
+                *set = known.into();
+            }
+        }
+        sets
+    }
+
+    /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until it hears that some topic is deleted or resized.
     pub async fn topic(&self, name: &str) -> Result<Topic, TopicError> {
         self.find_topic(name, FindTopics::one).await
     }
@@ -195,14 +225,18 @@ impl Client {
         None
     }
 
-    /// What a reader takes for this set. Until a topic is settled, any shard may yet have any key.
-    pub(crate) async fn for_reader(&self, set: ShardSet) -> Result<Vec<ShardSet>, ReadError> {
-        let ShardSet::Key(key) = set else { return Ok(vec![self.unsettle_unless_known(set)]) };
-        let found = self.shared().run(FindTopics::one(key.topic)).await.map_err(|error| match error {
+    pub(crate) async fn find_for_reader(&self, find: FindTopics) -> Result<Vec<Topic>, ReadError> {
+        self.shared().run(find).await.map_err(|error| match error {
             TopicError::Outage(outage) => outage.into(),
             TopicError::Refused(refusal) => refusal.into(),
             _ => ReadError::Unavailable(self.cluster().layout().epoch_lane()),
-        })?;
+        })
+    }
+
+    /// What a reader takes for this set. Until a topic is settled, any shard may yet have any key.
+    pub(crate) async fn for_reader(&self, set: ShardSet) -> Result<Vec<ShardSet>, ReadError> {
+        let ShardSet::Key(key) = set else { return Ok(vec![self.unsettle_unless_known(set)]) };
+        let found = self.find_for_reader(FindTopics::one(key.topic)).await?;
         // The topic may be on its way from another region.
         let Some(topic) = found.first() else {
             return Ok(vec![ShardSet::Key(PlacedKey { settled_among: 0, ..key })]);

@@ -17,10 +17,10 @@ use ring::digest::{SHA256, digest};
 use sennit::json::EntryJson;
 use sennit::{
     GroupError, GroupMove, GroupOptions, GroupStatus, MAX_GROUP_TOPICS, Member, Metadata, Session, Start,
-    WithMetadata, choose_shards,
+    WithMetadata,
 };
 use sennit_gateway::{Fingerprint, Holder, Permit};
-use sennit_wire::Shards;
+use sennit_wire::{Ranges, union};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -74,7 +74,7 @@ struct Committed {
 /// Enough of a commit's result to tell it from any other.
 #[derive(PartialEq)]
 struct ResultSummary {
-    shards: Shards,
+    shards: Ranges,
     metadata: Metadata,
     sha256: Vec<u8>,
 }
@@ -301,8 +301,8 @@ pub async fn commit(
         return Err(Problem::bad_request("a result needs shards or a topic"));
     }
     let entry = WithMetadata(&data, &metadata);
-    let result = shards.map(|sets| ResultSummary {
-        shards: choose_shards(sets, &entry),
+    let result = shards.as_ref().map(|sets| ResultSummary {
+        shards: union(sets.iter().map(|set| set.range())),
         metadata: metadata.clone(),
         sha256: digest(&SHA256, &data).as_ref().into(),
     });
@@ -323,8 +323,8 @@ pub async fn commit(
             .ok_or_else(|| Problem::new(StatusCode::CONFLICT, "already_committed", message));
     }
     hosted.session.follow(&seen).await?;
-    let outcome = match &result {
-        Some(ResultSummary { shards, .. }) => {
+    let outcome = match shards {
+        Some(shards) => {
             hosted.member.commit_with(shards, entry).await.map(|stamp| json!({ "stamp": stamp.to_string() }))
         }
         None => hosted.member.commit().await.map(|()| json!({})),

@@ -132,6 +132,7 @@ fn routes() -> Router<Arc<HttpState>> {
         .route("/v1/topics", get(topics::list))
         .route("/v1/topics/{name}", get(topics::describe).put(topics::create).delete(topics::delete))
         .route("/v1/topics/{name}/retention", put(topics::set_retention))
+        .route("/v1/topics/{name}/shards", put(topics::resize))
         .route("/v1/trim", post(topics::trim))
         .route("/v1/groups", get(groups::list))
         .route("/v1/groups/{name}", get(groups::describe).delete(groups::delete))

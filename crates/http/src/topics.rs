@@ -24,6 +24,12 @@ pub struct CreateTopicRequest {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct ResizeRequest {
+    shards: u32,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SetRetentionRequest {
     retain: String,
 }
@@ -76,6 +82,15 @@ pub async fn create(
         (name.map_err(Problem::bad_request)?, parameters?);
     let retain = retain.map_or(Ok(Retain::Default), |text| text.parse()).map_err(TopicError::Bad)?;
     Ok(Json((&caller.client().await?.create_topic_with(&name, shards, retain).await?).into()))
+}
+
+pub async fn resize(
+    caller: HttpCaller,
+    name: TopicPath,
+    parameters: TopicQuery<ResizeRequest>,
+) -> Result<Json<TopicJson>, Problem> {
+    let (Path(name), shards) = (name.map_err(Problem::bad_request)?, parameters?.shards);
+    Ok(Json((&caller.client().await?.resize_topic(&name, shards).await?).into()))
 }
 
 pub async fn set_retention(

@@ -66,6 +66,8 @@ impl From<AppendError> for Failure {
         let kind = match error.refusal() {
             Some(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
             Some(Refusal::UnknownShard(_) | Refusal::TopicDeleted) => ResponseError::UnknownTopicOrPartition,
+            // The producer then asks for the topic's partitions again.
+            Some(Refusal::Resized(_)) => ResponseError::NotLeaderOrFollower,
             Some(Refusal::TooLarge { .. }) => ResponseError::MessageTooLarge,
             Some(Refusal::OutOfSequence { .. }) => ResponseError::OutOfOrderSequenceNumber,
             Some(Refusal::StaleProducer) => ResponseError::InvalidProducerEpoch,

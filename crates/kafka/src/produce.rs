@@ -128,8 +128,10 @@ impl Submitter<'_> {
         let _permit = (growth > 0).then(reserve).transpose()?;
 
         let max_record_bytes = (self.client.max_entry_bytes() as usize).saturating_sub(ENTRY_OVERHEAD_BYTES);
-        let new_run =
-            || Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES);
+        let new_run = || {
+            Run::with_capacity(partition.shard, body.len() + batch.count() * ENTRY_OVERHEAD_BYTES)
+                .unless_resized(&partition.topic)
+        };
         let mut runs = vec![new_run()];
         batch.visit_records(&body, max_record_bytes, |record| {
             check_key(&partition, record)?;

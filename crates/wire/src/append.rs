@@ -3,8 +3,8 @@
 use bytes::{BufMut, Bytes};
 
 use crate::{
-    Epoch, Era, Lane, Malformed, Numbering, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire, put_varint,
-    take_number, take_slice,
+    Epoch, Era, Lane, Malformed, Numbering, RunHeader, Shard, Shards, SignedCommit, Stamp, Tagging, Wire,
+    put_varint, take_number, take_slice,
 };
 
 /// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
@@ -100,7 +100,12 @@ pub struct Placing {
 impl Placing {
     /// Several keys may have met on the shard.
     pub fn as_at_first(&self, shard: Shard) -> impl Iterator<Item = Shard> {
-        let firsts = self.first_shards.iter().take(MAX_FIRST_SHARDS).filter(move |(now, _)| *now == shard).map(|(_, first)| *first);
+        let firsts = self
+            .first_shards
+            .iter()
+            .take(MAX_FIRST_SHARDS)
+            .filter(move |(now, _)| *now == shard)
+            .map(|(_, first)| *first);
         firsts.clone().next().is_none().then_some(shard).into_iter().chain(firsts)
     }
 }
@@ -261,7 +266,9 @@ pub enum Refusal {
     #[wire(tag = 41)]
     BatchedWithDeleted,
     /// It has the lane's [fence](crate::StreamState::fence). The SDK places the entries again, unless their caller did that.
-    #[error("its topic's count of shards was raised after its shard was chosen; look the topic up, and append it again")]
+    #[error(
+        "its topic's count of shards was raised after its shard was chosen; look the topic up, and append it again"
+    )]
     #[wire(tag = 42)]
     Resized(Epoch),
 }

@@ -116,10 +116,12 @@ impl Wire for StreamState {
     #[inline]
     fn encode(&self, out: &mut Encoder) {
         let Self { position, clock, closed, deps, entries, newest_entry, wall_ms, peak, fence } = *self;
-let entries = if fence > Epoch(0) { entries | HAS_FENCE } else { entries };
+        let entries = if fence > Epoch(0) { entries | HAS_FENCE } else { entries };
         let wall_ms = u64::from(peak.0) << WALL_BITS | wall_ms;
         encoded::StreamState { position, clock, closed, deps, entries, newest_entry, wall_ms }.encode(out);
-if fence > Epoch(0) { fence.encode(out); }
+        if fence > Epoch(0) {
+            fence.encode(out);
+        }
     }
 
     #[inline]
@@ -128,7 +130,17 @@ if fence > Epoch(0) { fence.encode(out); }
             Wire::decode(input)?;
         let (wall_ms, peak) = (wall_ms % (1 << WALL_BITS), TimePeak((wall_ms >> WALL_BITS) as u32));
         let fence = if entries & HAS_FENCE == 0 { Epoch(0) } else { Wire::decode(input)? };
-Ok(Self { position, clock, closed, deps, entries: entries & !HAS_FENCE, newest_entry, wall_ms, peak, fence })
+        Ok(Self {
+            position,
+            clock,
+            closed,
+            deps,
+            entries: entries & !HAS_FENCE,
+            newest_entry,
+            wall_ms,
+            peak,
+            fence,
+        })
     }
 }
 

@@ -264,7 +264,11 @@ pub enum Response {
         lanes: Vec<LaneClock>,
     },
     /// How many shards of deleted topics the node knows of. It is sent on connecting, and whenever it rises.
-    DeletedShards(u64),
+    /// The same goes for the region's newest [fence](crate::StreamState::fence).
+    TopicNews {
+        deleted_shards: u64,
+        fence: crate::Epoch,
+    },
     /// The trim is committed.
     Trimmed {
         id: u64,

@@ -8,8 +8,8 @@ use std::time::Duration;
 use ring::digest::{SHA256, digest};
 
 use crate::{
-    Decoder, Encoder, Epoch, Stamp, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, TopicId,
-    Trailing, Wire,
+    Decoder, Encoder, Epoch, KeyHash, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Origin, Schema, Shard, Stamp,
+    TopicId, Trailing, Wire,
 };
 
 /// Once a region knows of this many topics, only administrators may create more, and only [`MAX_TOPICS_PER_TOKEN`].
@@ -350,7 +350,7 @@ impl TopicOptions {
         let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
         let is_deleted = self.is_deleted || other.is_deleted;
         let (raised_to, raises) = (self.raised_to.max(other.raised_to), &self.raises | &other.raises);
-Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, raised_to, raises, ..*self }
+        Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, raised_to, raises, ..*self }
     }
 }
 
@@ -402,6 +402,8 @@ impl TopicId {
 pub struct PlacedKey {
     pub topic: TopicId,
     pub hashes: crate::KeyHashes,
+    /// The one of those that the lookup's region goes by.
+    pub hash: u32,
     /// The number of the shard to which the lookup's region appends it.
     pub number: u32,
     /// That of the shard which it had there at first. They differ only if version 0.3 moved it.

@@ -212,3 +212,21 @@ async fn a_topic_is_measured_deleted_and_created_again_with_nothing_of_the_old_o
     let listed = async || run("topic list --region central").await.succeeds();
     until("central to have the new topic", async || listed().await == "orders\t2\tforever\n").await;
 }
+
+#[tokio::test]
+async fn a_resized_topic_moves_its_keys_and_its_follower_goes_on() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    run("topic create orders --shards 4").await.succeeds();
+    run("append --topic orders --key alice before").await.succeeds();
+    let mut follower = rig.shell.spawn("read --topic orders --group pay --follow");
+    follower.line().await.unwrap();
+
+    run("topic resize orders --shards 6").await.fails(2, "multiple");
+    run("topic resize orders --shards 12").await.succeeds();
+    run("append --topic orders --key alice after").await.succeeds();
+    assert!(follower.line().await.unwrap().contains("after"));
+    assert_eq!(data(&rig, "--shard orders/9").await, "after");
+    let listed = async || run("topic list --region central").await.succeeds();
+    until("central to have the new count", async || listed().await.starts_with("orders\t12")).await;
+}

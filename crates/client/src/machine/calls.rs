@@ -330,7 +330,7 @@ impl Calls {
                     | Request::SetRetention { .. }
                     | Request::SetConfigs { .. }
                     | Request::ResizeTopic { .. }
-| Request::DeleteTopic { .. },
+                    | Request::DeleteTopic { .. },
                 ),
                 Response::Topics { clock, .. },
             ) => view.see(*clock),

@@ -49,11 +49,11 @@ use sennit_wire::{
 
 pub use self::admin::{GatherReports, RunAdminCommand, SettingsCall};
 use self::append::Appends;
-pub(crate) use self::append::Chooser;
 pub use self::append::{
     AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, TokenTag,
 };
-pub use self::append::{PendingRun, Run, RunReceipt};
+pub(crate) use self::append::{Chooser, PlacedBy};
+pub use self::append::{Destination, Destinations, PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
@@ -74,7 +74,9 @@ pub(crate) use self::regions::HearFromRegions;
 pub use self::session::SessionState;
 pub(crate) use self::topic_checks::DeletionWatch;
 pub use self::topic_key::{KeyLocation, ShardOrKey, TopicKey};
-pub use self::topics::{AlterConfigs, AwaitTopic, CreateTopic, DeleteTopic, FindTopics, SetRetention, Topic};
+pub use self::topics::{
+    AlterConfigs, AwaitTopic, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SetRetention, Topic,
+};
 pub(crate) use self::trim::FindTrimmed;
 pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;
@@ -87,7 +89,7 @@ pub struct ClientCore {
     appends: Appends,
     calls: Calls,
     barriers: Barriers,
-    topic_check: Option<Box<topic_checks::Check>>,
+    topic_checks: topic_checks::TopicChecks,
 }
 
 impl ClientCore {
@@ -97,7 +99,7 @@ impl ClientCore {
         Self {
             appends: Appends::new(&mut view),
             calls: Calls::new(&mut view),
-            topic_check: None,
+            topic_checks: Default::default(),
             barriers: Barriers::default(),
             view,
         }
@@ -203,7 +205,11 @@ impl ClientCore {
             }
             Response::Retry { .. } | Response::PagePart { .. } => {}
             Response::RunOffset { lane, id, offset } => self.appends.handle_run_offset(lane, id, offset),
-            Response::DeletedShards(shards) => self.handle_deleted_shards(now, shards),
+            Response::TopicNews { deleted_shards, fence } => {
+                view.topics.hear_of_deletions(deleted_shards);
+                view.topics.hear_of_fence(fence);
+                self.check_topics(now);
+            }
             Response::Topics { id, .. } => {
                 self.calls.answer(id, response, view);
                 self.check_topics(now);
@@ -313,7 +319,9 @@ impl ClientCore {
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
         self.view.ping(now);
+        self.advance_placing(now);
         self.appends.advance(now, &mut self.view);
+        self.complete_replayed();
         self.verify_guards(now);
         self.check_topics(now);
         self.calls.advance(now, &mut self.view);
@@ -322,7 +330,11 @@ impl ClientCore {
 
     /// When [`Self::advance`] next has work. It is in the past if there is some already.
     pub fn wake_at(&self) -> Time {
-        self.view.ping_at.min(self.appends.wake_at()).min(self.calls.wake_at(&self.view))
+        let topics_at = [self.topic_checks.poll_at, self.appends.replay.retry_at].into_iter().flatten();
+        topics_at
+            .fold(self.view.ping_at, Time::min)
+            .min(self.appends.wake_at())
+            .min(self.calls.wake_at(&self.view))
     }
 
     pub fn poll_request(&mut self) -> Option<(NodeId, Request)> {

@@ -1,8 +1,8 @@
 //! A topic, as a client has looked it up.
 
 use sennit_wire::{
-    BadTopic, Configs, KeyHash, KeyHashes, Origin, PlacedKey, Retain, Shard, ShardSet, TopicDefinition,
-    TopicId, TopicListing, after_own_prefix, gcd,
+    BadTopic, Configs, Epoch, KeyHash, KeyHashes, Origin, PerOrigin, PlacedKey, Raise, Retain, Shard,
+    ShardSet, Stamp, TopicDefinition, TopicId, TopicListing, after_own_prefix, gcd,
 };
 
 use super::{KeyLocation, TopicKey};
@@ -102,10 +102,10 @@ impl Topic {
     }
 
     pub(crate) fn place(&self, hashes: KeyHashes) -> PlacedKey {
-        let TopicListing { first_shards, settled_among, .. } = self.listing;
+        let (first_shards, settled_among) = (self.first_shards(), self.listing.settled_among);
         let hash = hashes.by(self.key_hash());
         let (number, first_number) = (hash % self.key_modulus(), hash % first_shards);
-        PlacedKey { topic: self.id, hashes, number, first_number, settled_among }
+        PlacedKey { topic: self.id, hashes, hash, number, first_number, settled_among }
     }
 
     /// The shards that may have a key in common with this one, itself included.
@@ -116,7 +116,65 @@ impl Topic {
 
     /// The count by which the region places keys.
     pub(crate) fn key_modulus(&self) -> u32 {
-        if self.listing.key_modulus == 0 { self.shard_count() } else { self.listing.key_modulus }
+        self.key_modulus_as_of(Epoch(u64::MAX))
+    }
+
+    pub(crate) fn key_modulus_as_of(&self, epoch: Epoch) -> u32 {
+        match self.own_raises().rfind(|raise| raise.epoch <= epoch) {
+            Some(raise) => raise.modulus,
+            None if self.listing.key_modulus == 0 => self.shard_count(),
+            None => self.listing.key_modulus,
+        }
+    }
+
+    /// Whether [it can be resized](crate::Client::resize_topic) to so many shards.
+    pub fn check_resize(&self, shards: u32) -> Result<(), TopicError> {
+        Ok(self.listing.definition.raised_to(shards).map(drop)?)
+    }
+
+    pub(crate) fn is_raised(&self) -> bool {
+        self.listing.definition.options.raised_to > 0
+    }
+
+    pub(crate) fn may_be_raised(&self) -> bool {
+        !self.is_deleted() && !self.has_fixed_count()
+    }
+
+    /// Whether it has this count, or may have been raised from that. Services create their topics each time that they start.
+    pub(crate) fn may_have_had(&self, shards: u32) -> bool {
+        shards == self.shard_count()
+            || self.is_raised() && shards < self.shard_count() && shards.is_multiple_of(self.key_stride())
+    }
+
+    /// Whether the lookup's region had yet to place keys by the raised count.
+    pub(crate) fn is_being_raised(&self) -> bool {
+        self.listing.definition.is_being_raised_in(self.origin)
+    }
+
+    /// In every region.
+    pub(crate) fn raises(&self) -> impl Iterator<Item = Raise> {
+        self.listing.definition.options.raises.iter().copied()
+    }
+
+    /// In the lookup's region, oldest first.
+    pub(crate) fn own_raises(&self) -> impl DoubleEndedIterator<Item = Raise> {
+        self.listing.definition.raises_in(self.origin)
+    }
+
+    pub(crate) fn last_raise(&self) -> Option<Raise> {
+        self.own_raises().next_back()
+    }
+
+    /// Like [`Self::key_stride`], for only the entries after a place.
+    pub(crate) fn key_stride_after(&self, place: &PerOrigin<Stamp>, origins: u8) -> u32 {
+        let stride_in = |origin| {
+            let step = |stride, raise: Raise| match raise.boundary() <= place[origin] {
+                true => raise.modulus,
+                false => gcd(stride, raise.modulus),
+            };
+            self.listing.definition.raises_in(origin).fold(self.key_stride(), step)
+        };
+        (0..origins).map(Origin).map(stride_in).fold(self.shard_count(), gcd)
     }
 
     /// A key's shards are a multiple of this apart. It is the count of shards if all regions gave the same.
@@ -135,12 +193,12 @@ impl Topic {
         self.listing.settled_among >= origins
     }
 
-    /// Its count of shards when the region first heard of it.
+    /// The count at which guards meet: the one that the region first heard of, or last raised it to.
     pub(crate) fn first_shards(&self) -> u32 {
-        self.listing.first_shards
+        self.last_raise().map_or(self.listing.first_shards, |raise| raise.modulus)
     }
 
-    /// The shard that the key with these hashes had when the region first heard of the topic.
+    /// The shard that the key with these hashes has by [that count](Self::first_shards).
     pub(crate) fn first_shard_of(&self, hashes: KeyHashes) -> Shard {
         self.place(hashes).as_at_first().shard()
     }
@@ -162,7 +220,7 @@ impl Topic {
 impl From<&Topic> for ShardSet {
     #[inline]
     fn from(topic: &Topic) -> Self {
-        let TopicListing { settled_among, first_shards, .. } = topic.listing;
+        let (first_shards, settled_among) = (topic.first_shards(), topic.listing.settled_among);
         let (id, shards, key_modulus) = (topic.id, topic.shard_count(), topic.key_modulus());
         let agreed = if topic.key_stride() == shards { (1u32 << settled_among.min(16)) - 1 } else { 0 };
         let placed_in = agreed as u16 | 1 << topic.origin.0;

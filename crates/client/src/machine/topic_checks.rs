@@ -1,55 +1,74 @@
-//! Looking up again the [topics that a client remembers](super::known_topics), once one may have been deleted.
+//! Looking up again the [topics that a client remembers](super::known_topics), once one may have been deleted or raised.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use sennit_wire::{ShardSet, Time, TopicId};
 
-use super::known_topics::KnownTopics;
-use super::{ClientCore, FindTopics, PendingOp, Topic};
+use super::known_topics::{KnownTopics, TopicNews};
+use super::{ClientCore, FindTopics, PendingOp};
 use crate::ReadError;
 
 /// With more topics than this to check, the client lists them all.
 const MAX_SINGLE_CHECKS: usize = 32;
 
-pub(super) struct Check {
+/// How often it asks whether a raise has finished.
+pub(super) const RAISE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct TopicChecks {
+    running: Option<Box<Check>>,
+    /// When to look again at the topics that are being raised.
+    pub poll_at: Option<Time>,
+    /// That of the known topics, when the readers were last woken.
+    revision: u64,
+}
+
+struct Check {
     lookup: PendingOp<FindTopics>,
     topics: Vec<TopicId>,
-    deleted_shards: u64,
+    asked: TopicNews,
 }
 
 impl ClientCore {
-    pub(super) fn handle_deleted_shards(&mut self, now: Time, shards: u64) {
-        let known = &mut self.view.topics;
-        if shards > known.deleted_shards {
-            known.deleted_shards = shards;
-            known.unchecked = known.topics.values().filter(|it| !it.is_deleted()).map(Topic::id).collect();
-            self.check_topics(now);
+    pub(super) fn check_topics(&mut self, now: Time) {
+        let (known, poll_at) = (&mut self.view.topics, &mut self.topic_checks.poll_at);
+        if poll_at.is_some_and(|at| at <= now) {
+            *poll_at = None;
+            known.unchecked.append(&mut known.rising);
+        }
+        self.run_checks(now);
+        if !self.view.topics.rising.is_empty() {
+            self.topic_checks.poll_at.get_or_insert(now + RAISE_POLL_INTERVAL);
+        }
+        if self.topic_checks.revision < self.view.topics.revision {
+            self.topic_checks.revision = self.view.topics.revision;
+            self.calls.wake_all(&mut self.view);
         }
     }
 
-    pub(super) fn check_topics(&mut self, now: Time) {
-        while let Some(mut check) = self.topic_check.take().or_else(|| self.begin_check(now)) {
+    fn run_checks(&mut self, now: Time) {
+        while let Some(mut check) = self.topic_checks.running.take().or_else(|| self.begin_check(now)) {
             let outcome = self.in_background(|client| check.lookup.poll(client, now));
             let known = &mut self.view.topics;
             match outcome {
-                None => return self.topic_check = Some(check),
+                None => return self.topic_checks.running = Some(check),
                 Some(Err(_)) => return,
-                Some(Ok(_)) if check.deleted_shards < known.deleted_shards => {}
-                // A restore may have taken some.
-                Some(Ok(_)) => check.topics.iter().for_each(|id| _ = known.unchecked.remove(id)),
+                Some(Ok(_)) if check.asked != known.news => {}
+                Some(Ok(_)) => check.topics.iter().for_each(|id| known.mark_checked(*id)),
             }
             self.calls.wake_all(&mut self.view);
         }
     }
 
     fn begin_check(&mut self, now: Time) -> Option<Box<Check>> {
-        let KnownTopics { unchecked, deleted_shards, .. } = &self.view.topics;
-        let (first, deleted_shards) = (*unchecked.first()?, *deleted_shards);
+        let KnownTopics { unchecked, news, .. } = &self.view.topics;
+        let (first, asked) = (*unchecked.first()?, *news);
         let (find, topics) = match unchecked.len() {
             ..=MAX_SINGLE_CHECKS => (FindTopics::fresh(first), vec![first]),
             _ => (FindTopics::all(), unchecked.iter().copied().collect()),
         };
-        Some(Box::new(Check { lookup: self.begin(now, find), topics, deleted_shards }))
+        Some(Box::new(Check { lookup: self.begin(now, find), topics, asked }))
     }
 }
 

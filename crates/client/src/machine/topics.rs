@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{
-    BadTopic, Configs, MAX_INCARNATIONS, NewTopic, Request, Response, Retain, Selection, Shard, Stamp,
-    TOPICS_PER_PAGE, Time, TopicId, validate_configs,
+    BadTopic, Configs, Epoch, MAX_INCARNATIONS, NewTopic, Request, Response, Retain, Selection, Shard,
+    Shards, Stamp, TOPICS_PER_PAGE, Time, TopicId, validate_configs,
 };
 
 use super::calls::{CallId, Target};
+use super::known_topics::TopicNews;
 pub use super::topic::Topic;
-use super::{ClientCore, OpContext, Operation};
+use super::topic_checks::RAISE_POLL_INTERVAL;
+use super::{ClientCore, Destination, OpContext, Operation};
 use crate::TopicError;
 
 /// How often [`AwaitTopic`] asks again.
@@ -26,6 +28,11 @@ impl ClientCore {
         self.view.topics.get(&id)
     }
 
+    /// The shards that an entry would have had, from each epoch on at which its keys may have moved.
+    pub(crate) fn placements(&self, to: &[Destination]) -> Vec<(Epoch, Shards)> {
+        self.view.topics.placements(to)
+    }
+
     pub(crate) fn known_topic_named(&self, name: &str) -> Option<&Topic> {
         self.view.topics.live(TopicId::of(name).ok()?, |topic| topic.name() == name)
     }
@@ -39,21 +46,23 @@ impl ClientCore {
     }
 }
 
-/// Takes a call's topics and the clock that they are as of, and remembers them. `deleted_shards` is the client's
-/// count of those when it asked, or lower.
+/// Takes a call's topics and the clock that they are as of, and remembers them. `asked` is the client's news when it
+/// asked, or older.
 fn take_topics(
     ctx: &mut OpContext,
     call: CallId,
-    deleted_shards: u64,
+    asked: TopicNews,
 ) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
     match ctx.calls.take(call) {
         None => Ok(None),
-        Some(Response::Topics { clock, topics, .. }) => {
+        Some(Response::Topics { clock, mut topics, .. }) => {
+            // It is no part of a topic, and would make equal ones differ.
+            let fence = topics.iter_mut().map(|it| std::mem::take(&mut it.fence)).max().unwrap_or_default();
             let topics = topics
                 .into_iter()
                 .map(|it| Topic::new(it, ctx.view.origin))
                 .collect::<Result<Vec<_>, _>>()?;
-            topics.iter().for_each(|topic| ctx.view.topics.remember(topic, deleted_shards));
+            topics.iter().for_each(|topic| ctx.view.topics.remember(topic, fence, asked));
             Ok(Some((clock, topics)))
         }
         Some(Response::Refused { refusal, .. }) => Err(TopicError::Refused(refusal)),
@@ -67,7 +76,7 @@ pub struct FindTopics {
     only: Option<TopicId>,
     /// If given, the last topic of this name is wanted, unless it is deleted. `only` is the first one's id.
     name: Option<String>,
-    deleted_shards: u64,
+    asked: TopicNews,
     /// Whether a settled topic that the client remembers will do. Its retention may have changed since.
     may_be_remembered: bool,
     stage: LookupStage,
@@ -89,7 +98,7 @@ impl FindTopics {
         Self {
             only: None,
             name: None,
-            deleted_shards: 0,
+            asked: TopicNews::default(),
             may_be_remembered: false,
             stage: LookupStage::New,
             next: TopicId(0),
@@ -144,7 +153,7 @@ impl FindTopics {
         }
         match self.stage {
             LookupStage::New => {
-                self.deleted_shards = ctx.view.topics.deleted_shards;
+                self.asked = ctx.view.topics.news;
                 self.ask_end(ctx)
             }
             LookupStage::AskingEnd(call) => {
@@ -152,7 +161,7 @@ impl FindTopics {
                     self.ask(ctx, end.clock);
                 }
             }
-            LookupStage::Listing(call, end) => match take_topics(ctx, call, self.deleted_shards)? {
+            LookupStage::Listing(call, end) => match take_topics(ctx, call, self.asked)? {
                 None => {}
                 Some((clock, _)) if clock < end => self.ask_end(ctx),
                 Some((_, mut topics)) => {
@@ -216,7 +225,7 @@ impl Operation for AwaitTopic {
     }
 }
 
-/// Creates a topic, or finds that it exists with this many shards. Repeating it is safe.
+/// Creates a topic, or finds that it exists with this many shards, or was raised from that. Repeating it is safe.
 ///
 /// If the last topic of that name is deleted, it waits until every region has heard that.
 pub struct CreateTopic {
@@ -254,7 +263,7 @@ impl CreateTopic {
         }
         let request = |id| Request::CreateTopic { id, topic: wanted.clone() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-        let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
+        let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
         if name != wanted.name {
@@ -264,7 +273,7 @@ impl CreateTopic {
         } else if topic.is_deleted() {
             (self.ask_at, self.call) = (Some(ctx.now + ARRIVAL_POLL_INTERVAL), None);
             self.step(ctx)
-        } else if shards != wanted.shards && !topic.has_fixed_count() {
+        } else if !topic.may_have_had(wanted.shards) && !topic.has_fixed_count() {
             Err(TopicError::Exists { name, shards })
         } else if ![Retain::Default, retain].contains(&wanted.retain) {
             Err(TopicError::OtherRetention { name, retain })
@@ -309,7 +318,53 @@ impl Operation for DeleteTopic {
         }
         let (topic, head) = (self.topic, Target::Head(ctx.view.layout.epoch_lane()));
         let call = *self.call.get_or_insert_with(|| ctx.ask(head, |id| Request::DeleteTopic { id, topic }));
-        take_topics(ctx, call, 0).map(|answer| answer.map(drop)).transpose()
+        take_topics(ctx, call, TopicNews::default()).map(|answer| answer.map(drop)).transpose()
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}
+
+/// Raises a topic's count of shards, and waits until the region places keys by that. Repeating it is safe.
+pub struct ResizeTopic {
+    topic: Topic,
+    shards: u32,
+    ask_at: Time,
+    call: Option<CallId>,
+}
+
+impl ResizeTopic {
+    pub fn new(topic: &Topic, shards: u32) -> Self {
+        Self { topic: topic.clone(), shards, ask_at: Time(0), call: None }
+    }
+
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
+        let (topic, shards, head) = (self.topic.id, self.shards, Target::Head(ctx.view.layout.epoch_lane()));
+        if let Some(outage) = ctx.view.outage {
+            return Err(TopicError::Outage(outage));
+        }
+        while ctx.has_come(self.ask_at) {
+            let request = |id| Request::ResizeTopic { id, topic, shards };
+            let call = *self.call.get_or_insert_with(|| ctx.ask(head, request));
+            let Some((_, topics)) = take_topics(ctx, call, TopicNews::default())? else { break };
+            let found = topics.into_iter().find(|it| it.id == topic && !it.is_deleted());
+            let found = found.ok_or_else(|| TopicError::Unknown(self.topic.name().into()))?;
+            found.check_resize(shards)?;
+            if found.shard_count() == shards && !found.is_being_raised() {
+                return Ok(Some(found));
+            }
+            (self.ask_at, self.call) = (ctx.now + RAISE_POLL_INTERVAL, None);
+        }
+        Ok(None)
+    }
+}
+
+impl Operation for ResizeTopic {
+    type Output = Result<Topic, TopicError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
     }
 
     fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
@@ -343,7 +398,9 @@ impl SetRetention {
             let request =
                 |id| Request::SetRetention { id, topic, revision: self.revision, retain: self.retain };
             let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-            let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
+            let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else {
+                return Ok(None);
+            };
             let found = topics.pop().filter(|found| {
                 found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
             });
@@ -392,7 +449,7 @@ impl AlterConfigs {
         // Revision 0 only asks what they are.
         let question = |id| Request::SetConfigs { id, topic, revision: 0, configs: Configs::new() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(head, question));
-        let Some((_, mut topics)) = take_topics(ctx, call, 0)? else { return Ok(None) };
+        let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else { return Ok(None) };
         let found = topics.pop().filter(|found| {
             found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
         });

@@ -297,6 +297,7 @@ impl View {
         self.see(local.clock);
         self.see_record(local.clock, Anchor { lane, position: local.position });
         self.deps.merge(&local.deps);
+        self.topics.hear_of_fence(local.fence);
         self.see_origins(&local.deps);
     }
 

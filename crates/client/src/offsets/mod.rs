@@ -12,7 +12,7 @@ use sennit_wire::{
 };
 
 use self::search::{Goal, Search};
-use crate::machine::{CountEntries, Counted, OpenReader};
+use crate::machine::{CountEntries, Counted, FindTopics, OpenReader};
 use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};
 
 type Place = PerOrigin<Stamp>;
@@ -72,7 +72,7 @@ impl Session {
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Offsets, ReadError> {
-        let shards = &listed(shards)?;
+        let shards = &self.listed_now(shards).await?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
             let first = search.first_offset().await?;
@@ -89,7 +89,7 @@ impl Session {
         &self,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<u64, ReadError> {
-        let shards = &listed(shards)?;
+        let shards = &self.listed_now(shards).await?;
         despite_trims(|| Search::new(self, shards)).await.map(|search| sum(&search.at_end))
     }
 
@@ -100,7 +100,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         stamp: Stamp,
     ) -> Result<Option<u64>, ReadError> {
-        let (shards, client) = (&listed(shards)?, self.client());
+        let (shards, client) = (&self.listed_now(shards).await?, self.client());
         if stamp.origin() == client.origin() {
             return client.offset_of_stretch(shards, &client.links(stamp).await?, stamp, 1).await;
         }
@@ -137,7 +137,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         bookmark: &Bookmark,
     ) -> Result<u64, ReadError> {
-        let (shards, client) = (&listed(shards)?, self.client());
+        let (shards, client) = (&self.listed_now(shards).await?, self.client());
         let places = &client.places_in(bookmark, shards)?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
@@ -163,7 +163,7 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         offset: u64,
     ) -> Result<Bookmark, ReadError> {
-        let shards = &listed(shards)?;
+        let shards = &self.listed_now(shards).await?;
         despite_trims(|| async move {
             let mut search = Search::new(self, shards).await?;
             if search.at_end.iter().any(|it| it.may_have_uncounted) {
@@ -197,13 +197,29 @@ impl Session {
         bookmark: &Bookmark,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Vec<Backlog>, ReadError> {
-        let (shards, client) = (&listed(shards)?, self.client());
+        let (shards, client) = (&self.listed_now(shards).await?, self.client());
         let places = &client.places_in(bookmark, shards)?;
         despite_trims(|| async move {
             let Search { end, at_end, .. } = Search::new(self, shards).await?;
             backlogs(client, shards, &at_end, |row| places[row].lowest(&end)).await
         })
         .await
+    }
+
+    /// A whole topic may have been raised since it was looked up.
+    fn listed_now(
+        &self,
+        sets: impl IntoIterator<Item = impl Into<ShardSet>>,
+    ) -> impl Future<Output = Result<Vec<Shard>, ReadError>> {
+        let sets: Vec<ShardSet> = sets.into_iter().map(Into::into).collect();
+        async move {
+            for set in &sets {
+                if let ShardSet::Topic { id, .. } = *set {
+                    self.client().find_for_reader(FindTopics::fresh(id)).await?;
+                }
+            }
+            listed(self.client().with_known_counts(sets))
+        }
     }
 
     /// The shards must ascend.

@@ -3,6 +3,9 @@
 //! The entries are cut into **parts**: those of one lane, up to a batch's limits, or one atomic entry. The same entries
 //! always make the same parts, and each has a key of its own that is derived from the caller's.
 //! Other entries might share no lane with these, so the caller's key is first bound to all of them. See journal/322.
+//!
+//! A raise changes the parts. So they are cut by each count that the topic has had since the key was bound, in turn. What a
+//! lane has not appended by an old count it never will, so every repeat leaves the same entries for the next count.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +13,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ring::digest::{Context, SHA256};
 use sennit_wire::{
-    Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Shards, Stamp, Wire, put_batch_entry,
+    Epoch, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Refusal, ShardSet, Stamp, put_batch_entry,
 };
 
-use crate::{Addressed, AppendError, AppendKey, AsEntry, BatchError, Refused, Session};
+use crate::machine::{Destination, PlacedBy};
+use crate::{Addressed, AppendError, AppendKey, AsEntry, BatchError, Refused, Session, Topic};
 
 /// An entry's shard and length take no more than this in a part.
 const ENTRY_PREFIX_BYTES: usize = 20;
@@ -28,40 +32,28 @@ struct Part {
     encoded: Vec<u8>,
 }
 
-#[derive(Default)]
-struct Parts {
-    lanes: BTreeMap<Lane, Vec<Part>>,
-    atomic: Vec<(usize, Shards, Vec<u8>)>,
+/// The indexes of some entries, and the first one's stamp.
+type Outcome = (Vec<usize>, Result<Stamp, AppendError>);
+
+/// It is the same whatever count the keys are placed by.
+fn digest(entries: &[Addressed]) -> (u64, u64) {
+    let mut context = Context::new(&SHA256);
+    for Addressed { shards, payload, .. } in entries {
+        context.update([shards.len() as u32, payload.len() as u32].map(u32::to_le_bytes).as_flattened());
+        for &Destination { shard, hash } in shards {
+            let words =
+                hash.map_or([shard.0, u64::MAX], |hash| [shard.0 - u64::from(shard.number()), hash.into()]);
+            context.update(words.map(u64::to_le_bytes).as_flattened());
+        }
+        context.update(payload);
+    }
+    let digest = context.finish();
+    let (words, _) = digest.as_ref().as_chunks();
+    (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
 }
 
-impl Parts {
-    fn push(&mut self, index: usize, lane: Lane, Addressed { shards, payload, .. }: Addressed) {
-        let [shard] = shards[..] else { return self.atomic.push((index, shards, payload.into())) };
-        let parts = self.lanes.entry(lane).or_default();
-        let has_room = |part: &Part| {
-            part.encoded.len() + ENTRY_PREFIX_BYTES + payload.len() <= MAX_BATCH_BYTES
-                && part.indexes.len() < MAX_BATCH_ENTRIES
-        };
-        if !parts.last().is_some_and(has_room) {
-            parts.push(Part::default());
-        }
-        let part = parts.last_mut().expect("there is one");
-        part.indexes.push(index);
-        put_batch_entry(&mut part.encoded, shard, &payload);
-    }
-
-    fn digest(&self) -> (u64, u64) {
-        let batched = self.lanes.values().flatten().map(|part| (Shards::new(), &part.encoded));
-        let atomic = self.atomic.iter().map(|(_, shards, payload)| (shards.clone(), payload));
-        let mut context = Context::new(&SHA256);
-        for (shards, bytes) in batched.chain(atomic) {
-            context.update(&(shards, bytes.len() as u64).to_bytes());
-            context.update(bytes);
-        }
-        let digest = context.finish();
-        let (words, _) = digest.as_ref().as_chunks();
-        (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
-    }
+fn is_resized((_, outcome): &Outcome) -> bool {
+    outcome.is_err_and(|error| matches!(error.refusal(), Some(Refusal::Resized(_))))
 }
 
 impl Session {
@@ -77,29 +69,18 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         entries: &[impl AsEntry],
     ) -> Result<Vec<Stamp>, BatchError> {
-        let parts = self.cut(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
-        if let Some(key) = key.filter(|_| !entries.is_empty()) {
-            let claimed = self.claim(key, parts.digest()).await;
+        let entries = self.address(Vec::from_iter(shards.into_iter().map(Into::into)), entries).await?;
+        let Some(first) = entries.first() else { return Ok(Vec::new()) };
+        let claimed = match key {
+            Some(key) => self.claim(key, digest(&entries)).await,
+            None => Ok(Epoch(u64::MAX)),
+        };
+        let since =
             claimed.map_err(|cause| BatchError { index: 0, cause, stamps: vec![None; entries.len()] })?;
-        }
-        let Parts { lanes, atomic } = parts;
-        let mut submitted = Vec::new();
-        for (index, shards, payload) in &atomic {
-            let key = key.map(|key| key.for_part([ATOMIC, *index as u64]));
-            let pending = self.client().shared().submit(|machine, now| match &key {
-                Some(key) => {
-                    machine.submit_keyed(now, self.state(), key, shards, payload).map(|keyed| keyed.0)
-                }
-                None => machine.submit_atomic(now, self.state(), shards, payload),
-            });
-            submitted.push((vec![*index], pending.await));
-        }
-        let lanes =
-            Vec::from_iter(lanes.into_iter().map(|(lane, parts)| self.append_parts(key, lane, parts)));
-        let mut outcomes = join_all(lanes).await.concat();
-        for (indexes, pending) in submitted {
-            outcomes.push((indexes, pending.await));
-        }
+        let outcomes = match first.shards.len() {
+            1 => self.append_by_each_count(key, since, &entries).await,
+            _ => self.append_atomics(key, &entries).await,
+        };
         let mut stamps = vec![None; entries.len()];
         for (indexes, first) in &outcomes {
             for (index, place) in indexes.iter().zip(0..) {
@@ -114,41 +95,116 @@ impl Session {
         }
     }
 
-    async fn claim(&self, key: &AppendKey, digest: (u64, u64)) -> Result<(), AppendError> {
+    /// Returns the epoch in which the key was first bound.
+    async fn claim(&self, key: &AppendKey, digest: (u64, u64)) -> Result<Epoch, AppendError> {
         // Its stamp is no entry's, so it stays out of this session's context.
         let apart = self.client().session();
         let submit = self
             .client()
             .shared()
             .submit(|machine, now| machine.submit_claim(now, apart.state(), key, digest));
-        match submit.await.await {
-            Err(error) if !matches!(error.refusal(), Some(Refusal::Repeated(_))) => Err(error),
-            _ => Ok(()),
-        }
+        submit.await.await.or_else(first_stamp).map(Stamp::epoch)
     }
 
-    async fn cut(&self, mut sets: Vec<ShardSet>, entries: &[impl AsEntry]) -> Result<Parts, BatchError> {
+    async fn address<'a>(
+        &self,
+        mut sets: Vec<ShardSet>,
+        entries: &'a [impl AsEntry],
+    ) -> Result<Vec<Addressed<'a>>, BatchError> {
         let refuse = |index, cause| BatchError { index, cause, stamps: vec![None; entries.len()] };
-        let (client, mut parts) = (self.client(), Parts::default());
+        let client = self.client();
         let by_id =
             sets.iter().filter_map(|set| if let ShardSet::One(shard) = set { Some(*shard) } else { None });
         client.expect_shards(&Vec::from_iter(by_id)).await.map_err(|cause| refuse(0, cause))?;
         client.localize(&mut sets).await.map_err(|cause| refuse(0, cause))?;
-        let layout = client.cluster().layout().of(client.origin());
+        let mut all = Vec::with_capacity(entries.len());
         for (index, entry) in entries.iter().enumerate() {
-            let mut add = || -> Result<(), AppendError> {
-                let addressed = Addressed::new(sets.iter().copied(), entry)?;
-                client.shared().state.lock().machine.check_batched(&addressed.shards, &addressed.payload)?;
-                parts.push(
-                    index,
-                    layout.lane_of(*addressed.shards.first().ok_or(Refusal::Malformed)?),
-                    addressed,
-                );
-                Ok(())
-            };
-            add().map_err(|cause| refuse(index, cause))?;
+            all.push(Addressed::new(sets.iter().copied(), entry).map_err(|it| refuse(index, it.into()))?);
         }
-        Ok(parts)
+        let machine = &client.shared().state.lock().machine;
+        for (index, Addressed { shards, payload, .. }) in all.iter().enumerate() {
+            machine.check_batched(shards, payload).map_err(|it| refuse(index, it.into()))?;
+        }
+        Ok(all)
+    }
+
+    async fn append_atomics(&self, key: Option<&AppendKey>, entries: &[Addressed<'_>]) -> Vec<Outcome> {
+        let mut submitted = Vec::new();
+        for (index, Addressed { shards, payload, .. }) in entries.iter().enumerate() {
+            let key = key.map(|key| key.for_part([ATOMIC, index as u64]));
+            let pending = self.client().shared().submit(|machine, now| match &key {
+                Some(key) => {
+                    machine.submit_keyed(now, self.state(), key, shards, payload).map(|keyed| keyed.0)
+                }
+                None => machine.submit_atomic(now, self.state(), shards, payload),
+            });
+            submitted.push(pending.await);
+        }
+        let mut outcomes = Vec::new();
+        for (index, pending) in submitted.into_iter().enumerate() {
+            outcomes.push((vec![index], pending.await));
+        }
+        outcomes
+    }
+
+    /// No attempt began before `since`.
+    async fn append_by_each_count(
+        &self,
+        key: Option<&AppendKey>,
+        since: Epoch,
+        entries: &[Addressed<'_>],
+    ) -> Vec<Outcome> {
+        let Destination { shard, hash } = entries[0].shards[0];
+        let count = |choose: &dyn Fn(&Topic) -> Option<u32>| -> PlacedBy {
+            let id = hash.and(shard.topic())?;
+            Some((id, choose(self.client().shared().state.lock().machine.known_topic(id)?)?))
+        };
+        let mut placed_by = count(&|topic| Some(topic.key_modulus_as_of(since)));
+        let (mut left, mut done) = (Vec::from_iter(0..entries.len()), Vec::new());
+        loop {
+            let lanes = self.cut(entries, &left, placed_by).into_iter();
+            let lanes =
+                Vec::from_iter(lanes.map(|(lane, parts)| self.append_parts(key, lane, parts, placed_by)));
+            let (resized, others): (Vec<_>, Vec<_>) =
+                join_all(lanes).await.into_iter().flatten().partition(is_resized);
+            done.extend(others);
+            let modulus = placed_by.map_or(0, |(_, modulus)| modulus);
+            placed_by = count(&|topic| topic.own_raises().map(|it| it.modulus).find(|next| *next > modulus));
+            if resized.is_empty() || placed_by.is_none() || done.iter().any(|(_, outcome)| outcome.is_err()) {
+                done.extend(resized);
+                return done;
+            }
+            left = resized.into_iter().flat_map(|(indexes, _)| indexes).collect();
+            left.sort_unstable();
+        }
+    }
+
+    fn cut(
+        &self,
+        entries: &[Addressed],
+        indexes: &[usize],
+        placed_by: PlacedBy,
+    ) -> BTreeMap<Lane, Vec<Part>> {
+        let layout = self.client().cluster().layout().of(self.client().origin());
+        let mut lanes = BTreeMap::<Lane, Vec<Part>>::new();
+        for &index in indexes {
+            let Addressed { shards, payload, .. } = &entries[index];
+            let placed =
+                placed_by.zip(shards[0].hash).map(|((topic, modulus), hash)| topic.shard(hash % modulus));
+            let shard = placed.unwrap_or(shards[0].shard);
+            let parts = lanes.entry(layout.lane_of(shard)).or_default();
+            let has_room = |part: &Part| {
+                part.encoded.len() + ENTRY_PREFIX_BYTES + payload.len() <= MAX_BATCH_BYTES
+                    && part.indexes.len() < MAX_BATCH_ENTRIES
+            };
+            if !parts.last().is_some_and(has_room) {
+                parts.push(Part::default());
+            }
+            let part = parts.last_mut().expect("there is one");
+            part.indexes.push(index);
+            put_batch_entry(&mut part.encoded, shard, payload);
+        }
+        lanes
     }
 
     /// One after another, so that no repeat puts an entry after a later one of its shard.
@@ -157,25 +213,30 @@ impl Session {
         key: Option<&AppendKey>,
         lane: Lane,
         parts: Vec<Part>,
-    ) -> Vec<(Vec<usize>, Result<Stamp, AppendError>)> {
-        let mut outcomes = Vec::new();
+        placed_by: PlacedBy,
+    ) -> Vec<Outcome> {
+        let mut outcomes = Vec::<Outcome>::new();
         for (Part { indexes, encoded }, number) in parts.into_iter().zip(0..) {
-            if matches!(outcomes.last(), Some((_, Err(_)))) {
-                outcomes.push((indexes, Err(AppendError::Refused(Refused::NeverSent(lane)))));
+            if let Some(last @ &(_, Err(error))) = outcomes.last() {
+                let error =
+                    if is_resized(last) { error } else { AppendError::Refused(Refused::NeverSent(lane)) };
+                outcomes.push((indexes, Err(error)));
                 continue;
             }
-            let key = key.map(|key| key.for_part([lane.0.into(), number]));
+            let modulus = placed_by.map_or(0, |(_, modulus)| u64::from(modulus));
+            let key = key.map(|key| key.for_part([modulus << u16::BITS | u64::from(lane.0), number]));
             let part = (indexes.len() as u32, &Bytes::from(encoded));
             let submit = self
                 .client()
                 .shared()
-                .submit(|machine, now| machine.submit_part(now, self.state(), key, lane, part));
-            let outcome = submit.await.await.or_else(|error| match error.refusal() {
-                Some(Refusal::Repeated(Some(first))) => Ok(first),
-                _ => Err(error),
-            });
-            outcomes.push((indexes, outcome));
+                .submit(|machine, now| machine.submit_part(now, self.state(), key, lane, part, placed_by));
+            outcomes.push((indexes, submit.await.await.or_else(first_stamp)));
         }
         outcomes
     }
+}
+
+/// A repeat is refused with the stamp that it had.
+fn first_stamp(error: AppendError) -> Result<Stamp, AppendError> {
+    if let Some(Refusal::Repeated(Some(first))) = error.refusal() { Ok(first) } else { Err(error) }
 }

@@ -17,7 +17,9 @@ pub async fn answer(caller: &Caller, request: &Request) -> Result<Bytes> {
         ApiKey::CreateTopics => request.answer(&topics::create(client, options, request.decode()?).await),
         ApiKey::DeleteRecords => request.answer(&topics::delete_records(client, request.decode()?).await),
         ApiKey::DeleteTopics => request.answer(&topics::delete(client, request.decode()?).await),
-        ApiKey::CreatePartitions => request.answer(&topics::refuse_partitions(request.decode()?)),
+        ApiKey::CreatePartitions => {
+            request.answer(&topics::create_partitions(client, request.decode()?).await)
+        }
         ApiKey::DescribeConfigs => {
             request.answer(&configs::describe(client, options, request.decode()?).await)
         }

@@ -1,6 +1,7 @@
-//! CreateTopics, DeleteTopics and DeleteRecords, and the refusal of CreatePartitions.
+//! CreateTopics, CreatePartitions, DeleteTopics and DeleteRecords.
 
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
@@ -160,12 +161,35 @@ async fn delete_one(client: &Client, name: &str) -> Result<(), Failure> {
     Ok(())
 }
 
-pub fn refuse_partitions(request: CreatePartitionsRequest) -> CreatePartitionsResponse {
-    let results = request.topics.into_iter().map(|topic| {
-        CreatePartitionsTopicResult::default()
-            .with_name(topic.name)
-            .with_error_code(ResponseError::InvalidPartitions.code())
-            .with_error_message(Some("Sennit cannot add partitions to a topic; create a larger one".into()))
-    });
-    CreatePartitionsResponse::default().with_results(results.collect())
+pub async fn create_partitions(
+    client: &Client,
+    request: CreatePartitionsRequest,
+) -> CreatePartitionsResponse {
+    let mut results = Vec::new();
+    for topic in request.topics {
+        let failure = resize(client, &topic, request.validate_only).await.err();
+        results.push(
+            CreatePartitionsTopicResult::default()
+                .with_name(topic.name)
+                .with_error_code(failure.as_ref().map_or(0, Failure::code))
+                .with_error_message(failure.and_then(|failure| failure.message())),
+        );
+    }
+    CreatePartitionsResponse::default().with_results(results)
+}
+
+async fn resize(client: &Client, asked: &CreatePartitionsTopic, is_trial: bool) -> Result<(), Failure> {
+    let (topic, shards) = (client.describe_topic(&asked.name).await?, asked.count.max(0) as u32);
+    topic.check_resize(shards).map_err(|error| Failure::new(ResponseError::InvalidPartitions, error))?;
+    if shards == topic.shard_count() {
+        return Err(Failure::new(
+            ResponseError::InvalidPartitions,
+            "the topic already has that many partitions",
+        ));
+    } else if asked.assignments.as_ref().is_some_and(|it| !it.is_empty()) {
+        return Err(Failure::new(ResponseError::InvalidReplicaAssignment, "Sennit places replicas itself"));
+    } else if !is_trial {
+        client.resize_topic(topic.name(), shards).await?;
+    }
+    Ok(())
 }

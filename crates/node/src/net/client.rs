@@ -420,7 +420,13 @@ mod tests {
     fn a_short_request_is_charged_for_its_longest_answer() {
         let definition =
             TopicDefinition::new(&"n".repeat(MAX_TOPIC_NAME_BYTES), 1, Origin(15), Retain::Forever);
-        let listing = TopicListing { definition, settled_among: 16, first_shards: 1, key_modulus: 0, fence: Default::default() };
+        let listing = TopicListing {
+            definition,
+            settled_among: 16,
+            first_shards: 1,
+            key_modulus: 0,
+            fence: Default::default(),
+        };
         let topics = vec![listing; TOPICS_PER_PAGE as usize];
         let atomics = (0..WRITER_WINDOW).map(|number| number << 40).collect();
         for (request, answer) in [

@@ -82,7 +82,7 @@ impl Permissions<'_> {
             Request::CreateTopic { id, topic } => (!self.may_create(topic)).then(|| refused(id)),
             Request::SetRetention { id, topic, .. }
             | Request::SetConfigs { id, topic, .. }
-| Request::ResizeTopic { id, topic, .. }
+            | Request::ResizeTopic { id, topic, .. }
             | Request::DeleteTopic { id, topic } => {
                 (!self.0.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
             }

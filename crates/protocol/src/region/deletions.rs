@@ -1,7 +1,7 @@
 //! How a deletion in the catalogue reaches every lane and every client of the region. See journal/323.
 //!
 //! ```text
-//! the epoch lane commits it ──ShardCounts──▶ each lane logs it, and refuses the topic ──DeletedShards──▶ each client
+//! the epoch lane commits it ──ShardCounts──▶ each lane logs it, and refuses the topic ──TopicNews──▶ each client
 //!                           ◀────Deleted────
 //! ```
 //!
@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Lane, Response};
+use sennit_wire::{Epoch, Lane, Response};
 
 use crate::context::NodeContext;
 use crate::lane::replica::Replica;
@@ -44,22 +44,30 @@ impl DeletionFence {
     }
 }
 
-/// At every node: the number that its clients have been told. They look their topics up again when it rises.
-#[derive(Default)]
-pub(crate) struct DeletionNotice(u64);
+/// At every node: what its clients have been told of deletions and [raises](super::epoch). They then look their topics up again.
+#[derive(Default, PartialEq)]
+pub(crate) struct TopicNotice {
+    deleted_shards: u64,
+    fence: Epoch,
+}
 
-impl DeletionNotice {
+impl TopicNotice {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], clients: &BTreeSet<ConnectionId>) {
-        let shards = replicas.iter().map(|replica| replica.log().state.deleted_shards).max().unwrap_or(0);
-        if shards > self.0 {
-            self.0 = shards;
+        let logs = || replicas.iter().map(Replica::log);
+        let deleted_shards = logs().map(|log| log.state.deleted_shards).fold(self.deleted_shards, u64::max);
+        let news = Self {
+            deleted_shards,
+            fence: logs().map(|log| ctx.tip(log.lane).fence).fold(self.fence, Epoch::max),
+        };
+        if news != *self {
+            *self = news;
             clients.iter().for_each(|client| self.send(ctx, *client));
         }
     }
 
     pub fn send(&self, ctx: &mut NodeContext, to: ConnectionId) {
-        if self.0 > 0 {
-            ctx.respond(to, Response::DeletedShards(self.0));
+        if *self != Self::default() {
+            ctx.respond(to, Response::TopicNews { deleted_shards: self.deleted_shards, fence: self.fence });
         }
     }
 }

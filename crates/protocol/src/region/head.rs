@@ -15,10 +15,10 @@ use crate::lane::head::{Head, send_to_region};
 use crate::lane::log::{Log, RegionAction, suspend_retention};
 use crate::lane::replica::{Replica, WhileHead};
 use crate::messages::{ConnectionId, HeadMessage};
-use crate::region::deletions::{DeletionFence, DeletionNotice};
+use crate::region::deletions::{DeletionFence, TopicNotice};
 use crate::region::epoch::{
-    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, resize_topic, send_catalogued, send_retentions, set_configs,
-    set_retention,
+    EpochAdvancer, OldLeases, claim_name, create_topic, delete_topic, resize_topic, send_catalogued,
+    send_retentions, set_configs, set_retention,
 };
 use crate::region::settings::{mark_bucket, set_settings};
 use crate::state::ShardCount;
@@ -30,7 +30,7 @@ pub(crate) struct Region {
     head: WhileHead<RegionHead>,
     /// A change of some topic's retention has been committed, and the lanes have yet to be told.
     are_horizons_due: bool,
-    pub notice: DeletionNotice,
+    pub notice: TopicNotice,
 }
 
 struct RegionHead {
@@ -280,7 +280,9 @@ fn carry_out(
         Request::DeleteTopic { id, topic } => {
             RegionAction::Respond(from, delete_topic(ctx, builder, id, topic))
         }
-Request::ResizeTopic { id, topic, shards } => respond(id, resize_topic(ctx, builder, id, (topic, shards), is_disk_full)),
+        Request::ResizeTopic { id, topic, shards } => {
+            respond(id, resize_topic(ctx, builder, id, (topic, shards), is_disk_full))
+        }
         Request::SetSettings { id, settings, is_bucket_copied } => {
             // Revision 0 only asks what they are.
             let revision = settings.revision;
@@ -300,7 +302,12 @@ Request::ResizeTopic { id, topic, shards } => respond(id, resize_topic(ctx, buil
 }
 
 fn send_shard_counts(ctx: &mut NodeContext, log: &Log, to: Lane, topics: impl RangeBounds<TopicId>) {
-    let topics = log.state.catalogue.topics.range(topics).filter(|(_, it)| !it.definition.is_being_raised_in(ctx.origin));
+    let topics = log
+        .state
+        .catalogue
+        .topics
+        .range(topics)
+        .filter(|(_, it)| !it.definition.is_being_raised_in(ctx.setup.origin));
     let counts: Vec<_> = topics.map(|(topic, it)| (*topic, ShardCount::of(&it.definition).0)).collect();
     if !counts.is_empty() {
         ctx.send_to_head(to, HeadMessage::ShardCounts(counts));

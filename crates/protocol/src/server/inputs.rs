@@ -198,7 +198,8 @@ impl Server {
             Request::CreateTopic { .. }
             | Request::SetRetention { .. }
             | Request::SetConfigs { .. }
-            | Request::DeleteTopic { .. } | Request::ResizeTopic { .. }
+            | Request::DeleteTopic { .. }
+            | Request::ResizeTopic { .. }
                 if RemoteRegions::is_home_closed(ctx) =>
             {
                 ctx.respond(from, Response::Retry { lane: ctx.setup.layout.epoch_lane() })
@@ -296,7 +297,8 @@ impl Server {
             | Request::ClaimName { .. }
             | Request::SetRetention { .. }
             | Request::SetConfigs { .. }
-            | Request::DeleteTopic { .. } | Request::ResizeTopic { .. }
+            | Request::DeleteTopic { .. }
+            | Request::ResizeTopic { .. }
             | Request::SetSettings { .. }
             | Request::MarkBucket { .. } => {
                 self.region.handle_request(ctx, epoch_lane_mut(&mut self.replicas), from, principal, request)
@@ -304,7 +306,13 @@ impl Server {
             Request::Topics { id, from: first, limit } => {
                 let lane = ctx.setup.layout.epoch_lane();
                 let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {
-                    Some(it) => it.log().state.catalogue.answer(ctx, id, (ctx.tip(lane).clock, ctx.tip(lane).fence), first, limit),
+                    Some(it) => it.log().state.catalogue.answer(
+                        ctx,
+                        id,
+                        (ctx.tip(lane).clock, ctx.tip(lane).fence),
+                        first,
+                        limit,
+                    ),
                     None => Response::Retry { lane },
                 };
                 ctx.respond(from, response);

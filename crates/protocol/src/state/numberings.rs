@@ -24,9 +24,9 @@ struct Gaps {
     /// From the first to the last number of the gaps that are no longer listed.
     forgotten: Option<(u64, u64)>,
     atomics_through: u64,
- era: Epoch,
- earlier: Vec<Era>,
- forgotten_eras_through: u64,
+    era: Epoch,
+    earlier: Vec<Era>,
+    forgotten_eras_through: u64,
 }
 
 impl Row for Gaps {
@@ -62,7 +62,9 @@ impl Numberings {
             gaps: gaps.listed.iter().map(|gap| gap.into_inner()).collect(),
             forgotten_gaps: gaps.forgotten,
             atomics_through: gaps.atomics_through,
-era: gaps.era, earlier: gaps.earlier.clone(), forgotten_eras_through: gaps.forgotten_eras_through,
+            era: gaps.era,
+            earlier: gaps.earlier.clone(),
+            forgotten_eras_through: gaps.forgotten_eras_through,
             ..state
         }
     }
@@ -80,7 +82,8 @@ impl Gaps {
         self.earlier.extend((batched_through > 0).then_some(ended));
         self.era = era;
         while self.earlier_weight() > MAX_ERAS_AND_GAPS {
-            self.forgotten_eras_through = self.forgotten_eras_through.max(self.earlier.remove(0).batched_through);
+            self.forgotten_eras_through =
+                self.forgotten_eras_through.max(self.earlier.remove(0).batched_through);
         }
     }
 

@@ -74,6 +74,7 @@ mod timing;
 mod topic_deletion;
 mod topic_keys;
 mod topic_options;
+mod topic_raises;
 mod topics;
 mod torn_snapshots;
 mod trims;

@@ -175,7 +175,7 @@ fn an_entry_that_shares_a_batch_with_a_deleted_topics_can_be_appended_again() {
     let mut world = World::healthy(Shape::plain(1));
     let [application, operator] = [EAST; 2].map(|region| world.new_process(region));
     let old = run(&mut world, &application, async |client| fill(client, 3, "a").await);
-    world.drop_messages(|it| matches!(it.response(), Some(Response::DeletedShards(_))));
+    world.drop_messages(|it| matches!(it.response(), Some(Response::TopicNews { .. })));
     run(&mut world, &operator, async |client| client.delete_topic("orders").await.unwrap());
     world.crash(world.replicas(EAST, Lane(0))[0]);
     for (process, has_heard) in [(application, false), (operator, true)] {

@@ -18,7 +18,7 @@ const MAX_WAITING: usize = 1 << 17;
 /// up by one lane leave their coordinators' windows open to the rest.
 const ATOMIC_FRACTION: usize = 8;
 
-/// This lane holds too much that is unacknowledged. Nothing was submitted, and other lanes may have room.
+/// This lane holds too much that is unacknowledged, or a topic is being resized. Nothing was submitted, and other lanes may have room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("lane {0} has no room; try again when some of its appends have ended")]
 pub struct NoRoom(pub Lane);
@@ -41,6 +41,8 @@ pub struct BufferBudget {
     client_limit: usize,
     /// What a lane may hold in each sequence however much the others do, so that dead lanes cannot block it.
     share: usize,
+    /// Appends that had room before are being queued again.
+    pub is_lifted: bool,
 }
 
 impl BufferBudget {
@@ -50,6 +52,7 @@ impl BufferBudget {
             lanes: vec![LaneBudget::default(); layout.lanes.into()],
             bytes: 0,
             lane_limits: [tuning.lane_bytes, tuning.lane_bytes / ATOMIC_FRACTION].map(|limit| limit.max(1)),
+            is_lifted: false,
             client_limit: tuning.client_bytes,
             share: (tuning.client_bytes / 2 / usize::from(layout.lanes)).max(1),
         }
@@ -70,7 +73,7 @@ impl BufferBudget {
         let held = self.lanes[usize::from(lane.0)].bytes[sequence as usize];
         let fits = held < self.lane_limits[sequence as usize]
             && (self.bytes < self.client_limit || held < self.share);
-        if fits { Ok(()) } else { Err(NoRoom(lane)) }
+        if fits || self.is_lifted { Ok(()) } else { Err(NoRoom(lane)) }
     }
 
     #[inline]
@@ -111,6 +114,10 @@ impl BufferBudget {
                 lanes_of(layout, lane, shards).for_each(|lane| release(lane, Sequence::Atomics))
             }
         }
+    }
+
+    pub fn wake_all(&mut self, wakers: &mut Vec<Waker>) {
+        self.lanes.iter_mut().for_each(|lane| wakers.append(&mut lane.waiting));
     }
 
     pub fn wait(&mut self, lane: Lane, waker: &Waker, wakers: &mut Vec<Waker>) {

@@ -7,10 +7,13 @@ use sennit_wire::{
     Tag, Tagging, TopicId, has_shard,
 };
 
-use super::key;
+use super::{Destination, key};
 use crate::BadConditions;
+use crate::machine::known_topics::KnownTopics;
 use crate::machine::view::View;
 use crate::machine::{ShardOrKey, Topic};
+use crate::metadata::split_payload;
+use crate::rich_entry::Decoded;
 
 /// The tags of an entry, and the guards under which it is appended.
 ///
@@ -50,6 +53,8 @@ pub struct Conditions {
     /// Guarded at the bookmark, as the tags are.
     guards: Vec<TagName>,
     bookmark: Option<Box<Bookmark>>,
+    /// Only a state machine's own entries have its tags, so it does not matter where others put their keys.
+    pub(crate) allows_lax_keys: bool,
 }
 
 /// What chose an entry's shards of topics.
@@ -231,10 +236,11 @@ impl Conditions {
         shards: &[Shard],
         chooser: Chooser,
     ) -> Result<(), BadConditions> {
-        if !topic.has_strict_keys() && self.guards_by_key(topic.id(), chooser) {
+        if !topic.has_strict_keys() && !self.allows_lax_keys && self.guards_by_key(topic.id(), chooser) {
             return Err(BadConditions::LaxKeys);
         }
-        if topic.key_stride() == topic.shard_count() {
+        // A bookmark from before a raise is stale, which is no mistake.
+        if topic.key_stride() == topic.shard_count() || self.unread_raise_of(topic, shards).is_some() {
             return Ok(());
         }
         self.check_placement(topic, topic.key_stride(), shards, chooser)?;
@@ -244,6 +250,43 @@ impl Conditions {
         let guarded = shards.iter().filter(|it| it.topic() == Some(topic.id()) && is_guarded(it));
         let unread = guarded.flat_map(|it| topic.key_class(*it)).find(|it| !is_read(it));
         unread.map_or(Ok(()), |shard| Err(BadConditions::KeyPartlyRead(shard)))
+    }
+
+    /// The same check for the topics that have been raised, perhaps while the append was waiting.
+    pub(super) fn check_raised(
+        &self,
+        topics: &KnownTopics,
+        to: &[Destination],
+        shards: &[Shard],
+        payload: &[u8],
+    ) -> Result<(), BadConditions> {
+        for to in to {
+            let Some(topic) = topics.raised(to.shard) else { continue };
+            let key = split_payload(payload).ok().and_then(|(metadata, _)| Decoded::new(metadata).key);
+            // A group's commit guards only its own log, wherever its result goes.
+            if !self.tags.is_empty() || self.guards_by_key(topic.id(), Chooser::Key) {
+                self.check_counts(topic, shards, to.hash.map_or(Chooser::Caller(key), |_| Chooser::Key))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// K4: a key's tags stay behind when it moves, so a guard's reader must have passed the raise. If it has not, this is
+    /// the stamp that it must reach.
+    pub(super) fn unread_raise(&self, topics: &KnownTopics, shards: &[Shard]) -> Option<Stamp> {
+        shards.iter().filter_map(|shard| self.unread_raise_of(topics.raised(*shard)?, &[*shard])).max()
+    }
+
+    fn unread_raise_of(&self, topic: &Topic, shards: &[Shard]) -> Option<Stamp> {
+        let (raise, bookmark) = (topic.last_raise()?, self.bookmark.as_ref()?);
+        let classes =
+            shards.iter().filter(|it| it.topic() == Some(topic.id())).flat_map(|it| topic.key_class(*it));
+        let mut places = classes.filter_map(|shard| bookmark.place_on(shard, raise.origin));
+        places.any(|place| place < raise.boundary()).then_some(raise.boundary())
+    }
+
+    pub(super) fn without_guards(&self) -> Self {
+        Self { guards: Vec::new(), bookmark: None, ..self.clone() }
     }
 
     /// Whether [`Self::check_counts`] would refuse them under some count that another region may yet give the topic.

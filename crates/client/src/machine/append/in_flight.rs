@@ -13,13 +13,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Append, AppendId, Body, Lane, NodeId, Numbering, Request, RunOffset, Sequence, SignedCommit,
-    Stamp, Time, WRITER_WINDOW, WriterId,
+    Anchor, Append, AppendId, Body, Epoch, Lane, NodeId, Numbering, Placing, Request, RunOffset, Sequence,
+    SignedCommit, Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
 use super::congestion_window::CongestionWindow;
 use super::key::UNDATED;
 use super::pending::Completion;
+use super::placing::Redo;
 use crate::machine::SessionState;
 use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};
@@ -45,6 +46,9 @@ pub struct Batch {
     /// The sessions that submitted its entries. Each comes with the index of the last of its consecutive entries.
     pub sessions: Vec<(SessionState, u32)>,
     pub completion: Arc<Completion>,
+    pub redo: Redo,
+    /// Its fence is set when it is first sent.
+    pub placing: Placing,
 }
 
 impl Batch {
@@ -166,6 +170,8 @@ impl InFlight {
             if self.sent.is_empty() {
                 self.resend_at = now + self.resend_delay(0, view);
             }
+            batch.placing.fence =
+                if let Redo::Never(_) = batch.redo { Some(Epoch(0)) } else { view.topics.placing };
             self.in_flight_bytes += batch.bytes;
             self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
             self.in_flight += 1;
@@ -196,7 +202,7 @@ impl InFlight {
             numbering: batch.numbering.clone(),
             body: batch.body.clone(),
             seen,
-placing: Default::default(),
+            placing: batch.placing.clone(),
         };
         view.outbox.push_back((head, Request::Append(append)));
     }

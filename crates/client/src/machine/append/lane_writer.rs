@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Sequence, Shard, Time,
-    WriterId, put_batch_entry,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_GAPS, NodeId, Numbering, Placing, Sequence, Shard,
+    Time, WriterId, put_batch_entry,
 };
 
 use super::in_flight::{Batch, InFlight};
 use super::pending::{Completion, Pending};
+use super::placing::{Destination, EntryNote, Redo};
 use crate::machine::session::Hearsay;
 use crate::machine::view::View;
 use crate::machine::{SessionState, Tuning};
@@ -40,6 +41,7 @@ struct OpenBatch {
     opened: Time,
     sessions: Vec<(SessionState, u32)>,
     completion: Arc<Completion>,
+    notes: Vec<EntryNote>,
 }
 
 pub struct LaneWriter {
@@ -88,7 +90,7 @@ impl LaneWriter {
         &mut self,
         session: &SessionState,
         number: u64,
-        shard: Shard,
+        (shard, to): (Shard, &[Destination]),
         data: &[u8],
     ) -> Option<Pending> {
         let open = self.open.as_mut()?;
@@ -109,6 +111,9 @@ impl LaneWriter {
         open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
         open.number = number;
         let place = open.entries - 1;
+        if number > 0 || to[0].hash.is_some() {
+            open.notes.extend(to.iter().map(|&to| EntryNote { place, number, to }));
+        }
         match open.sessions.last_mut() {
             Some((last, last_place)) if last.is(session) => *last_place = place,
             _ => open.sessions.push((session.clone(), place)),
@@ -141,6 +146,7 @@ impl LaneWriter {
             opened: now,
             sessions: Vec::new(),
             completion: Arc::default(),
+            notes: Vec::new(),
         });
     }
 
@@ -159,6 +165,8 @@ impl LaneWriter {
             deadline: open.opened + tuning.timeout,
             sessions: open.sessions,
             completion: open.completion,
+            redo: Redo::Entries(open.notes),
+            placing: Placing::default(),
         });
     }
 

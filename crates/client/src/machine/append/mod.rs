@@ -16,6 +16,7 @@ mod lane_writer;
 mod named;
 mod numberer;
 mod pending;
+mod placing;
 mod run;
 mod submit;
 
@@ -23,7 +24,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, AppendId, Grants, Lane, Receipt, Refusal, RunOffset, Sequence, Stamp, Time, WriterId,
+    Anchor, AppendId, Grants, Lane, Receipt, Refusal, RunOffset, Sequence, Stamp, Time, WriterId, WriterState,
 };
 
 use self::budget::BufferBudget;
@@ -39,6 +40,8 @@ use self::numberer::Numberer;
 use self::pending::BatchOutcome;
 pub(super) use self::pending::Completion;
 pub use self::pending::{KeyedPending, Pending};
+pub use self::placing::{Destination, Destinations, PlacedBy};
+use self::placing::{Redo, RefusedBatch, Replay};
 pub use self::run::{PendingRun, Run, RunReceipt};
 use super::view::View;
 use crate::{AppendError, BadConditions, Refused, Unknown};
@@ -53,6 +56,8 @@ struct WriterCore {
     numberer: Numberer,
     /// Why it takes no more appends.
     stopped: Option<Refusal>,
+    /// One of its appends has failed since it was queued, so none may be queued again.
+    has_failed: bool,
     is_closed: bool,
 }
 
@@ -69,12 +74,19 @@ pub struct Appends {
     next_due: Time,
     keys_made: u64,
     token: key::TokenTag,
+    pub(super) replay: Replay,
 }
 
 impl WriterCore {
-    fn new(id: WriterId, lanes: u16) -> Self {
+    fn new(id: WriterId, lanes: u16, states: &[WriterState]) -> Self {
         let lane_writers = (0..lanes).map(|lane| LaneWriter::new(id, Lane(lane))).collect();
-        Self { lane_writers, numberer: Numberer::new(lanes), stopped: None, is_closed: false }
+        Self {
+            lane_writers,
+            numberer: Numberer::new(states),
+            stopped: None,
+            has_failed: false,
+            is_closed: false,
+        }
     }
 }
 
@@ -83,13 +95,14 @@ impl Appends {
         let own = WriterId { key: view.random.u64(..), incarnation: 0 };
         Self {
             own,
-            writers: [(own, WriterCore::new(own, view.layout.lanes))].into(),
+            writers: [(own, WriterCore::new(own, view.layout.lanes, &[]))].into(),
             budget: BufferBudget::new(view.layout, &view.tuning),
             grants: Grants::everything(),
             dirty: Vec::new(),
             next_due: Time::NEVER,
             keys_made: 0,
             token: key::TokenTag::default(),
+            replay: Replay::default(),
         }
     }
 
@@ -163,16 +176,24 @@ impl Appends {
         view: &mut View,
     ) {
         let lane = anchor.lane;
-        let outcome = match receipt {
+        let mut outcome = match receipt {
             Receipt::Stamped(first) => Ok((first, anchor, signature)),
             Receipt::Refused(refusal) => Err(refusal.into()),
             Receipt::TooOld => Err(AppendError::Unknown(Unknown::TooOld)),
         };
         let Some(lane_writer) = self.lane_writer(id.writer, lane) else { return };
-        let Some(batch) = lane_writer.window(id.sequence).complete(now, id.serial, outcome.is_ok(), view)
-        else {
+        let goes_on = matches!(receipt, Receipt::Stamped(_) | Receipt::Refused(Refusal::Resized(_)));
+        let Some(batch) = lane_writer.window(id.sequence).complete(now, id.serial, goes_on, view) else {
             return;
         };
+        if let Receipt::Refused(Refusal::Resized(fence)) = receipt {
+            view.topics.hear_of_fence(fence);
+            let Redo::Never(refusal) = batch.redo else {
+                self.replay.refused.push(RefusedBatch { writer: id.writer, lane, serial: id.serial, batch });
+                return self.mark_dirty(id.writer, lane);
+            };
+            outcome = Err(refusal.into());
+        }
         // The lane has no record of this batch, so it holds back the later ones, which now follow a gap in the
         // serials. An ordinary writer closes the gap by confirming this serial and sending them again. A named
         // writer must not, so its gap never closes.
@@ -219,6 +240,7 @@ impl Appends {
     /// numbers have no holes.
     fn stop(&mut self, id: WriterId, cause: AppendError, view: &mut View) {
         let Some(writer) = self.writers.get_mut(&id).filter(|_| id != self.own) else { return };
+        writer.has_failed = true;
         let fenced = cause.refusal().filter(|refusal| *refusal == Refusal::Fenced);
         let refusal = *writer.stopped.get_or_insert(fenced.unwrap_or(Refusal::Interrupted));
         for (lane_writer, lane) in writer.lane_writers.iter_mut().zip((0..).map(Lane)) {
@@ -234,7 +256,9 @@ impl Appends {
         if now >= self.next_due {
             self.next_due = Time::NEVER;
             self.writers.retain(|_, writer| {
-                !writer.is_closed || !writer.lane_writers.iter().all(LaneWriter::is_empty)
+                !writer.is_closed
+                    || !self.replay.refused.is_empty()
+                    || !writer.lane_writers.iter().all(LaneWriter::is_empty)
             });
             view.layout.all_lanes().for_each(|lane| self.mark_lane_dirty(lane, |_| {}));
         }

@@ -1,13 +1,14 @@
 //! Opening a named writer: fencing its earlier incarnations, learning what they committed, and claiming its name.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use sennit_wire::{
-    Lane, Layout, OtherOwner, Ownership, Request, Response, Shard, ShardRanges, Shards, Time, WriterId,
-    WriterState,
+    Epoch, Lane, Layout, OtherOwner, Ownership, Request, Response, Shard, ShardRanges, Shards, Time,
+    WriterId, WriterState,
 };
 
 use super::key;
@@ -33,6 +34,7 @@ pub struct NamedWriter {
     /// One for each lane, as of the opening.
     writer_states: Vec<WriterState>,
     ownership: Ownership,
+    next_number: u64,
     /// The last number that was submitted, or the end of those straight after it that were found to be committed.
     accounted_through: Arc<AtomicU64>,
 }
@@ -49,16 +51,22 @@ impl NamedWriter {
 
     /// One more than the highest number that earlier incarnations committed.
     pub fn next_number(&self) -> u64 {
-        let highest = |writer_state: &WriterState| {
-            let atomic = writer_state.atomics.last().copied().unwrap_or_default();
-            atomic.max(writer_state.forgotten_through).max(writer_state.batched_through)
-        };
-        self.writer_states.iter().map(highest).fold(taken_over_at(self.ownership), u64::max).saturating_add(1)
+        self.next_number
     }
 
     /// See [`Writer::was_committed`](crate::Writer::was_committed).
     pub fn was_committed(&self, number: u64, shards: &[Shard]) -> Result<bool, Undecided> {
-        let was_committed = self.was_committed_here(number, shards).ok_or(Undecided::Forgotten(number))?;
+        self.was_committed_among(number, &[(Epoch(0), shards.into())])
+    }
+
+    /// The same for an append whose shards depend on when it was made. Each list holds from its epoch until the next one's.
+    pub(crate) fn was_committed_among(
+        &self,
+        number: u64,
+        placements: &[(Epoch, Shards)],
+    ) -> Result<bool, Undecided> {
+        let was_committed =
+            self.was_committed_here_among(number, placements).ok_or(Undecided::Forgotten(number))?;
         if was_committed {
             // To pass over this number now leaves no gap.
             _ = self.accounted_through.compare_exchange(
@@ -70,7 +78,11 @@ impl NamedWriter {
             return Ok(true);
         }
         match self.ownership {
-            Ownership::Own { overrules, .. } if self.may_have_lost_its_decision(shards, overrules) => {
+            Ownership::Own { overrules, .. }
+                if placements
+                    .iter()
+                    .any(|(_, shards)| self.may_have_lost_its_decision(shards, overrules)) =>
+            {
                 Err(Undecided::Restored)
             }
             Ownership::Own { .. } => Ok(false),
@@ -90,25 +102,36 @@ impl NamedWriter {
 
     /// As [`Self::was_committed`], for this token in this region, whoever else has used the name. None if its lane has forgotten.
     pub fn was_committed_here(&self, number: u64, shards: &[Shard]) -> Option<bool> {
-        if number == 0 || shards.is_empty() {
+        self.was_committed_here_among(number, &[(Epoch(0), shards.into())])
+    }
+
+    pub(super) fn was_committed_here_among(
+        &self,
+        number: u64,
+        placements: &[(Epoch, Shards)],
+    ) -> Option<bool> {
+        if number == 0 || placements[0].1.is_empty() {
             return Some(false);
         } else if number <= taken_over_at(self.ownership) {
             return Some(true);
         }
-        let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
-        if shards.len() > 1 {
-            return match state.atomics.binary_search(&number) {
-                Ok(_) => Some(true),
-                Err(_) if number > state.forgotten_through => Some(false),
-                Err(_) => self.writer_states.iter().any(|it| number <= it.atomics_through).then_some(true),
-            };
+        let ends = placements[1..].iter().map(|(epoch, _)| *epoch).chain([Epoch(u64::MAX)]);
+        any_of(placements.iter().zip(ends).map(|((from, shards), end)| {
+            let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
+            if shards.len() > 1 {
+                self.has_atomic(state, number)
+            } else {
+                has_batched(state, *from..end, number)
+            }
+        }))
+    }
+
+    fn has_atomic(&self, state: &WriterState, number: u64) -> Option<bool> {
+        match state.atomics.binary_search(&number) {
+            Ok(_) => Some(true),
+            Err(_) if number > state.forgotten_through => Some(false),
+            Err(_) => self.writer_states.iter().any(|it| number <= it.atomics_through).then_some(true),
         }
-        let has_number = |&(first, last): &(u64, u64)| (first..=last).contains(&number);
-        if state.forgotten_gaps.as_ref().is_some_and(has_number) {
-            return None;
-        }
-        let gap = state.gaps.get(state.gaps.partition_point(|(_, last)| *last < number));
-        Some(number <= state.batched_through && !gap.is_some_and(has_number))
     }
 
     /// The lane that decides an append to these shards, of which there is at least one.
@@ -118,14 +141,38 @@ impl NamedWriter {
         self.layout.coordinator(self.id, None, None, &shards)
     }
 
-    pub(super) fn batched_through(&self, lane: Lane) -> u64 {
-        self.writer_states[usize::from(lane.0)].batched_through
+    pub(super) fn writer_states(&self) -> &[WriterState] {
+        &self.writer_states
     }
 
     /// Notes a number that is submitted. Returns how far those before it were submitted or found to be committed.
     pub(super) fn account_through(&self, number: u64) -> u64 {
         self.accounted_through.swap(number, Ordering::Relaxed)
     }
+}
+
+/// Whether a lane has a batched entry with this number, if that would have gone there in these eras.
+fn has_batched(state: &WriterState, eras: Range<Epoch>, number: u64) -> Option<bool> {
+    let has_number = |&(first, last): &(u64, u64)| (first..=last).contains(&number);
+    let earlier = state.earlier.iter().map(|it| (it.fence, it.batched_through, &it.gaps, it.forgotten_gaps));
+    let all = earlier.chain([(state.era, state.batched_through, &state.gaps, state.forgotten_gaps)]);
+    let answers = all.filter(|(era, ..)| eras.contains(era)).map(|(_, through, gaps, forgotten)| {
+        let gap = gaps.get(gaps.partition_point(|(_, last)| *last < number));
+        (!forgotten.as_ref().is_some_and(has_number))
+            .then(|| number <= through && !gap.is_some_and(has_number))
+    });
+    any_of(answers.chain((number <= state.forgotten_eras_through).then_some(None)))
+}
+
+/// Kleene's disjunction, in which None is unknown.
+fn any_of(answers: impl Iterator<Item = Option<bool>>) -> Option<bool> {
+    answers.max_by_key(|answer| answer.map_or(1, |it| 2 * u8::from(it))).unwrap_or(Some(false))
+}
+
+fn highest_number(state: &WriterState) -> u64 {
+    let forgotten = [state.forgotten_through, state.forgotten_eras_through];
+    let listed = state.earlier.iter().map(|era| era.batched_through).chain(state.atomics.last().copied());
+    listed.chain(forgotten).fold(state.batched_through, u64::max)
 }
 
 /// How far the name's earlier owners had got.
@@ -224,7 +271,10 @@ impl OpenWriter {
     }
 
     fn finish(&mut self, ctx: &OpContext, ownership: Ownership) -> NamedWriter {
+        let highest =
+            self.writer_states.values().map(highest_number).fold(taken_over_at(ownership), u64::max);
         NamedWriter {
+            next_number: highest.saturating_add(1),
             id: self.id,
             layout: ctx.view.layout,
             session: SessionState::new(ctx.view.cluster.id),
@@ -279,6 +329,11 @@ impl Operation for OpenWriter {
             }
         }
         if !self.asked.is_empty() {
+            return None;
+        }
+        // Earlier openings may have placed keys by counts that this client has yet to hear of.
+        self.writer_states.values().for_each(|state| ctx.view.topics.hear_of_fence(state.era));
+        if ctx.view.topics.has_outdated() {
             return None;
         }
         Some(self.poll_claim(ctx)?.map(|ownership| self.finish(ctx, ownership)))

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Lane, Numbering, WRITER_WINDOW};
+use sennit_wire::{Epoch, Lane, Numbering, WRITER_WINDOW, WriterState};
 
 use super::{NamedWriter, Pending};
 
@@ -20,32 +20,41 @@ pub struct Numberer {
     /// From the oldest that is not known to be committed.
     atomics: VecDeque<(u64, Pending)>,
     lanes: Vec<Told>,
+    /// The fence as of which it places keys. See [`sennit_wire::Era`].
+    pub era: Epoch,
 }
 
-/// What this opening has told a lane.
+/// What a lane has been told.
 #[derive(Clone, Default)]
 struct Told {
+    era: Epoch,
     batched_through: u64,
     atomics_through: u64,
 }
 
 impl Numberer {
-    pub fn new(lanes: u16) -> Self {
-        Self { last: 0, skipped: None, atomics: VecDeque::new(), lanes: vec![Told::default(); lanes.into()] }
+    pub fn new(lanes: &[WriterState]) -> Self {
+        let told =
+            |it: &WriterState| Told { era: it.era, batched_through: it.batched_through, atomics_through: 0 };
+        let era = lanes.iter().map(|it| it.era).max().unwrap_or_default();
+        Self {
+            last: 0,
+            skipped: None,
+            atomics: VecDeque::new(),
+            lanes: lanes.iter().map(told).collect(),
+            era,
+        }
     }
 
     /// Notes an entry of a batch, and adds to that batch's numbering.
-    pub fn add_batched(
-        &mut self,
-        named: &NamedWriter,
-        number: u64,
-        lane: Lane,
-        batch: &mut Option<Box<Numbering>>,
-    ) {
-        self.add(named, number);
+    pub fn add_batched(&mut self, number: u64, lane: Lane, batch: &mut Option<Box<Numbering>>) {
         let told = &mut self.lanes[usize::from(lane.0)];
-        let previous = told.batched_through.max(named.batched_through(lane));
-        told.batched_through = number;
+        if told.era < self.era {
+            (told.era, told.batched_through) = (self.era, 0);
+            batch.get_or_insert_default().era = self.era;
+        }
+        let previous = told.batched_through;
+        told.batched_through = number.max(previous);
         if number <= previous {
             batch.get_or_insert_default().filled.push(number);
         } else if self.skipped.is_some_and(|(_, last)| last > previous) {
@@ -54,18 +63,12 @@ impl Numberer {
     }
 
     /// Notes an atomic append, and returns its numbering.
-    pub fn add_atomic(
-        &mut self,
-        named: &NamedWriter,
-        number: u64,
-        lane: Lane,
-        pending: Pending,
-    ) -> Option<Box<Numbering>> {
-        self.add(named, number);
+    pub fn add_atomic(&mut self, number: u64, lane: Lane, pending: Pending) -> Option<Box<Numbering>> {
         while self.atomics.front().is_some_and(|(_, it)| matches!(it.try_result(), Some(Ok(_)))) {
             self.atomics.pop_front();
         }
-        self.atomics.push_back((number, pending));
+        self.atomics
+            .insert(self.atomics.partition_point(|(earlier, _)| *earlier < number), (number, pending));
         let first_in_doubt = self.skipped.map_or(u64::MAX, |(first, _)| first).min(self.atomics[0].0);
         let (told, atomics_through) = (&mut self.lanes[usize::from(lane.0)], first_in_doubt - 1);
         if atomics_through.saturating_sub(told.atomics_through) < ATOMICS_REPORT_INTERVAL {
@@ -75,7 +78,8 @@ impl Numberer {
         Some(Box::new(Numbering { atomics_through, ..Numbering::default() }))
     }
 
-    fn add(&mut self, named: &NamedWriter, number: u64) {
+    /// Notes a number, before it is first added to a lane.
+    pub fn add(&mut self, named: &NamedWriter, number: u64) {
         let accounted = named.account_through(number);
         if accounted < number - 1 {
             self.skipped = Some((self.skipped.map_or(accounted + 1, |(first, _)| first), number - 1));

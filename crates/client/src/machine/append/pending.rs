@@ -15,12 +15,19 @@ pub type BatchOutcome = Result<(Stamp, Anchor, Option<u64>), AppendError>;
 #[derive(Debug, Default)]
 pub struct Completion {
     outcome: OnceLock<BatchOutcome>,
+    /// In place of that, if its entries were placed again.
+    each: OnceLock<Vec<Result<Stamp, AppendError>>>,
     waiting: Mutex<Vec<Waker>>,
     /// A run's, if it came before the outcome.
     pub(super) run_offset: OnceLock<Box<RunOffset>>,
 }
 
 impl Completion {
+    pub fn complete_each(&self, outcomes: Vec<Result<Stamp, AppendError>>, wakers: &mut Vec<Waker>) {
+        self.each.set(outcomes).expect("an append is settled once");
+        wakers.append(&mut self.waiting.lock());
+    }
+
     pub fn complete(&self, outcome: BatchOutcome, wakers: &mut Vec<Waker>) {
         self.outcome.set(outcome).expect("an append is settled once");
         wakers.append(&mut self.waiting.lock());
@@ -55,7 +62,10 @@ impl Pending {
     /// The outcome, if it is known.
     #[inline]
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
-        Some(self.completion.outcome.get()?.map(|(first, ..)| first.plus(self.place.into())))
+        match self.completion.outcome.get() {
+            Some(outcome) => Some(outcome.map(|(first, ..)| first.plus(self.place.into()))),
+            None => Some(self.completion.each.get()?[self.place as usize]),
+        }
     }
 }
 

@@ -12,6 +12,8 @@ use sennit_wire::{
 
 use super::lane_writer::ENTRY_PREFIX_BYTES;
 use super::{Batch, NoRoom, Pending};
+use super::{Destination, PlacedBy};
+use crate::machine::Topic;
 use crate::machine::{ClientCore, SessionState};
 use crate::{Addressed, AppendError, AppendKey, AsEntry, BadEntry};
 
@@ -28,6 +30,7 @@ const RUN_OVERHEAD_BYTES: usize = 256;
 pub struct Run {
     header: RunHeader,
     encoded: Vec<u8>,
+    pub(crate) placed_by: PlacedBy,
 }
 
 impl Run {
@@ -39,7 +42,7 @@ impl Run {
     /// The same, with room for entries of about so many bytes.
     pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
         let header = RunHeader { shard: shard.into(), entries: 0, sequence: None, is_synchronous: false };
-        Self { header, encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)) }
+        Self { header, placed_by: None, encoded: Vec::with_capacity(bytes.min(MAX_BATCH_BYTES)) }
     }
 
     /// Makes it an idempotent producer's. It is then appended only if it is that producer's next run on the shard, and
@@ -53,6 +56,13 @@ impl Run {
     /// a producer, so its runs wait only if other appends have made the node batch.
     pub fn synchronous(mut self, is_synchronous: bool) -> Self {
         self.header.is_synchronous = is_synchronous;
+        self
+    }
+
+    /// Has it [refused](Refusal::Resized) if the topic's keys have moved since this lookup. That is for a caller that has
+    /// [checked its keys](Topic::accepts_key).
+    pub fn unless_resized(mut self, topic: &Topic) -> Self {
+        self.placed_by = topic.has_strict_keys().then(|| (topic.id(), topic.key_modulus()));
         self
     }
 
@@ -159,6 +169,16 @@ impl ClientCore {
         header: RunHeader,
         encoded: &Bytes,
     ) -> Result<PendingRun, NoRoom> {
+        self.submit_placed_run(now, session, (header, encoded), None)
+    }
+
+    pub(crate) fn submit_placed_run(
+        &mut self,
+        now: Time,
+        session: &SessionState,
+        (header, encoded): (RunHeader, &Bytes),
+        placed_by: PlacedBy,
+    ) -> Result<PendingRun, NoRoom> {
         if header.entries == 0 {
             return Ok(PendingRun::failed(header, BadEntry::EmptyRun));
         } else if let Err(refusal) = self.check_entry(header.shard, &[]) {
@@ -167,13 +187,21 @@ impl ClientCore {
         let (lane, body) = (self.view.layout.lane_of(header.shard), Body::Run(header, encoded.clone()));
         Ok(PendingRun {
             header,
-            pending: self.queue_whole(now, session, lane, body, (header.entries, encoded.len()))?,
+            pending: self.queue_whole(
+                now,
+                session,
+                lane,
+                body,
+                (header.entries, encoded.len()),
+                placed_by,
+            )?,
         })
     }
 
     /// Whether a batch may have this entry.
-    pub(crate) fn check_batched(&self, shards: &[Shard], payload: &[u8]) -> Result<(), Refusal> {
-        shards.iter().try_for_each(|shard| self.check_entry(*shard, payload))
+    pub(crate) fn check_batched(&self, to: &[Destination], payload: &[u8]) -> Result<(), Refusal> {
+        to.first().ok_or(Refusal::Malformed)?;
+        to.iter().try_for_each(|it| self.check_entry(it.shard, payload))
     }
 
     /// Submits [checked](Self::check_batched) entries of one lane, to be appended all or none. The stamp is the first one's.
@@ -184,13 +212,14 @@ impl ClientCore {
         key: Option<AppendKey>,
         lane: Lane,
         (entries, encoded): (u32, &Bytes),
+        placed_by: PlacedBy,
     ) -> Result<Pending, NoRoom> {
         let body = match key.map(|key| key.for_client(self.view.origin, self.appends.token)) {
             None => Body::Batch(encoded.clone()),
             Some(Ok(key)) => Body::Keyed(key, encoded.clone()),
             Some(Err(refused)) => return Ok(Pending::failed(AppendError::Refused(refused))),
         };
-        self.queue_whole(now, session, lane, body, (entries, encoded.len()))
+        self.queue_whole(now, session, lane, body, (entries, encoded.len()), placed_by)
     }
 
     /// Binds a key to the digest of a whole batch, in the key's own lane.
@@ -205,7 +234,14 @@ impl ClientCore {
             Ok(key) => key,
             Err(refused) => return Ok(Pending::failed(AppendError::Refused(refused))),
         };
-        self.queue_whole(now, session, self.view.layout.home(key.hash.0), Body::Claim(key, digest), (1, 0))
+        self.queue_whole(
+            now,
+            session,
+            self.view.layout.home(key.hash.0),
+            Body::Claim(key, digest),
+            (1, 0),
+            None,
+        )
     }
 
     fn queue_whole(
@@ -215,8 +251,12 @@ impl ClientCore {
         lane: Lane,
         body: Body,
         (entries, bytes): (u32, usize),
+        placed_by: PlacedBy,
     ) -> Result<Pending, NoRoom> {
         let writer = self.appends.own;
+        if !self.can_place(placed_by.iter().map(|(topic, _)| *topic)) {
+            return self.hold(now, lane).map(Pending::failed);
+        }
         self.appends.budget.check(lane, Sequence::Batches)?;
         let batch = Batch {
             body,
@@ -230,6 +270,8 @@ impl ClientCore {
             deadline: now + self.view.tuning.timeout,
             sessions: vec![(session.clone(), entries - 1)],
             completion: Arc::default(),
+            redo: self.redo_whole(placed_by),
+            placing: Default::default(),
         };
         self.appends.budget.take_for_entry(lane, batch.bytes);
         let pending = Pending::new(&batch.completion, 0);

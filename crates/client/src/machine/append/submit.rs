@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
-use sennit_wire::{Body, Grants, Key, Lane, Refusal, Sequence, Shard, Shards, Tagging, Time, WriterId};
+use sennit_wire::{
+    Body, Epoch, Grants, Key, Lane, Placing, Refusal, Sequence, Shard, Tagging, Time, TopicId, WriterId,
+};
 
 use super::lane_writer::ENTRY_OVERHEAD_BYTES;
 use super::{
-    AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending, WriterCore, key,
+    AppendKey, Batch, Conditions, Destination, Destinations, KeyedPending, NamedWriter, NoRoom, OpenWriter,
+    Pending, Redo, WriterCore, key,
 };
 use crate::machine::{ClientCore, SessionState};
 use crate::{AppendError, Refused};
@@ -22,24 +25,34 @@ const TIMED_EVERY: u32 = 8;
 
 /// Who an append is from.
 #[derive(Clone, Copy)]
-struct Sender<'a> {
-    session: &'a SessionState,
-    writer: WriterId,
-    number: u64,
+pub(super) struct Sender<'a> {
+    pub session: &'a SessionState,
+    pub writer: WriterId,
+    pub number: u64,
 }
 
 impl ClientCore {
     /// The common case of [`Self::submit`] under load, which needs neither the time nor an
     /// [advance](Self::advance): the entry joins a batch that is already waiting.
     #[inline]
-    pub fn join_batch(&mut self, session: &SessionState, shard: Shard, data: &[u8]) -> Option<Pending> {
+    pub fn join_batch(
+        &mut self,
+        session: &SessionState,
+        to: impl Into<Destination>,
+        data: &[u8],
+    ) -> Option<Pending> {
+        let to = [to.into()];
+        if !self.can_place(keyed_topics(&to)) {
+            return None;
+        }
+        let shard = self.view.topics.place(to[0]);
         self.check_entry(shard, data).ok()?;
         let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
         appends.budget.check(lane, Sequence::Batches).ok()?;
         let lane_writer = appends
             .lane_writer(appends.own, lane)
             .filter(|lane_writer| lane_writer.gathered() % TIMED_EVERY != 0)?;
-        let pending = lane_writer.join(session, 0, shard, data)?;
+        let pending = lane_writer.join(session, 0, (shard, &to), data)?;
         appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         Some(pending)
     }
@@ -49,10 +62,10 @@ impl ClientCore {
         &mut self,
         now: Time,
         session: &SessionState,
-        shard: Shard,
+        shard: impl Into<Destination>,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
-        self.queue_entry(now, Sender { session, writer: self.appends.own, number: 0 }, shard, data)
+        self.queue_entry(now, Sender { session, writer: self.appends.own, number: 0 }, &[shard.into()], data)
     }
 
     /// Submits one entry to all of `shards`, given in any order.
@@ -60,11 +73,11 @@ impl ClientCore {
         &mut self,
         now: Time,
         session: &SessionState,
-        shards: &[Shard],
+        shards: &[impl Into<Destination> + Copy],
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
-        self.queue_atomic(now, sender, shards, None, None, data)
+        self.queue_atomic(now, sender, &destinations(shards), None, None, data)
     }
 
     /// Submits one entry to all of `shards`, with the tags of `conditions`, unless one of their guards fails.
@@ -72,12 +85,12 @@ impl ClientCore {
         &mut self,
         now: Time,
         session: &SessionState,
-        shards: &[Shard],
+        shards: &[impl Into<Destination> + Copy],
         data: &[u8],
         conditions: &Conditions,
     ) -> Result<Pending, NoRoom> {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
-        self.queue_atomic(now, sender, shards, None, Some(conditions), data)
+        self.queue_atomic(now, sender, &destinations(shards), None, Some(conditions), data)
     }
 
     /// Submits one entry to all of `shards`, unless it has been appended under `key`.
@@ -86,7 +99,7 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         key: &AppendKey,
-        shards: &[Shard],
+        shards: &[impl Into<Destination> + Copy],
         data: &[u8],
     ) -> Result<KeyedPending, NoRoom> {
         self.submit_keyed_if(now, session, key, shards, data, &Conditions::new())
@@ -98,13 +111,15 @@ impl ClientCore {
         now: Time,
         session: &SessionState,
         key: &AppendKey,
-        shards: &[Shard],
+        shards: &[impl Into<Destination> + Copy],
         data: &[u8],
         conditions: &Conditions,
     ) -> Result<KeyedPending, NoRoom> {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
         Ok(KeyedPending(match key.for_client(self.view.origin, self.appends.token) {
-            Ok(key) => self.queue_atomic(now, sender, shards, Some(key), Some(conditions), data)?,
+            Ok(key) => {
+                self.queue_atomic(now, sender, &destinations(shards), Some(key), Some(conditions), data)?
+            }
             Err(refused) => Pending::failed(AppendError::Refused(refused)),
         }))
     }
@@ -115,41 +130,94 @@ impl ClientCore {
         now: Time,
         named: &NamedWriter,
         number: u64,
-        shards: &[Shard],
+        shards: &[impl Into<Destination> + Copy],
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
-        let (id, session) = (named.id(), named.session());
-        let writer =
-            self.appends.writers.entry(id).or_insert_with(|| WriterCore::new(id, self.view.layout.lanes));
+        let (sender, to) =
+            (Sender { session: named.session(), writer: named.id(), number }, destinations(shards));
+        let writer = self.named_writer(named);
+        let (last, era) = (writer.numberer.last, writer.numberer.era);
         if let Some(refusal) = writer.stopped {
             return Ok(Pending::failed(refusal));
+        } else if !self.can_place(keyed_topics(&to)) {
+            return self.hold(now, self.first_lane(&to)).map(|error| self.refuse(sender, error));
         }
-        if number <= writer.numberer.last || named.was_committed_here(number, shards) != Some(false) {
+        if number <= last
+            || number < named.next_number()
+                && named.was_committed_here_among(number, &self.placements(&to)) != Some(false)
+        {
             return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
         }
-        let sender = Sender { session, writer: id, number };
-        let pending = match shards {
-            [shard] => self.queue_entry(now, sender, *shard, data),
-            _ => self.queue_atomic(now, sender, shards, None, None, data),
-        }?;
-        if pending.try_result().is_none() {
-            self.note_number(named, number, shards);
+        let mut raises = to.iter().filter_map(|it| self.view.topics.raised(it.shard)?.last_raise());
+        if raises.any(|raise| raise.epoch > era) {
+            self.begin_era(named.id());
         }
+        self.queue_numbered(now, sender, Some(named), &to, data)
+    }
+
+    fn named_writer(&mut self, named: &NamedWriter) -> &mut WriterCore {
+        let open = || WriterCore::new(named.id(), self.view.layout.lanes, named.writer_states());
+        self.appends.writers.entry(named.id()).or_insert_with(open)
+    }
+
+    /// Has each lane count the writer's later batches apart, as placed by the present counts.
+    pub(super) fn begin_era(&mut self, id: WriterId) {
+        let writer = self.appends.writers.get_mut(&id).expect("it is open");
+        writer.lane_writers.iter_mut().for_each(|lane_writer| lane_writer.close_batch(&self.view.tuning));
+        writer.numberer.era = self.view.topics.news.fence.max(writer.numberer.era);
+    }
+
+    /// For an entry that a fence refused. After one failure no more are queued, so a lane's numbers have no holes.
+    pub(super) fn queue_numbered_again(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        to: &[Destination],
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let writer = &self.appends.writers[&sender.writer];
+        if let Some(refusal) = writer.stopped.filter(|_| writer.has_failed) {
+            return Ok(Pending::failed(refusal));
+        }
+        let pending = self.queue_numbered(now, sender, None, to, data)?;
+        self.appends
+            .writers
+            .entry(sender.writer)
+            .and_modify(|it| it.has_failed = pending.try_result().is_some());
         Ok(pending)
     }
 
-    /// Has the append that was just queued tell its lane about the numbers before it.
-    fn note_number(&mut self, named: &NamedWriter, number: u64, shards: &[Shard]) {
-        let (writer, lane) =
-            (self.appends.writers.get_mut(&named.id()).expect("it is open"), named.lane_for(shards));
+    /// Queues an append, which tells its lane about the numbers before it. `named` is given if its number is new.
+    fn queue_numbered(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        named: Option<&NamedWriter>,
+        to: &[Destination],
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let shards = Destination::shards(to, |it| self.view.topics.place(it));
+        let pending = match shards.len() {
+            1 => self.queue_entry(now, sender, to, data),
+            _ => self.queue_atomic(now, sender, to, None, None, data),
+        }?;
+        if pending.try_result().is_some() {
+            return Ok(pending);
+        }
+        let (number, lane) =
+            (sender.number, self.view.layout.coordinator(sender.writer, None, None, &shards));
+        let writer = self.appends.writers.get_mut(&sender.writer).expect("it is open");
+        if let Some(named) = named {
+            writer.numberer.add(named, number);
+        }
         let lane_writer = &mut writer.lane_writers[usize::from(lane.0)];
         if shards.len() == 1 {
-            lane_writer.edit_numbering(|batch| writer.numberer.add_batched(named, number, lane, batch));
+            lane_writer.edit_numbering(|batch| writer.numberer.add_batched(number, lane, batch));
         } else {
             let batch = lane_writer.atomics.waiting.back_mut().expect("it was just queued");
-            batch.numbering =
-                writer.numberer.add_atomic(named, number, lane, Pending::new(&batch.completion, 0));
+            batch.numbering = writer.numberer.add_atomic(number, lane, Pending::new(&batch.completion, 0));
         }
+        Ok(pending)
     }
 
     /// The operation that opens a named writer. See [`Request::ClaimName`](sennit_wire::Request::ClaimName) for `takeover`.
@@ -160,7 +228,7 @@ impl ClientCore {
     /// Fails an entry that could not be submitted. As after any failure, the writer takes no more.
     pub fn refuse_numbered(&mut self, named: &NamedWriter, mistake: AppendError) -> Pending {
         let id = named.id();
-        self.appends.writers.entry(id).or_insert_with(|| WriterCore::new(id, self.view.layout.lanes));
+        self.named_writer(named);
         self.refuse(Sender { session: named.session(), writer: id, number: 0 }, mistake)
     }
 
@@ -202,14 +270,19 @@ impl ClientCore {
         self.appends.budget.is_empty()
     }
 
-    fn queue_entry(
+    /// All of `to` come to one shard.
+    pub(super) fn queue_entry(
         &mut self,
         now: Time,
         sender: Sender,
-        shard: Shard,
+        to: &[Destination],
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
+        if !self.can_place(keyed_topics(to)) {
+            return self.hold(now, self.first_lane(to)).map(|error| self.refuse(sender, error));
+        }
+        let shard = self.view.topics.place(to[0]);
         let lane = self.view.layout.lane_of(shard);
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
             return Ok(self.refuse(sender, refusal));
@@ -217,32 +290,51 @@ impl ClientCore {
         self.appends.budget.check(lane, Sequence::Batches)?;
         self.appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         let lane_writer = self.appends.lane_writer(writer, lane).expect("the writer is open");
-        if let Some(pending) = lane_writer.join(session, number, shard, data) {
+        if let Some(pending) = lane_writer.join(session, number, (shard, to), data) {
             return Ok(pending);
         }
         lane_writer.begin_batch(now, data.len(), &self.view.tuning);
-        let pending = lane_writer.join(session, number, shard, data).expect("an empty batch takes any entry");
+        let pending =
+            lane_writer.join(session, number, (shard, to), data).expect("an empty batch takes any entry");
         self.appends.mark_dirty(writer, lane);
         Ok(pending)
     }
 
-    fn queue_atomic(
+    pub(super) fn queue_atomic(
         &mut self,
         now: Time,
         sender: Sender,
-        shards: &[Shard],
+        to: &[Destination],
         key: Option<Key>,
         conditions: Option<&Conditions>,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
-        let mut shards = Shards::from_slice(shards);
-        shards.sort_unstable();
+        let conditions = conditions.filter(|it| !it.is_empty());
+        let topics = to
+            .iter()
+            .filter(|it| it.hash.is_some() || conditions.is_some())
+            .filter_map(|it| it.shard.topic());
+        if !self.can_place(topics.clone()) {
+            return self.hold(now, self.first_lane(to)).map(|error| self.refuse(sender, error));
+        }
+        let shards = Destination::shards(to, |it| self.view.topics.place(it));
         let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, &[]));
         if let Err(refusal) = self.view.layout.check_atomic(&shards, data).and(granted) {
             return Ok(self.refuse(sender, refusal));
         }
-        let tagging = match conditions.filter(|it| !it.is_empty()).map(|it| self.resolve(it, &shards)) {
+        let stale =
+            conditions.and_then(|it| it.unread_raise(&self.view.topics, &shards)).map(Refusal::StaleGuard);
+        let redo = match stale {
+            Some(refusal) if key.is_none() => return Ok(Pending::failed(refusal)),
+            Some(refusal) => Redo::Never(refusal),
+            None if number > 0 || topics.count() > 0 => {
+                Redo::Atomic(Box::new((to.into(), conditions.cloned())))
+            }
+            None => Redo::Whole(None),
+        };
+        let unguarded = stale.and(conditions).map(Conditions::without_guards);
+        let tagging = match unguarded.as_ref().or(conditions).map(|it| self.resolve(it, to, &shards, data)) {
             None => None,
             Some(Ok(tagging)) => Some(Box::new(tagging)),
             Some(Err(error)) => return Ok(Pending::failed(error)),
@@ -268,6 +360,11 @@ impl ClientCore {
             deadline: now + self.view.tuning.timeout,
             sessions: vec![(session.clone(), 0)],
             completion: Arc::default(),
+            redo,
+            placing: Placing {
+                fence: None,
+                first_shards: if key.is_some() { self.first_shards(to) } else { Vec::new() },
+            },
         };
         let pending = Pending::new(&batch.completion, 0);
         self.appends.lane_writer(writer, lane).expect("the writer is open").atomics.waiting.push_back(batch);
@@ -275,9 +372,26 @@ impl ClientCore {
         Ok(pending)
     }
 
-    fn resolve(&self, conditions: &Conditions, shards: &[Shard]) -> Result<Tagging, AppendError> {
-        let resolved =
-            conditions.with_keys_placed(&self.view).resolve(self.view.cluster.id, self.view.origin, shards);
+    fn first_lane(&self, to: &[Destination]) -> Lane {
+        to.first().map_or(Lane(0), |first| self.view.layout.lane_of(first.shard))
+    }
+
+    fn first_shards(&self, to: &[Destination]) -> Vec<(Shard, Shard)> {
+        let topics = &self.view.topics;
+        let raised = to.iter().filter(|it| topics.raised(it.shard).is_some());
+        raised.map(|it| (topics.place(*it), topics.place_as_of(*it, Epoch(0)))).collect()
+    }
+
+    fn resolve(
+        &self,
+        conditions: &Conditions,
+        to: &[Destination],
+        shards: &[Shard],
+        data: &[u8],
+    ) -> Result<Tagging, AppendError> {
+        let resolved = conditions.check_raised(&self.view.topics, to, shards, data).and_then(|()| {
+            conditions.with_keys_placed(&self.view).resolve(self.view.cluster.id, self.view.origin, shards)
+        });
         let tagging = resolved.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         tagging.check(shards)?;
         Ok(tagging)
@@ -304,4 +418,13 @@ impl ClientCore {
         }
         Pending::failed(refusal)
     }
+}
+
+fn destinations(shards: &[impl Into<Destination> + Copy]) -> Destinations {
+    shards.iter().map(|&it| it.into()).collect()
+}
+
+#[inline]
+fn keyed_topics(to: &[Destination]) -> impl Iterator<Item = TopicId> {
+    to.iter().filter_map(|it| it.hash.and(it.shard.topic()))
 }

@@ -110,6 +110,11 @@ impl LazyReader {
         }
     }
 
+    /// See [`ReaderCore::take_place_after_raise`].
+    pub fn take_place_after_raise(&mut self) -> Option<Bookmark> {
+        if let ReaderStage::Open(reader) = &mut self.stage { reader.take_place_after_raise() } else { None }
+    }
+
     /// None until it is open.
     pub fn bookmark(&self) -> Option<Bookmark> {
         if let ReaderStage::Open(reader) = &self.stage { Some(reader.bookmark()) } else { None }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use sennit_wire::{Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, Shard, Stamp, TopicId};
+use sennit_wire::{Bookmark, BookmarkPart, ClusterId, MAX_TOPIC_SHARDS, PerOrigin, Shard, Stamp, TopicId};
 
 use crate::machine::Entry;
 
@@ -74,6 +74,11 @@ impl Places {
     pub fn is_before(&self, stamp: Stamp, shard: Shard) -> bool {
         let origin = stamp.origin();
         self.on(shard).is_some_and(|place| place.delivered[origin].max(place.began[origin]) < stamp)
+    }
+
+    pub fn lowest_on(&self, shards: impl Iterator<Item = Shard>) -> PerOrigin<Stamp> {
+        let places = shards.filter_map(|shard| self.on(shard)).map(BookmarkPart::place);
+        places.reduce(|one, other| one.lowest(&other)).unwrap_or_default()
     }
 
     pub fn on(&self, shard: Shard) -> Option<&BookmarkPart> {

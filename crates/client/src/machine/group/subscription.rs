@@ -3,6 +3,8 @@
 //! A key's shard is its hash modulo the topic's count. So in any of the topics, and from any region, its shard numbers are
 //! equal modulo the greatest common divisor of all the counts. That is the **stride**, and the shards whose numbers leave
 //! one remainder are a **class**.
+//!
+//! A count that has been raised matters until the group has had all that any region placed by it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use std::task::{Poll, Waker};
 
 use sennit_wire::{EpochVector, Ranges, Shard, ShardSet, Time, TopicId, gcd, union};
 
+use super::places::Places;
 use crate::machine::{ClientCore, FindTopics, PendingOp, Topic};
 use crate::{GroupError, TopicError};
 
@@ -155,14 +158,17 @@ impl Subscription {
     }
 
     /// Topics that hash keys in different ways have one class.
-    pub(super) fn stride(&self) -> u32 {
+    pub(super) fn stride(&self, places: &Places, origins: u8) -> u32 {
+        let stride = |topic: &Topic| match topic.is_raised() {
+            true => topic.key_stride_after(&places.lowest_on(topic.shards()), origins),
+            false => topic.key_stride(),
+        };
         let has_one_hash = self.topics().all(|topic| topic.key_hash() == self.topics[0].topic.key_hash());
-        if has_one_hash { self.topics().map(Topic::key_stride).fold(0, gcd) } else { 1 }
+        if has_one_hash { self.topics().map(stride).fold(0, gcd) } else { 1 }
     }
 
     /// Whether some ascending shards make up whole classes.
-    pub(super) fn are_whole_classes(&self, shards: &[Shard]) -> bool {
-        let stride = self.stride();
+    pub(super) fn are_whole_classes(&self, shards: &[Shard], stride: u32) -> bool {
         let mut has_class = vec![false; stride as usize];
         shards.iter().for_each(|shard| has_class[(shard.number() % stride) as usize] = true);
         let mut all = self.topics().flat_map(Topic::shards);
@@ -182,7 +188,9 @@ impl Subscription {
     ) -> Poll<Result<(), TopicError>> {
         let mut outcome = Poll::Ready(Ok(()));
         for followed in &mut self.topics {
-            if followed.topic.is_settled_among(client.view.origins) || followed.as_of.covers(admitted) {
+            let has_rivals =
+                !followed.topic.is_settled_among(client.view.origins) && !followed.as_of.covers(admitted);
+            if !has_rivals && !client.view.topics.is_outdated(followed.topic.id()) {
                 continue;
             } else if let Some(error) = &self.failure {
                 return Poll::Ready(Err(error.clone()));
@@ -228,6 +236,11 @@ impl Subscription {
                 Err(error) => self.failure = Some(error),
             }
             followed.lookup = None;
+        }
+        for Followed { topic, .. } in &mut self.topics {
+            if let Some(known) = client.known_topic(topic.id()).filter(|it| it.is_raised() && *it != topic) {
+                (*topic, has_changed) = (known.clone(), true);
+            }
         }
         has_changed
     }

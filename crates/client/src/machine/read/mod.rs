@@ -22,6 +22,7 @@ mod merge;
 mod open;
 mod page;
 mod place;
+mod raises;
 mod scope;
 mod seek;
 
@@ -48,6 +49,7 @@ pub(super) use self::page::DecodedPage;
 pub use self::page::Received;
 pub use self::place::place_of;
 use self::place::{keep_newer, skip_admitted};
+use self::raises::Raises;
 pub(super) use self::scope::Scope;
 use self::seek::ResumeSearch;
 use super::read_stream::Answered;
@@ -102,6 +104,7 @@ pub struct ReaderCore {
     reopening: Option<Reopening>,
     /// It has met lost records, and will fail once it can say where to go on.
     resume_search: Option<Box<ResumeSearch>>,
+    raises: Raises,
 }
 
 /// A reader that is being opened again at its own bookmark.
@@ -147,6 +150,7 @@ impl ReaderCore {
             barred_since: None,
             reopening: None,
             resume_search: None,
+            raises: Raises::default(),
         })
     }
 
@@ -165,7 +169,11 @@ impl ReaderCore {
 
     /// The place just after the last entry that was taken.
     pub fn bookmark(&self) -> Bookmark {
-        self.bookmark.clone().simplified()
+        let mut bookmark = self.bookmark.clone();
+        if self.ready.is_empty() {
+            self.raises.move_past(&mut bookmark);
+        }
+        bookmark.simplified()
     }
 
     /// Whether it wants the oldest entries, and has yet to hear how far its shards are trimmed.
@@ -286,6 +294,9 @@ impl ReaderCore {
         {
             return;
         }
+        if self.ready.is_empty() {
+            self.raises.move_past(&mut self.bookmark);
+        }
         let before = self.merge.position;
         self.stop = self.merge.run(&mut self.ready).err();
         self.is_merged = self.ready.len() < BATCH_ENTRIES && self.stop.is_none() && self.is_follower();
@@ -295,6 +306,7 @@ impl ReaderCore {
                 self.anchors[origin] = cursor.anchor();
             }
         }
+        self.pass_raises();
         if let Some(first) = self.ready.front_mut() {
             if std::mem::take(&mut self.is_joining) {
                 first.mark_unless_after(self.bookmark.lowest_place(), &self.bookmark.context().seen);
@@ -420,15 +432,19 @@ impl ReaderCore {
         if let Some(search) = &mut self.resume_search {
             return search.poll(ctx).map_or(Ok(false), Err);
         }
-        // The client sees each page's dependencies before the reader does, so no new region is ever missed.
-        let mut has_news = ctx.view.origins > self.merge.origins;
+        // The client sees each page's dependencies and fence before the reader does, so no new region or shard is ever missed.
+        let Poll::Ready(has_grown) = self.learn_of_raises(ctx.view) else {
+            return self.check_progress(ctx).map(|()| false);
+        };
+        let mut has_news = ctx.view.origins > self.merge.origins || has_grown;
         if has_news {
-            if self.scope.unsettle_keys(ctx.view.origins) {
+            if self.scope.unsettle_keys(ctx.view.origins) || has_grown {
                 self.bookmark.shards = self.scope.ranges();
             }
             self.lanes = self.scope.lanes(ctx.view)?;
             self.begin_again(ctx, self.merge.position);
         }
+        has_news |= std::mem::take(&mut self.raises.has_news);
         let mut start = PerOrigin::default();
         has_news |= self.take_answers(ctx, &mut start)?;
         if self.resume_search.is_some() {

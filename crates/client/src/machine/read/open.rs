@@ -1,6 +1,7 @@
 //! Opening a reader: checking its bookmark, and finding where it starts and ends.
 
 use std::str::FromStr;
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use sennit_wire::{
@@ -112,7 +113,7 @@ pub struct OpenReader {
     until: Until,
     /// Empty until the first poll.
     lanes: Vec<(Lane, Selection)>,
-    /// The number of origins that the lanes were chosen for.
+    /// The number of origins that the lanes were chosen for, or zero if the scope has grown since.
     origins: u8,
     /// The reader's first bookmark, as far as it is known.
     place: Bookmark,
@@ -190,8 +191,11 @@ impl OpenReader {
     }
 
     fn step(&mut self, ctx: &mut OpContext) -> Result<Option<ReaderCore>, ReadError> {
-        if self.scope.unsettle_keys(ctx.view.origins) {
-            self.place.shards = self.scope.ranges();
+        let Poll::Ready(has_grown) = self.scope.grow(ctx.view) else {
+            return ctx.view.outage.map_or(Ok(None), |it| Err(it.into()));
+        };
+        if self.scope.unsettle_keys(ctx.view.origins) || has_grown {
+            (self.place.shards, self.origins) = (self.scope.ranges(), 0);
         }
         if self.lanes.is_empty() {
             self.began = ctx.now;

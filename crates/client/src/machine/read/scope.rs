@@ -1,10 +1,11 @@
 //! What a reader reads: which shards of which lanes, and from where.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, Layout, PerOrigin, Ranges, Selection, Shard, ShardSet, Stamp, difference,
-    has_shard, shard_ranges, union,
+    Bookmark, BookmarkPart, Lane, Layout, PerOrigin, PlacedKey, Raise, Ranges, Selection, Shard, ShardSet,
+    Stamp, difference, has_shard, shard_ranges, union,
 };
 
 use crate::ReadError;
@@ -43,6 +44,37 @@ impl Scope {
             }
         }
         has_grown
+    }
+
+    /// K4: takes on the shards that raises have added. It waits while the client has yet to look a topic up since the last
+    /// fence that it heard of, and then says whether there are more.
+    pub fn grow(&mut self, view: &View) -> Poll<bool> {
+        let mut sets = self.0.clone();
+        for (index, set) in self.0.iter().enumerate() {
+            let (ShardSet::Topic { id, .. } | ShardSet::Key(PlacedKey { topic: id, .. })) = *set else {
+                continue;
+            };
+            if view.topics.is_outdated(id) {
+                return Poll::Pending;
+            }
+            match (&mut sets[index], view.topics.get(&id).filter(|topic| topic.is_raised())) {
+                (ShardSet::Topic { shards, .. }, Some(topic)) => *shards = topic.shard_count().max(*shards),
+                (&mut ShardSet::Key(key), Some(topic)) => {
+                    let class = topic.key_class(key.shard()).map(ShardSet::One);
+                    sets.extend(class.filter(|set| !self.0.contains(set)));
+                }
+                _ => {}
+            }
+        }
+        let has_grown = sets != self.0;
+        self.0 = sets;
+        Poll::Ready(has_grown)
+    }
+
+    /// Those of its topics, in every region.
+    pub fn raises(&self, view: &View) -> Vec<Raise> {
+        let topics = BTreeSet::from_iter(self.0.iter().filter_map(|set| set.range().0.topic()));
+        topics.iter().filter_map(|id| view.topics.get(id)).flat_map(|topic| topic.raises()).collect()
     }
 
     fn shards(&self, origins: u8) -> Vec<Shard> {
@@ -86,6 +118,18 @@ impl Scope {
         let mut known: Vec<_> = others.iter().flat_map(|set| set.known_shards()).collect();
         known.retain(|shard| !has_shard(&keys_topics, *shard));
         known.extend(keys.iter().flat_map(|key| key.known_shards()));
+        // A bookmark from before a raise has only the shards that the later ones were split from.
+        let epoch = bookmark.lowest_place()[view.origin].epoch();
+        let whole =
+            union(self.0.iter().filter(|set| !matches!(set, ShardSet::One(_))).map(|set| set.range()));
+        for shard in
+            known.iter_mut().filter(|it| has_shard(&whole, **it) && !has_shard(&bookmark.shards, **it))
+        {
+            if let Some(topic) = shard.topic().and_then(|id| view.topics.get(&id)).filter(|it| it.is_raised())
+            {
+                *shard = topic.id().shard(shard.number() % topic.key_modulus_as_of(epoch));
+            }
+        }
 
         let own = difference(&union(bookmark.shards.iter().copied()), &difference(&keys_topics, &ranges));
         if !difference(&own, &ranges).is_empty() || !known.iter().all(|shard| has_shard(&own, *shard)) {

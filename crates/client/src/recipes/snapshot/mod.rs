@@ -164,7 +164,8 @@ impl Session {
         name: &str,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Option<Snapshot>, SnapshotError> {
-        let shards = ShardSet::all_known_shards(shards).ok_or(TrimError::ByKey)?;
+        let shards =
+            ShardSet::all_known_shards(self.client().with_known_counts(shards)).ok_or(TrimError::ByKey)?;
         if shards.is_empty() {
             return Err(TrimError::NoShards.into());
         }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sennit_wire::{Shard, Stamp, UPDATE_HEADER};
+use sennit_wire::{Stamp, UPDATE_HEADER};
 
 use super::StateMachine;
-use crate::{AppendError, AsEntry, Conditions, Entry, RichEntry, Session, StateError};
+use crate::{AppendError, AsEntry, Conditions, Entry, RichEntry, Session, StateError, TopicKey};
 
 /// How many of the client's timeouts an update spends on learning an outcome that is unknown.
 const MAX_SETTLING_ATTEMPTS: u32 = 3;
@@ -57,7 +57,7 @@ impl Attempts {
 /// An append whose outcome an update has yet to learn.
 struct UpdateAttempt {
     id: String,
-    shards: Vec<Shard>,
+    shards: Vec<TopicKey>,
     entry: RichEntry<Vec<u8>>,
     conditions: Conditions,
     restores: u64,
@@ -71,26 +71,15 @@ impl Drop for UpdateAttempt {
 }
 
 impl<S> StateMachine<S> {
-    /// Where an update guards a key. Replicas may hold different counts of shards, if the count was raised at
-    /// version 4, so each also uses the shard that the key had at first. The two are the same otherwise.
-    fn shards_of(&self, key: &[u8]) -> impl Iterator<Item = Shard> + use<S> {
-        let placed = self.topic.key(key).0;
-        let (present, first) = (placed.shard(), placed.as_at_first().shard());
-        std::iter::once(present).chain((first != present).then_some(first))
-    }
-
     fn prepare(&self, keys: &[Vec<u8>], mut decided: RichEntry<Vec<u8>>) -> UpdateAttempt {
-        let mut shards: Vec<_> = keys.iter().flat_map(|key| self.shards_of(key)).collect();
-        shards.sort_unstable();
-        shards.dedup();
+        let shards = keys.iter().map(|key| self.topic.key(key)).collect();
         let id = format!("@{:016x}", self.session.client().shared().random());
         decided.key.get_or_insert_with(|| keys[0].clone());
         let entry = decided.with_header(UPDATE_HEADER, &id);
-        let tag = |conditions, key: &Vec<u8>| {
-            self.shards_of(key).fold(conditions, |it: Conditions, shard| it.tag_on(shard, key))
-        };
+        let tag = |conditions: Conditions, key| conditions.tag_on(self.topic.key(key), key);
         // The reader's place is a watermark on every shard of the topic. The session's context is not.
-        let conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
+        let mut conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
+        conditions.allows_lax_keys = true;
         self.attempts.0.lock().insert(id.clone(), None);
         UpdateAttempt { id, shards, entry, conditions, restores: self.restores, all: self.attempts.clone() }
     }

@@ -200,7 +200,11 @@ impl Head {
     }
 
     /// A run that follows one which was refused for its placing is not out of sequence.
-    fn check_placing_and_producer(&mut self, ctx: &NodeContext, pending: &PendingAppend) -> Result<(), Refusal> {
+    fn check_placing_and_producer(
+        &mut self,
+        ctx: &NodeContext,
+        pending: &PendingAppend,
+    ) -> Result<(), Refusal> {
         match self.check_producer(ctx, pending) {
             repeat @ Err(Refusal::Repeated(_)) => repeat,
             checked => pending.check_placing(&self.builder).and(checked),

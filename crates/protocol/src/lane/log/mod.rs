@@ -457,7 +457,7 @@ impl ClockUpdate {
         Self {
             clock: ctx.tip(log.lane).clock,
             position: ctx.tip(log.lane).position,
-fence: ctx.tip(log.lane).fence,
+            fence: ctx.tip(log.lane).fence,
             count: *mine,
             latest: recent.range(known..).copied().collect(),
         }

@@ -53,7 +53,7 @@ impl PendingAppend {
     /// Whether a new append may be written, as far as its placing, its writer's fence and the room for its key go.
     /// Each can change while an atomic append is under way.
     pub fn check_rights(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Result<(), Refusal> {
-self.check_placing(builder)?;
+        self.check_placing(builder)?;
         builder.state.dedup.check_fence((self.principal, self.append.id.writer))?;
         match &self.claim {
             Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity()) => {
@@ -81,7 +81,7 @@ self.check_placing(builder)?;
                 Change::Numbering((self.principal, self.append.id.writer.key), numbering.clone()),
             );
         }
-builder.change(ctx, Change::RecordOutcome(outcome));
+        builder.change(ctx, Change::RecordOutcome(outcome));
         if let (Some(claim), None) = (&self.claim, refusal) {
             builder.change(ctx, Change::RememberKey(**claim, stamp));
         }

@@ -76,7 +76,11 @@ impl OnCommit {
                 BOOKKEEPING_BYTES
                     + size_of_val(&writer_state.atomics[..])
                     + size_of_val(&writer_state.gaps[..])
-+ writer_state.earlier.iter().map(|it| size_of_val(it) + size_of_val(&it.gaps[..])).sum::<usize>()
+                    + writer_state
+                        .earlier
+                        .iter()
+                        .map(|it| size_of_val(it) + size_of_val(&it.gaps[..]))
+                        .sum::<usize>()
             }
             Self::SendSteps(_, steps) => BOOKKEEPING_BYTES + steps.len(),
             _ => BOOKKEEPING_BYTES,
@@ -343,7 +347,7 @@ impl RecordBuilder {
         if update.clock.epoch() > self.clock.epoch() {
             let Some(missed) = update.admissions_after(self.state.admissions.count()) else { return false };
             self.enter(ctx, update.clock.epoch(), missed, Sources::default());
-self.stream_state.fence = self.fence().max(update.fence);
+            self.stream_state.fence = self.fence().max(update.fence);
         }
         self.clock.observe(ctx.now, update.clock);
         true

@@ -10,9 +10,9 @@ use super::catalogue;
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::provenance::{Provenance, sources};
+use super::raises::finish_raises;
 use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
-use super::raises::finish_raises;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
 use crate::messages::{HeadTime, LaneProgress};
@@ -55,7 +55,7 @@ impl EpochAdvancer {
             is_dirty: false,
             is_epoch_wanted: false,
             has_logged_counts: false,
-finished_fence: Epoch(0),
+            finished_fence: Epoch(0),
         }
     }
 
@@ -104,7 +104,8 @@ finished_fence: Epoch(0),
     pub fn finish_raises_of_retired(&self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         for origin in ctx.remote_origins().filter(|it| RemoteRegions::is_written_off(ctx, *it)) {
             let admitted = builder.deps()[origin];
-            if self.lanes.iter().all(|lane| lane.epoch > Epoch(0) && lane.newest_entries[origin] <= admitted) {
+            if self.lanes.iter().all(|lane| lane.epoch > Epoch(0) && lane.newest_entries[origin] <= admitted)
+            {
                 finish_raises(ctx, builder, origin, Epoch(admitted.0 + 1));
             }
         }
@@ -146,7 +147,7 @@ finished_fence: Epoch(0),
         let (present, fence) = (builder.clock.epoch(), builder.fence());
         if self.finished_fence < fence && self.lanes.iter().all(|lane| lane.epoch >= fence) {
             self.finished_fence = fence;
-            finish_raises(ctx, builder, ctx.origin, fence);
+            finish_raises(ctx, builder, ctx.setup.origin, fence);
         }
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));

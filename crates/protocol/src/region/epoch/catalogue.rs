@@ -16,8 +16,8 @@
 //! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED, NewTopic,
-    Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED,
+    NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
     TopicListing, TopicRetention, validate_configs,
 };
 
@@ -153,7 +153,8 @@ pub(super) fn merge(
         merged = merged.with_keys_placed_by(topic.definition.shards.min(definition.shards));
     }
     if known.is_none_or(|topic| topic.definition != merged) {
-        if let Some(CatalogueEntry { definition: ours, .. }) = known.filter(|_| merged.options.raised_to == 0) {
+        if let Some(CatalogueEntry { definition: ours, .. }) = known.filter(|_| merged.options.raised_to == 0)
+        {
             if ours.shards != merged.shards {
                 reached!("two regions created one topic with different counts");
             }
@@ -217,8 +218,9 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
     }
     let topic = definition.validate().expect("only valid definitions are logged");
     // A new shard takes no entry until every reader would meet the fence first.
-    if !definition.is_being_raised_in(ctx.origin) {
-    builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));}
+    if !definition.is_being_raised_in(ctx.setup.origin) {
+        builder.on_commit_for_region(RegionAction::SendShardCount(topic, ShardCount::of(&definition).0));
+    }
     let before = builder.state.catalogue.topics.get(&topic).map(|it| it.definition.retain());
     if let Some(before) = before.filter(|before| *before != definition.retain()) {
         builder.on_commit_for_region(RegionAction::SendHorizons);
@@ -256,11 +258,18 @@ impl RecordBuilder {
 
 impl Catalogue {
     /// `clock` and `fence` are the lane's as of this state.
-    pub fn answer(&self, ctx: &NodeContext, id: u64, (clock, fence): (Stamp, Epoch), from: TopicId, limit: u32) -> Response {
+    pub fn answer(
+        &self,
+        ctx: &NodeContext,
+        id: u64,
+        (clock, fence): (Stamp, Epoch),
+        from: TopicId,
+        limit: u32,
+    ) -> Response {
         let listing = |topic: &CatalogueEntry| TopicListing {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
-fence,
+            fence,
             key_modulus: topic.key_moduli.get(&ctx.setup.origin).copied().unwrap_or(0),
             settled_among: if is_settled(ctx, topic) { regions(&ctx.setup.cluster) } else { 0 },
         };

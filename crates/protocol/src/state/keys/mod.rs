@@ -78,14 +78,16 @@ impl KeyClaim {
         let words = [principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes);
         let id = Digest::of([words.as_flattened(), kind.as_bytes()]);
         let placing = &append.placing;
-        let shards = Shards::from_iter(ascending(shards.iter().flat_map(|shard| placing.as_at_first(*shard))));
+        let shards =
+            Shards::from_iter(ascending(shards.iter().flat_map(|shard| placing.as_at_first(*shard))));
         // The list's encoding begins with its length, so no shard can pass for data.
         let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
         // Tags are part of the entry. Guards are not: a repeat may well have read further.
         if let Some(tagging) = tagging.filter(|tagging| !tagging.tags.is_empty()) {
-let as_at_first = |&tag: &Tag| placing.as_at_first(tag.shard).map(move |shard| Tag { shard, ..tag });
-let tags = ascending(tagging.tags.iter().flat_map(as_at_first));
-fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tags.to_bytes()]);
+            let as_at_first =
+                |&tag: &Tag| placing.as_at_first(tag.shard).map(move |shard| Tag { shard, ..tag });
+            let tags = ascending(tagging.tags.iter().flat_map(as_at_first));
+            fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tags.to_bytes()]);
         }
         Some(Self { principal, id, fingerprint })
     }

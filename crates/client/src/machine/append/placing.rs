@@ -1,0 +1,296 @@
+//! Placing keys while counts of shards are raised (K4).
+//!
+//! ```text
+//! hear of a fence ──▶ hold new appends ──▶ all older ones are answered, ──▶ place the refused ones again, ──▶ go on
+//!                                          and the topics are looked up      in their order
+//! ```
+//!
+//! Every append names the fence as of which the client places keys, and a lane with a later one refuses it. So what a lane
+//! refuses is a suffix of what it was sent, whatever the topics, and nothing overtakes it. See journal/410.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_wire::{
+    Body, Lane, Refusal, Sequence, Shard, Shards, Stamp, Time, TopicId, WriterId, batch_entries,
+};
+use smallvec::SmallVec;
+
+use super::submit::Sender;
+use super::{Batch, Completion, Conditions, LaneWriter, NoRoom, Pending};
+use crate::machine::{ClientCore, SessionState};
+use crate::{AppendError, Refused};
+
+/// How often appends that are held try again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One shard of an entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Destination {
+    pub shard: Shard,
+    /// If a key chose the shard, its hash. The client chooses again if the topic has been raised.
+    pub hash: Option<u32>,
+}
+
+pub type Destinations = SmallVec<[Destination; 3]>;
+
+/// A key is the same destination wherever it is placed.
+impl PartialEq for Destination {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same_key = self.hash.is_some() && self.shard.topic() == other.shard.topic();
+        self.hash == other.hash && (is_same_key || self.shard == other.shard)
+    }
+}
+
+impl From<Shard> for Destination {
+    #[inline]
+    fn from(shard: Shard) -> Self {
+        Self { shard, hash: None }
+    }
+}
+
+impl Destination {
+    /// Ascending. A shard that is named twice is a mistake, and stays so. But a caller cannot know which keys share one.
+    pub(crate) fn shards(all: &[Self], place: impl Fn(Self) -> Shard) -> Shards {
+        let mut shards = Shards::from_iter(all.iter().filter(|it| it.hash.is_some()).map(|it| place(*it)));
+        shards.sort_unstable();
+        shards.dedup();
+        let by_id = all.iter().filter(|it| it.hash.is_none()).map(|it| it.shard);
+        shards.retain(|shard| by_id.clone().all(|named| named != *shard));
+        shards.extend(by_id);
+        shards.sort_unstable();
+        shards
+    }
+}
+
+/// A topic, and the count by which a caller has placed its keys itself.
+pub type PlacedBy = Option<(TopicId, u32)>;
+
+/// What to do with a batch that a fence refuses.
+pub enum Redo {
+    /// Submit each entry again. Those without a note have no number, and keep their shards.
+    Entries(Vec<EntryNote>),
+    Atomic(Box<(Destinations, Option<Conditions>)>),
+    Whole(PlacedBy),
+    /// It is known to be outdated, and was sent only in case it is a repeat. Otherwise it fails with this.
+    Never(Refusal),
+}
+
+pub struct EntryNote {
+    /// In its batch.
+    pub place: u32,
+    pub number: u64,
+    pub to: Destination,
+}
+
+#[derive(Default)]
+pub struct Replay {
+    /// They still take their room.
+    pub refused: Vec<RefusedBatch>,
+    replayed: Vec<ReplayedBatch>,
+    /// When an append was first held, since the client last knew all of its topics' counts.
+    held_since: Option<Time>,
+    pub retry_at: Option<Time>,
+}
+
+pub struct RefusedBatch {
+    pub writer: WriterId,
+    pub lane: Lane,
+    pub serial: u64,
+    pub batch: Batch,
+}
+
+/// A batch whose entries now have outcomes of their own.
+struct ReplayedBatch {
+    completion: Arc<Completion>,
+    outcomes: Vec<Result<Stamp, AppendError>>,
+    rest: VecDeque<Pending>,
+}
+
+struct RefusedEntry<'a> {
+    /// The index of its batch.
+    batch: usize,
+    sender: Sender<'a>,
+    to: Destinations,
+    data: &'a [u8],
+}
+
+impl RefusedBatch {
+    fn topics(&self) -> Vec<TopicId> {
+        let topic = |to: &Destination| to.shard.topic();
+        match &self.batch.redo {
+            Redo::Entries(notes) => notes.iter().filter_map(|note| topic(&note.to)).collect(),
+            Redo::Atomic(atomic) => atomic.0.iter().filter_map(topic).collect(),
+            Redo::Whole(placed_by) => placed_by.iter().map(|(topic, _)| *topic).collect(),
+            Redo::Never(_) => Vec::new(),
+        }
+    }
+
+    fn session_of(&self, place: u32) -> &SessionState {
+        let sessions = &self.batch.sessions;
+        &sessions[sessions.partition_point(|(_, last)| *last < place)].0
+    }
+
+    fn entries(&self, index: usize) -> Vec<RefusedEntry<'_>> {
+        let entry = |place, number, to, data| {
+            let sender = Sender { session: self.session_of(place), writer: self.writer, number };
+            RefusedEntry { batch: index, sender, to, data }
+        };
+        match (&self.batch.body, &self.batch.redo) {
+            (Body::Atomic { data, .. }, Redo::Atomic(atomic)) => {
+                vec![entry(0, self.batch.number, atomic.0.clone(), &data[..])]
+            }
+            (Body::Batch(encoded), Redo::Entries(notes)) => {
+                let mut notes = notes.chunk_by(|one, next| one.place == next.place).peekable();
+                let mut entries = Vec::new();
+                for ((shard, data), place) in batch_entries(encoded).flatten().zip(0..) {
+                    entries.push(match notes.next_if(|own| own[0].place == place) {
+                        Some(own) => entry(place, own[0].number, own.iter().map(|it| it.to).collect(), data),
+                        None => entry(place, 0, Destinations::from_slice(&[shard.into()]), data),
+                    });
+                }
+                entries
+            }
+            _ => unreachable!("any other is sent again whole"),
+        }
+    }
+}
+
+impl ClientCore {
+    /// Whether an append can be queued now, if it depends on the counts of these topics.
+    #[inline]
+    pub(super) fn can_place(&mut self, mut topics: impl Iterator<Item = TopicId>) -> bool {
+        let known = &mut self.view.topics;
+        topics.all(|topic| known.begin_placing(topic))
+            && known.placing.is_none_or(|fence| fence == known.news.fence)
+            && self.appends.replay.refused.is_empty()
+    }
+
+    /// Has an append that [cannot be placed](Self::can_place) wait, or gives its error if that has taken too long.
+    pub(super) fn hold(&mut self, now: Time, lane: Lane) -> Result<AppendError, NoRoom> {
+        let replay = &mut self.appends.replay;
+        replay.retry_at.get_or_insert(now + RETRY_INTERVAL);
+        let is_overdue = now - *replay.held_since.get_or_insert(now) >= self.view.tuning.timeout;
+        match self.view.outage {
+            Some(outage) => Ok(AppendError::Refused(Refused::Outage(outage))),
+            None if is_overdue => Ok(AppendError::Refused(Refused::NeverSent(lane))),
+            None => Err(NoRoom(lane)),
+        }
+    }
+
+    /// What to do with a batch whose caller chose its shards, now that its topic's count is known.
+    pub(super) fn redo_whole(&self, placed_by: PlacedBy) -> Redo {
+        let is_outdated = |(id, modulus)| {
+            self.known_topic(id).is_some_and(|it| it.key_modulus() > modulus && it.last_raise().is_some())
+        };
+        match placed_by.is_some_and(is_outdated) {
+            true => Redo::Never(Refusal::Resized(self.view.topics.news.fence)),
+            false => Redo::Whole(placed_by),
+        }
+    }
+
+    pub(in crate::machine) fn advance_placing(&mut self, now: Time) {
+        let known = &self.view.topics;
+        let is_behind = known.placing.is_some_and(|fence| fence < known.news.fence);
+        if is_behind || !self.appends.replay.refused.is_empty() {
+            self.expire_refused(now);
+            let is_drained =
+                self.appends.writers.values().flat_map(|it| &it.lane_writers).all(LaneWriter::is_empty);
+            let mut topics = self.appends.replay.refused.iter().flat_map(RefusedBatch::topics);
+            if is_drained && topics.all(|topic| self.view.topics.begin_placing(topic)) {
+                self.view.topics.placing = Some(self.view.topics.news.fence);
+                self.replay(now);
+                self.appends.replay.retry_at = Some(now);
+            } else {
+                self.appends.replay.retry_at.get_or_insert(now + RETRY_INTERVAL);
+            }
+        } else if known.are_all_checked() {
+            self.appends.replay.held_since = None;
+        }
+        let replay = &mut self.appends.replay;
+        if replay.retry_at.is_some_and(|at| at <= now) {
+            replay.retry_at = (!replay.refused.is_empty()).then(|| now + RETRY_INTERVAL);
+            self.appends.budget.wake_all(&mut self.view.wakers);
+        }
+    }
+
+    fn expire_refused(&mut self, now: Time) {
+        while let Some(index) = self.appends.replay.refused.iter().position(|it| it.batch.deadline <= now) {
+            let RefusedBatch { writer, lane, batch, .. } = self.appends.replay.refused.remove(index);
+            let error = AppendError::Refused(Refused::NeverSent(lane));
+            self.appends.finish(writer, lane, batch, Err(error), &mut self.view);
+        }
+    }
+
+    /// Queues again all that was refused. It had room before, so it needs none now.
+    fn replay(&mut self, now: Time) {
+        let mut refused = std::mem::take(&mut self.appends.replay.refused);
+        refused.sort_by_key(|it| (it.writer, it.lane, it.serial));
+        let (own, named): (Vec<_>, Vec<_>) =
+            refused.into_iter().partition(|it| it.writer == self.appends.own);
+        self.appends.budget.is_lifted = true;
+        for refused in own {
+            match refused.batch.redo {
+                Redo::Whole(placed_by) => self.replay_whole(now, refused, placed_by),
+                _ => self.replay_entries(now, &[refused]),
+            }
+        }
+        for batches in named.chunk_by(|one, next| one.writer == next.writer) {
+            self.begin_era(batches[0].writer);
+            self.replay_entries(now, batches);
+        }
+        self.appends.budget.is_lifted = false;
+    }
+
+    fn replay_whole(&mut self, now: Time, refused: RefusedBatch, placed_by: PlacedBy) {
+        let RefusedBatch { writer, lane, batch, .. } = refused;
+        let batch =
+            Batch { redo: self.redo_whole(placed_by), deadline: now + self.view.tuning.timeout, ..batch };
+        let lane_writer = self.appends.lane_writer(writer, lane).expect("the client's own writer is open");
+        let sequence = batch.body.sequence();
+        if sequence == Sequence::Batches {
+            lane_writer.close_batch(&self.view.tuning);
+        }
+        lane_writer.window(sequence).waiting.push_back(batch);
+        self.appends.mark_dirty(writer, lane);
+    }
+
+    /// The batches are one writer's. If that is named, their entries go in the order of their numbers.
+    fn replay_entries(&mut self, now: Time, batches: &[RefusedBatch]) {
+        let mut entries =
+            Vec::from_iter(batches.iter().enumerate().flat_map(|(index, it)| it.entries(index)));
+        entries.sort_by_key(|entry| entry.sender.number);
+        let mut pendings = Vec::from_iter(batches.iter().map(|_| VecDeque::new()));
+        for RefusedEntry { batch, sender, to, data } in entries {
+            let Batch { body, redo, .. } = &batches[batch].batch;
+            let queued = match redo {
+                _ if sender.writer != self.appends.own => self.queue_numbered_again(now, sender, &to, data),
+                Redo::Atomic(atomic) => {
+                    self.queue_atomic(now, sender, &to, body.key(), atomic.1.as_ref(), data)
+                }
+                _ => self.queue_entry(now, sender, &to, data),
+            };
+            pendings[batch].push_back(queued.expect("the budget is lifted, and its topics are known"));
+        }
+        for (RefusedBatch { lane, batch, .. }, rest) in batches.iter().zip(pendings) {
+            self.appends.budget.release(*lane, batch, &mut self.view.wakers);
+            let replayed = ReplayedBatch { completion: batch.completion.clone(), outcomes: Vec::new(), rest };
+            self.appends.replay.replayed.push(replayed);
+        }
+    }
+
+    /// Gives the entries that were placed again their outcomes.
+    pub(in crate::machine) fn complete_replayed(&mut self) {
+        self.appends.replay.replayed.retain_mut(|ReplayedBatch { completion, outcomes, rest }| {
+            while let Some(outcome) = rest.front().and_then(Pending::try_result) {
+                outcomes.push(outcome);
+                rest.pop_front();
+            }
+            if rest.is_empty() {
+                completion.complete_each(std::mem::take(outcomes), &mut self.view.wakers);
+            }
+            !rest.is_empty()
+        });
+    }
+}

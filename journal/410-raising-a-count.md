@@ -1,0 +1,29 @@
+# 410: A raise is a fence at an epoch, which every record names
+
+2027-01-08. Status: in use. Code: `crates/protocol/src/region/epoch/raises.rs`, `crates/client/src/machine/append/placing.rs`, `crates/client/src/machine/read/raises.rs`.
+
+## The problem
+
+A topic that was created too small stayed so. More shards are of use only if keys move to them, and a key's order, guards, repeats and numbers all rested on its one shard.
+
+## Options
+
+These were reasoned about, and only those in bold were built.
+
+| For | Option | Why not, or what it costs |
+|---|---|---|
+| Telling readers | A notice on each connection, as for deletions | It can be lost, and a node that only holds history may never have heard. |
+| | The region's own slot in a record's dependencies | No format changes. But about 25 places take every dependency for a remote one. |
+| | **A field of the record's header, behind a flag bit** | About ten bytes in each record, once a region has had a raise. Pages, updates, ends and buckets all carry it unasked. |
+| Telling writers | Never refuse, and let each client change when it hears | Two clients could invert a key's acknowledged entries, and no group could ever part a class. |
+| | Warn, wait, and then refuse | A writer with a full buffer would see errors. |
+| | Refuse only batches that have the topic | Another topic's entries in such a batch would be overtaken. |
+| | **Refuse every older batch, and place its entries again in the client** | Every client that places keys pauses at each fence. A batch keeps a note of each key's hash. |
+| Guards | Also append to the key's first shard, as for 0.3's moved keys | Every guarded append would span two lanes for good. |
+| | **A guard from before the raise is stale** | A reader's bookmark must move there with no entry. Groups needed that too. |
+| A keyed batch | Keep each part's key in the lane of its first shard | That lane does not append it. |
+| | **Cut it by each count since its key was bound** | A repeat across a raise sends its entries twice. |
+| A named writer | Ask every lane of the key's class | A lane that had passed the number before the key came there would say yes. |
+| | **Each lane counts the writer's batches afresh after a raise** | A lane lists up to 2,048 earlier eras and gaps. |
+
+A region also opens a fence when it hears that another has finished its raise, since groups go by that. So three regions make up to three fences each.

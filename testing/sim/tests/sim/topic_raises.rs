@@ -1,0 +1,416 @@
+//! Raising a topic's count of shards keeps each key's order and guards (promise 12, K4).
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit::{
+    AppendKey, BadTopic, Client, Conditions, Entry, GroupOptions, GroupOrder, NewEntry, Refusal, Run,
+    ShardSet, Start, Topic, TopicError, Until,
+};
+use sennit_protocol::messages::HeadMessage;
+use sennit_sim::{Output, Process, Shape, World};
+use sennit_wire::{Lane, Origin, Request, Response};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const KEYS: u64 = 13;
+const SEEDS: u64 = 4;
+
+fn key(number: u64) -> String {
+    format!("key-{}", number % KEYS)
+}
+
+fn entry(number: u64) -> NewEntry<String> {
+    NewEntry::new(number.to_string()).key(key(number))
+}
+
+fn number(entry: &Entry) -> u64 {
+    str::from_utf8(&entry.data).unwrap().parse().unwrap()
+}
+
+async fn read(client: &Client, set: impl Into<ShardSet>, start: Start) -> Vec<Entry> {
+    let (mut reader, mut all) = (client.session().read([set], start, Until::End).await.unwrap(), Vec::new());
+    while let Some(entry) = reader.next().await {
+        all.push(entry.unwrap());
+    }
+    all
+}
+
+#[track_caller]
+fn assert_each_once_in_key_order(numbers: &[u64], count: u64) {
+    for remainder in 0..KEYS {
+        let own = Vec::from_iter(numbers.iter().copied().filter(|it| it % KEYS == remainder));
+        assert_eq!(own, Vec::from_iter((remainder..count).step_by(KEYS as usize)));
+    }
+}
+
+/// Two regions with a settled topic of two shards. Every task keeps that first lookup.
+struct Shop {
+    world: World,
+    topic: Topic,
+    random: fastrand::Rng,
+    is_open: Rc<Cell<bool>>,
+}
+
+impl Shop {
+    fn open(seed: u64) -> Self {
+        let mut world = World::new(Shape::of(&[3, 3], 5, 6), seed);
+        world.allow_unfired_faults();
+        world.await_health();
+        // No promise may rest on the nodes' notices.
+        world.drop_messages(move |it| {
+            seed % 2 == 1 && matches!(it.response(), Some(Response::TopicNews { .. }))
+        });
+        let process = world.new_process(EAST);
+        let client = process.client();
+        let topic = world.block_on(&process, async move {
+            client.create_topic("orders", 2).await.unwrap();
+            while !client.topic("orders").await.unwrap().is_settled() {}
+            client.topic("orders").await.unwrap()
+        });
+        world.run_for(Duration::from_secs(1));
+        Self { world, topic, random: fastrand::Rng::with_seed(seed), is_open: Rc::new(true.into()) }
+    }
+
+    fn start<T: 'static>(
+        &mut self,
+        region: Origin,
+        task: impl AsyncFnOnce(Client, Topic) -> T + 'static,
+    ) -> (Process, Output<T>) {
+        let (process, topic) = (self.world.new_process(region), self.topic.clone());
+        let client = process.client();
+        let output = self.world.spawn(&process, async move {
+            client.topic("orders").await.unwrap();
+            task(client, topic).await
+        });
+        (process, output)
+    }
+
+    fn run<T: 'static>(&mut self, region: Origin, task: impl AsyncFnOnce(Client, Topic) -> T + 'static) -> T {
+        let (process, output) = self.start(region, task);
+        let output = self.wait(&output);
+        self.world.kill_client(process.id);
+        output
+    }
+
+    fn wait<T>(&mut self, output: &Output<T>) -> T {
+        self.world.run_until("a task to end", |_| output.is_ready());
+        output.take().unwrap()
+    }
+
+    fn raise(&mut self, region: Origin, shards: u32) {
+        self.run(region, async move |client, _| client.resize_topic("orders", shards).await.unwrap());
+    }
+
+    fn idle(&mut self, most_ms: u64) {
+        self.world.run_for(Duration::from_millis(self.random.u64(..most_ms)));
+    }
+
+    /// Raises the topic four times: in peace, as a node crashes, and on both sides of a split. Then the writers stop.
+    fn storm(&mut self) {
+        self.idle(300);
+        self.raise(WEST, 4);
+        self.world.run_for(Duration::from_millis(400));
+        let (_, raised) = self.start(EAST, async |client, _| client.resize_topic("orders", 8).await.unwrap());
+        let node = self.world.replicas(EAST, Lane(self.random.u16(..=5)))[0];
+        self.idle(60);
+        self.world.crash(node);
+        self.wait(&raised);
+        self.world.start(node);
+        self.world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+        self.world.isolate(WEST);
+        self.raise(EAST, 16);
+        self.raise(WEST, 24);
+        self.idle(500);
+        self.world.mend_all();
+        self.world.run_for(Duration::from_secs(2));
+        self.is_open.set(false);
+    }
+
+    fn numbers(&mut self, region: Origin) -> Vec<u64> {
+        self.world.run_for(Duration::from_secs(2));
+        self.run(region, async |client, topic| {
+            read(&client, &topic, Start::Beginning).await.iter().map(number).collect()
+        })
+    }
+
+    /// Keeps many appends in flight, and returns how many it made. Each is also made to a numbered shard.
+    fn start_writer(&mut self, region: Origin, window: usize) -> Output<u64> {
+        let is_open = self.is_open.clone();
+        let write = async move |client: Client, topic: Topic| {
+            let (session, mut in_flight, mut count) = (client.session(), VecDeque::new(), 0);
+            while is_open.get() || !in_flight.is_empty() {
+                while is_open.get() && in_flight.len() < window {
+                    in_flight.push_back(session.submit(&topic, entry(count)).await);
+                    in_flight.push_back(session.submit(0, count.to_string()).await);
+                    count += 1;
+                }
+                in_flight.pop_front().unwrap().await.unwrap();
+            }
+            count
+        };
+        self.start(region, write).1
+    }
+
+    fn start_follower(&mut self, region: Origin, set: ShardSet) -> Rc<RefCell<Vec<u64>>> {
+        let numbers = Rc::new(RefCell::new(Vec::new()));
+        let own = numbers.clone();
+        self.start(region, async move |client, _| {
+            let mut reader = client.session().read([set], Start::Beginning, Until::Forever).await.unwrap();
+            while let Some(entry) = reader.next().await {
+                own.borrow_mut().push(number(&entry.unwrap()));
+            }
+        });
+        numbers
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn pipelined_appends_keep_their_order_and_followers_miss_nothing() {
+    for seed in 0..SEEDS {
+        let mut shop = Shop::open(seed);
+        let followers = [EAST, WEST].map(|region| shop.start_follower(region, (&shop.topic).into()));
+        let of_keys = [(EAST, 3), (WEST, 4)]
+            .map(|(region, it)| (it, shop.start_follower(region, shop.topic.key(key(it)).into())));
+        let writer = shop.start_writer(EAST, 12);
+        shop.storm();
+        let count = shop.wait(&writer);
+        for (region, follower) in [EAST, WEST].into_iter().zip(followers) {
+            let numbers = shop.numbers(region);
+            assert_each_once_in_key_order(&numbers, count);
+            assert_eq!(*follower.borrow(), numbers);
+        }
+        for (remainder, follower) in of_keys {
+            let own = follower.take().into_iter().filter(|it| it % KEYS == remainder);
+            assert!(own.eq((remainder..count).step_by(KEYS as usize)));
+        }
+        shop.run(EAST, async move |client, topic| {
+            assert!(read(&client, 0, Start::Beginning).await.iter().map(number).eq(0..count));
+            let (last, now) =
+                (read(&client, &topic, Start::Last(KEYS)).await, client.topic("orders").await.unwrap());
+            assert!(last.iter().all(|it| it.shards() == [now.locate(key(number(it))).here]));
+            assert!(last.iter().any(|it| it.shards()[0].number() >= 16));
+            assert_eq!((now.shard_count(), client.session().end_offset([&topic]).await), (24, Ok(count)));
+        });
+        shop.world.finish();
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_group_keeps_each_keys_order_and_then_shares_the_new_shards() {
+    for (seed, order) in
+        (0..SEEDS).zip([GroupOrder::PerKey, GroupOrder::PerKey, GroupOrder::Causal].iter().cycle())
+    {
+        let mut shop = Shop::open(seed);
+        for _ in 0..5 {
+            let options = GroupOptions { order: Some(*order), ..Default::default() };
+            shop.start(EAST, async move |client, topic| {
+                let mut member = client.session().join_group("pay", &topic, options).await.unwrap();
+                while let Some(next) = member.next().await {
+                    let outcome = match next {
+                        Ok(entry) => member.commit_with([1], entry.data).await,
+                        Err(error) => Err(error),
+                    };
+                    assert!(outcome.as_ref().err().is_none_or(|it| it.is_retryable()), "{outcome:?}");
+                }
+            });
+        }
+        // The writer is faster than the group, so old shards have a backlog when new ones fill.
+        let writer = shop.start_writer(Origin(seed as u8 % 2), 6);
+        shop.world.run_for(Duration::from_secs(2));
+        shop.storm();
+        let count = shop.wait(&writer);
+        let results = shop.start_follower(EAST, 1.into());
+        while results.borrow().len() < count as usize {
+            let before = results.borrow().len();
+            shop.world.run_until("another result", |_| results.borrow().len() > before);
+        }
+        shop.world.run_for(Duration::from_secs(4));
+        assert_each_once_in_key_order(&results.borrow(), count);
+        let group = shop.run(EAST, async |client, _| client.describe_group("pay").await.unwrap());
+        let working = group.members.iter().filter(|it| !it.shards.is_empty()).count();
+        match order {
+            GroupOrder::Causal => assert_eq!((working, results.take()), (1, shop.numbers(EAST))),
+            _ => assert_eq!(working, 5),
+        }
+    }
+}
+
+/// Each entry has its key's next number, so a guard that missed an entry shows as a repeat.
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn guards_and_state_machines_miss_no_entry_of_a_key_that_has_moved() {
+    for seed in 0..SEEDS {
+        let mut shop = Shop::open(seed);
+        let clerks = Vec::from_iter((0..6).map(|clerk| {
+            let (is_open, first) = (shop.is_open.clone(), (seed + clerk / 3) % KEYS);
+            let by_machine = async move |client: Client, topic: Topic, is_open: Rc<Cell<bool>>| {
+                let apply = |next: &mut BTreeMap<u64, u64>, it: &Entry| {
+                    _ = next.insert(number(it) % KEYS, number(it) + KEYS)
+                };
+                let session = client.session();
+                let mut machine = session
+                    .state_machine("next", &topic, BTreeMap::new(), apply, Default::default())
+                    .await
+                    .unwrap();
+                while is_open.get() {
+                    let decide =
+                        |next: &BTreeMap<u64, u64>| Ok::<_, ()>(entry(*next.get(&first).unwrap_or(&first)));
+                    machine.update([key(first)], decide).await.unwrap().unwrap();
+                }
+            };
+            let by_hand = async move |client: Client, topic: Topic, is_open: Rc<Cell<bool>>| {
+                let (session, mut next, mut start) = (client.session(), first, Start::Beginning);
+                while is_open.get() {
+                    let mut reader = session.read([topic.key(key(first))], start, Until::End).await.unwrap();
+                    while let Some(entry) = reader.next().await {
+                        next += KEYS * u64::from(number(&entry.unwrap()) % KEYS == first);
+                    }
+                    let conditions = Conditions::new().tag(key(first)).unless_changed(&reader.bookmark());
+                    let outcome = session.append_if([&topic], entry(next), &conditions).await;
+                    assert!(outcome.err().is_none_or(|it| it.conflict().is_some()), "{outcome:?}");
+                    start = Start::Bookmark(reader.bookmark());
+                }
+            };
+            shop.start(EAST, async move |client, topic| match clerk % 3 {
+                0 => by_machine(client, topic, is_open).await,
+                _ => by_hand(client, topic, is_open).await,
+            })
+            .1
+        }));
+        shop.storm();
+        clerks.iter().for_each(|clerk| shop.wait(clerk));
+        let numbers = shop.numbers(EAST);
+        assert!(numbers.len() > 100 && BTreeSet::from_iter(&numbers).len() == numbers.len(), "{numbers:?}");
+    }
+}
+
+#[test]
+fn a_guard_from_before_a_raise_is_stale_until_its_reader_has_read_on_though_no_entry_follows() {
+    Shop::open(0).run(EAST, async |client, topic| {
+        let session = client.session();
+        let mut reader = session.read([&topic], Start::Beginning, Until::End).await.unwrap();
+        let (old, once) = (reader.bookmark(), AppendKey::undated("once"));
+        let guard = |number, bookmark| Conditions::new().tag(key(number)).unless_changed(bookmark);
+        let stamp = session.append_keyed_if(&once, [&topic], entry(0), &guard(0, &old)).await.unwrap();
+        client.resize_topic("orders", 512).await.unwrap();
+        assert_eq!(session.append_keyed_if(&once, [&topic], entry(0), &guard(0, &old)).await, Ok(stamp));
+        let missed = session.append_if([&topic], entry(0), &guard(0, &old)).await;
+        assert!(missed.unwrap_err().conflict().is_some());
+        reader.resume(Until::End);
+        while reader.next().await.is_some() {}
+        let new = reader.bookmark();
+        session.append_if([&topic], entry(KEYS), &guard(0, &new)).await.unwrap();
+    });
+}
+
+/// One lane loses the first attempt's appends, so that has got further on the others.
+fn resume_after_a_raise(task: impl AsyncFnOnce(Client, Topic) + Copy + 'static) {
+    for lane in (0..5).map(Lane) {
+        let mut shop = Shop::open(0);
+        for shards in [6, 12] {
+            let lost = Lane((lane.0 + shards as u16 / 12) % 5);
+            shop.world.drop_messages(
+                move |it| matches!(it.request(), Some(Request::Append(it)) if it.lane == lost),
+            );
+            let (process, _) = shop.start(EAST, task);
+            shop.world.run_for(Duration::from_secs(1));
+            shop.world.kill_client(process.id);
+            shop.world.clear_filter();
+            shop.raise(EAST, shards);
+        }
+        (0..2).for_each(|_| shop.run(EAST, task));
+        assert_each_once_in_key_order(&shop.numbers(EAST), 100);
+    }
+}
+
+#[test]
+fn a_keyed_batch_that_was_appended_in_part_is_finished_after_a_raise() {
+    resume_after_a_raise(async |client, topic| {
+        let (key, entries) = (AppendKey::undated("batch"), Vec::from_iter((0..100).map(entry)));
+        client.session().append_batch(Some(&key), [&topic], &entries).await.unwrap();
+    });
+}
+
+async fn import(client: Client, topic: Topic, count: u64, window: usize) {
+    let (writer, mut in_flight) = (client.writer("import").await.unwrap(), VecDeque::new());
+    for number in 0..count {
+        if !writer.was_committed(number + 1, [topic.key(key(number))]).unwrap() {
+            in_flight.push_back(writer.submit(number + 1, [&topic], entry(number)).await);
+        }
+        while in_flight.len() > if number + 1 < count { window } else { 0 } {
+            in_flight.pop_front().unwrap().await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_named_writer_knows_its_holes_after_a_raise() {
+    resume_after_a_raise(async |client, topic| import(client, topic, 100, 100).await);
+}
+
+#[test]
+fn a_named_writer_that_dies_in_raises_appends_each_number_once() {
+    for seed in 0..SEEDS {
+        let mut shop = Shop::open(seed);
+        shop.run(EAST, async |client, topic| import(client, topic, 1, 1).await);
+        for shards in [4, 8, 16, 32, 64, 128] {
+            let (process, _) = shop.start(EAST, async |client, topic| import(client, topic, 3000, 20).await);
+            shop.idle(60);
+            let (_, raised) =
+                shop.start(EAST, async move |client, _| client.resize_topic("orders", shards).await);
+            shop.idle(120);
+            shop.world.kill_client(process.id);
+            shop.wait(&raised).unwrap();
+        }
+        (0..2).for_each(|_| shop.run(EAST, async |client, topic| import(client, topic, 3000, 20).await));
+        assert_each_once_in_key_order(&shop.numbers(EAST), 3000);
+    }
+}
+
+/// Otherwise a client that has not heard could put a key's later entry before an acknowledged one.
+#[test]
+fn no_key_moves_until_every_lane_refuses_the_old_count() {
+    let mut shop = Shop::open(0);
+    let lane = shop.world.cluster().layout().lane_of(shop.topic.locate(key(0)).here);
+    shop.world.drop_messages(
+        move |it| matches!(it.to_head(), Some((to, HeadMessage::ClockUpdate { .. })) if to == lane),
+    );
+    let (_, raised) = shop.start(EAST, async |client, _| client.resize_topic("orders", 512).await.unwrap());
+    shop.world.run_for(Duration::from_millis(200));
+    let (_, appended) =
+        shop.start(EAST, async |client, topic| client.session().append(&topic, entry(0)).await);
+    shop.run(EAST, async |client, _| client.session().append(0, "other").await.unwrap());
+    shop.world.run_for(Duration::from_secs(1));
+    assert!(!raised.is_ready() && !appended.is_ready());
+    shop.world.clear_filter();
+    shop.wait(&appended).unwrap();
+}
+
+#[test]
+fn a_count_rises_only_to_a_multiple_and_services_still_start() {
+    Shop::open(0).run(EAST, async |client, topic| {
+        for (shards, mistake) in [
+            (3, BadTopic::NotAMultiple(2)),
+            (1, BadTopic::NotAMultiple(2)),
+            (0, BadTopic::ShardCount),
+            (2048, BadTopic::ShardCount),
+        ] {
+            assert_eq!(client.resize_topic("orders", shards).await, Err(mistake.into()));
+        }
+        assert_eq!(client.resize_topic("odrers", 4).await, Err(TopicError::Unknown("odrers".into())));
+        for shards in [2, 8, 8] {
+            assert_eq!(client.resize_topic("orders", shards).await.unwrap().shard_count(), shards);
+        }
+        assert_eq!(client.create_topic("orders", 2).await.unwrap().shard_count(), 8);
+        assert!(matches!(client.create_topic("orders", 3).await, Err(TopicError::Exists { .. })));
+        let mut run = Run::new(topic.locate(key(0)).here).unless_resized(&topic);
+        run.push(&entry(0)).unwrap();
+        let refusal = client.session().append_run(run).await.unwrap_err().refusal();
+        assert!(matches!(refusal, Some(Refusal::Resized(_))));
+    });
+}
