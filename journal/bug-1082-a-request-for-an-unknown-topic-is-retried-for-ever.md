@@ -1,12 +1,6 @@
 # BUG-1082: an append or a trim for a topic that does not exist was told to retry for ever
 
-2027-01-03. Severity: low. Status: **open** for trims, and fixed for appends.
-
-**Kind.** Hostile tokens.
-
-**What happens.** A trim that names a topic which does not exist ends as unavailable, and is not told why. Some of its other shards may be trimmed.
-
-**How to avoid it.** Name only topics that exist.
+2027-01-03. Severity: low. Status: fixed.
 
 **How it showed.** A program that speaks the protocol itself appended to a shard that no topic has, or trimmed a topic that does not exist. It was told to retry each time, and never why. Nothing was stored.
 The SDKs refuse such an append before it is sent.
@@ -25,11 +19,11 @@ Journal 192 feared that a duplicate could be appended once the topic is created.
 
 **Cost.** Two messages at version 5. Each question costs every region's epoch lane a record, and a head has at most 16 open.
 
-**What is left.** Such an append is still only told to retry until an upgrade is finalized, while a region is out of reach, or while others have used up its head's questions.
-A trim always is (`open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused`), and an SDK ends it with `Unavailable`. To refuse it safely, every topic must be checked before any lane is told.
-
 **Review.** The fix refused trims too. An independent review found that this was a wrong answer ([BUG-1550](bug-1550-a-refused-trim-had-trimmed-other-lanes.md)), and undid it.
 Appends held. In 300 throwaway seeds, 9,000 raced their topic's creation in one of three regions, under crashes, pauses and splits, a tenth of them at version 4. None of the 1,703 that were refused was in the log, or was sent after the creation had been acknowledged.
 Two tests are new: a refused batch, atomic append and keyed append stay refused at a new head that has the topic, and a flood of 5,000 absent topics costs the epoch lane at most 100 records. Regions that are added, restored or retired were only read about.
 
 **A second try** (d679a6ec) had the SDK look each topic up in its own region, and refuse the trim if one was missing. Seeds 358, 420 and 527 failed: the topic existed, and was on its way from another region. It was undone, with its test.
+
+**The third try.** A head refuses a trim on the same word of every region as an append. The SDK first trims nothing of each topic that it does not know, so a refusal comes before any lane has trimmed
+(`a_trim_of_a_topic_that_does_not_exist_is_refused`, mutant 1750). While a region is out of reach, nobody can know, and both are told to retry.

@@ -159,11 +159,11 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1044](bug-1044-eviction-stopped-before-an-accepted-loss.md) | high | fixed | Eviction stopped for good before an accepted loss |
 | [1045](bug-1045-an-uncommitted-replacement-ended-a-repair.md) | high | fixed | A replacement that was not yet committed ended a repair |
 | [1046](bug-1046-a-group-passed-over-its-lost-place.md) | high | fixed | A trim, and a member, passed over a group's lost place |
-| [1047](bug-1047-a-damaged-group-could-not-be-deleted.md) | medium | **open** | A group whose last records were lost could not be deleted |
+| [1047](bug-1047-a-damaged-group-could-not-be-deleted.md) | medium | fixed | A group whose last records were lost could not be deleted |
 | [1048](bug-1048-lost-admissions-were-called-a-trim.md) | medium | fixed | After a restore, lost admissions were called a trim |
-| [1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) | low | **open** | An append or a trim for a topic that does not exist was told to retry for ever |
-| [1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md) | low | **open** | A forged record stopped its snapshot name for good |
-| [1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md) | medium | **open** | Any token's group stops trims behind snapshots by tokens that may not read it |
+| [1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) | low | fixed | An append or a trim for a topic that does not exist was told to retry for ever |
+| [1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md) | low | fixed | A forged record stopped its snapshot name for good |
+| [1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md) | medium | fixed | Any token's group stops trims behind snapshots by tokens that may not read it |
 | [1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md) | medium | **open** | Large entries in two lanes at once cost a healthy node its lanes |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | **open** | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | **open** | On a link of 4 Mbit/s, entries flowed 2 s after a heal |

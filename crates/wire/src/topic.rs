@@ -41,6 +41,9 @@ pub const GROUP_PREFIX: &str = "_group.";
 /// Such a topic begins with one shard. A large group adds another, for its leader's digests.
 pub const GROUP_SHARDS: u32 = 2;
 
+/// How many different topics one region lets the members of such a group name, over its life.
+pub const MAX_NAMED_BY_GROUP: usize = 128;
+
 /// The shortest retention of such a topic. So a group keeps its place through a pause of this long.
 pub const MIN_GROUP_AGE: Duration = Duration::from_secs(3600);
 
@@ -66,6 +69,9 @@ pub struct NewTopic {
     /// Kafka producer may place keys as it likes.
     pub strict_keys: bool,
     pub configs: Configs,
+    /// For a group's own topic, what to add to [`TopicOptions::group_topics`].
+    #[doc(hidden)]
+    pub group_topics: BTreeSet<TopicId>,
 }
 
 /// One record of the catalogue. It is encoded with its length, so a later version can add a topic's settings
@@ -97,6 +103,9 @@ pub struct TopicOptions {
     /// The highest count that anyone has raised it to, or zero.
     pub raised_to: u32,
     pub raises: BTreeSet<Raise>,
+    /// For a group's own topic, every topic that members have come to read. A trim that may not read the group goes by this.
+    /// None if the group is from before format 6.
+    pub group_topics: Option<BTreeSet<TopicId>>,
 }
 
 /// From this epoch of its own, a region places a topic's keys by a higher count.
@@ -350,7 +359,18 @@ impl TopicOptions {
         let is_lax = self.is_lax || other.is_lax || self.key_hash != other.key_hash;
         let is_deleted = self.is_deleted || other.is_deleted;
         let (raised_to, raises) = (self.raised_to.max(other.raised_to), &self.raises | &other.raises);
-        Self { is_lax, configs_revision, configs: configs.clone(), is_deleted, raised_to, raises, ..*self }
+        let group_topics =
+            self.group_topics.as_ref().zip(other.group_topics.as_ref()).map(|(one, other)| one | other);
+        Self {
+            group_topics,
+            is_lax,
+            configs_revision,
+            configs: configs.clone(),
+            is_deleted,
+            raised_to,
+            raises,
+            ..*self
+        }
     }
 }
 
@@ -592,6 +612,7 @@ impl NewTopic {
             retain: Retain::Default,
             strict_keys: true,
             configs: Configs::new(),
+            group_topics: BTreeSet::new(),
         }
     }
 
@@ -601,6 +622,8 @@ impl NewTopic {
         let mut definition = TopicDefinition::new(&self.name, self.shards, origin, retain);
         definition.options.is_lax = !self.strict_keys && after_own_prefix(&self.name).is_none();
         definition.options.configs = self.configs.clone();
+        definition.options.group_topics =
+            self.name.starts_with(GROUP_PREFIX).then(|| self.group_topics.clone());
         Ok((definition.validate()?, definition))
     }
 }

@@ -222,7 +222,7 @@ async fn a_resized_topic_moves_its_keys_and_its_follower_goes_on() {
     let mut follower = rig.shell.spawn("read --topic orders --group pay --follow");
     follower.line().await.unwrap();
 
-    run("topic resize orders --shards 6").await.fails(2, "multiple");
+    run("topic resize orders --shards 6").await.fails(1, "multiple");
     run("topic resize orders --shards 12").await.succeeds();
     run("append --topic orders --key alice after").await.succeeds();
     assert!(follower.line().await.unwrap().contains("after"));

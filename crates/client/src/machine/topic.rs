@@ -188,6 +188,13 @@ impl Topic {
         after_own_prefix(self.name()).is_some()
     }
 
+    /// Whether it is the log of a group that may read one of these shards.
+    pub(crate) fn is_group_on(&self, shards: &[(Shard, Shard)]) -> bool {
+        let is_among =
+            |id: &TopicId| shards.iter().any(|it| it.0 <= id.shard_range().1 && id.shard(0) <= it.1);
+        self.listing.definition.options.group_topics.as_ref().is_none_or(|ids| ids.iter().any(is_among))
+    }
+
     /// Whether each of so many regions had logged it.
     pub(crate) fn is_settled_among(&self, origins: u8) -> bool {
         self.listing.settled_among >= origins

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, PerOrigin, Request, Response, Selection, Shard, ShardSet, SharedCutoff,
-    Stamp, has_shard,
+    Bookmark, BookmarkPart, Lane, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
+    SharedCutoff, Stamp, has_shard,
 };
 
 use super::calls::{CallId, Target};
@@ -31,6 +31,8 @@ pub struct TrimShards {
 enum TrimStage {
     /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
     Following(Box<Follow>),
+    /// Trimming nothing of each topic that the client does not know, so that no lane trims before another refuses.
+    Probing(Vec<(Lane, CallId)>),
     /// Bringing every lane up to the region's end.
     FindingEnd(Box<EndSearch>),
     Trimming(Vec<(Lane, CallId)>),
@@ -79,6 +81,11 @@ impl TrimShards {
             && follow.poll(ctx).transpose().map_err(TrimError::Bookmark)?.is_some()
         {
             ctx.cancel_all();
+            self.stage = TrimStage::Probing(self.probe_topics(ctx));
+        }
+        if let TrimStage::Probing(calls) = &mut self.stage
+            && take_answers(ctx, calls).map_err(|(_, refusal)| refusal)?
+        {
             self.stage =
                 TrimStage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
         }
@@ -90,14 +97,24 @@ impl TrimShards {
             self.stage = TrimStage::Trimming(self.ask_lanes(ctx, &end)?);
         }
         let TrimStage::Trimming(calls) = &mut self.stage else { return Ok(false) };
-        for (_, call) in calls.clone() {
-            match ctx.calls.take(call) {
-                None => {}
-                Some(Response::Refused { refusal, .. }) => return Err(refusal.into()),
-                Some(_) => calls.retain(|(_, other)| *other != call),
-            }
-        }
-        Ok(calls.is_empty())
+        take_answers(ctx, calls).map_err(|(lane, refusal)| match refusal {
+            // A restore has taken the topic, and other lanes may have trimmed.
+            Refusal::UnknownShard(_) => TrimError::Unavailable(lane),
+            refusal => refusal.into(),
+        })
+    }
+
+    fn probe_topics(&self, ctx: &mut OpContext) -> Vec<(Lane, CallId)> {
+        let shards =
+            self.lanes.iter().flat_map(|(lane, shards)| shards.iter().map(|(shard, _)| (*lane, *shard)));
+        let mut unknown =
+            BTreeMap::from_iter(shards.filter_map(|(lane, shard)| Some((shard.topic()?, (lane, shard)))));
+        unknown.retain(|topic, _| ctx.view.topics.get(topic).is_none());
+        let probe = |(lane, shard)| {
+            let cutoffs = vec![SharedCutoff { shards: vec![shard], place: PerOrigin::default() }];
+            (lane, ctx.ask(Target::Head(lane), |id| Request::Trim { id, lane, cutoffs, seen: Vec::new() }))
+        };
+        unknown.into_values().map(probe).collect()
     }
 
     /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
@@ -130,6 +147,18 @@ impl TrimShards {
     }
 }
 
+/// Returns whether all have come.
+fn take_answers(ctx: &mut OpContext, calls: &mut Vec<(Lane, CallId)>) -> Result<bool, (Lane, Refusal)> {
+    for (lane, call) in calls.clone() {
+        match ctx.calls.take(call) {
+            None => {}
+            Some(Response::Refused { refusal, .. }) => return Err((lane, refusal)),
+            Some(_) => calls.retain(|(_, other)| *other != call),
+        }
+    }
+    Ok(calls.is_empty())
+}
+
 impl Operation for TrimShards {
     type Output = Result<(), TrimError>;
 
@@ -141,7 +170,9 @@ impl Operation for TrimShards {
         Err(TrimError::Unavailable(match &mut self.stage {
             TrimStage::Following(follow) => return follow.timeout_error(ctx).map_err(TrimError::Bookmark),
             TrimStage::FindingEnd(search) => search.awaited(ctx),
-            TrimStage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
+            TrimStage::Probing(calls) | TrimStage::Trimming(calls) => {
+                calls.first().expect("some lane has yet to answer").0
+            }
         }))
     }
 }

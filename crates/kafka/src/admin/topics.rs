@@ -96,7 +96,7 @@ fn define(asked: &CreatableTopic, options: &Options) -> Result<NewTopic, Failure
     }
     validate_configs(&configs).map_err(TopicError::Bad)?;
     let retain = settings::retention(&configs);
-    Ok(NewTopic { name: asked.name.to_string(), shards, retain, strict_keys: false, configs })
+    Ok(NewTopic { retain, strict_keys: false, configs, ..NewTopic::new(&asked.name, shards) })
 }
 
 pub async fn delete_records(client: &Client, request: DeleteRecordsRequest) -> DeleteRecordsResponse {

@@ -100,9 +100,10 @@ impl Permissions<'_> {
     /// to it can already move the group's places, or delete the group. And the next member to join lengthens it again.
     fn may_create(&self, topic: &NewTopic) -> bool {
         let deletes = matches!(topic.retain, Retain::For(_)) && !topic.name.starts_with(GROUP_PREFIX);
-        let Grants { append, trim, admin, .. } = &self.0.grants;
+        let Grants { append, read, trim, admin } = &self.0.grants;
+        let may_read = topic.group_topics.iter().all(|it| read.contains(it.shard(0)));
         let is_granted = |topic| append.contains_topic(topic) && (!deletes || trim.contains_topic(topic));
-        *admin || TopicId::of(&topic.name).is_ok_and(is_granted)
+        *admin || may_read && TopicId::of(&topic.name).is_ok_and(is_granted)
     }
 
     fn may_append(&self, body: &Body) -> bool {

@@ -76,10 +76,9 @@ async fn a_token_that_may_not_read_a_topic_cannot_give_it_a_group() {
     assert_eq!(trimmed.left_for, [""; 0]);
 }
 
+/// BUG-1084.
 #[tokio::test]
-#[ignore = "open bug: BUG-1084"]
-#[should_panic(expected = "stopped the trim: Err(GroupForbidden")]
-async fn open_bug_a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot() {
+async fn a_group_of_another_topic_does_not_stop_a_trim_behind_a_snapshot() {
     let fixture = Fixture::secure(&[("east", 1)]);
     let both = || "payments,_snapshot.ledger".parse().unwrap();
     let careful = fixture

@@ -265,10 +265,9 @@ fn no_cutoff_is_kept_for_a_topic_that_does_not_exist() {
     assert_eq!(trim(orders.shard(7)), Some(Response::Trimmed { id: 0 }));
 }
 
+/// BUG-1082.
 #[test]
-#[ignore = "open bug: BUG-1082"]
-#[should_panic(expected = "the trim was not refused")]
-fn open_bug_a_trim_of_a_topic_that_does_not_exist_is_refused() {
+fn a_trim_of_a_topic_that_does_not_exist_is_refused() {
     let mut region = Region::new(&[&[0, 1]]);
     create_orders(&mut region);
     let shard = TopicId::of("other").unwrap().shard(0);

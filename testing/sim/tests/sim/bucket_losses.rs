@@ -1872,16 +1872,9 @@ fn lose_the_last_admitted_record_after(entries: usize) {
 }
 
 /// The group's lost records are east's. It is deleted in this region, and must then be of use in both.
-/// It follows the advice of a deletion that fails, if it `may_move`.
-fn delete_a_damaged_group_in(region: Origin, may_move: bool) {
+fn delete_a_damaged_group_in(region: Origin) {
     let (mut work, _) = lose_a_groups_plan_in(&[3, 3], false);
-    let mut deleted = work.run_in(region, async |session| session.client().delete_group("billing").await);
-    if let (Err(GroupError::DamagedIn { region }), true) = (&deleted, may_move) {
-        let named = region.clone();
-        assert_eq!(named, work.run_in(EAST, async |session| session.client().region_name(EAST)));
-        deleted = work.run_in(EAST, async |session| session.client().delete_group("billing").await);
-    }
-    deleted.unwrap();
+    work.run_in(region, async |session| session.client().delete_group("billing").await.unwrap());
     assert_the_group_can_be_joined_anew(work);
 }
 
@@ -1911,13 +1904,7 @@ fn assert_the_group_can_be_joined_anew(mut work: Restores) {
 /// BUG-1047.
 #[test]
 fn a_damaged_group_is_deleted_everywhere_by_the_region_that_wrote_it() {
-    delete_a_damaged_group_in(EAST, false);
-}
-
-/// BUG-1047.
-#[test]
-fn a_deletion_that_leaves_a_group_damaged_fails_and_says_where_to_make_it() {
-    delete_a_damaged_group_in(CENTRAL, true);
+    delete_a_damaged_group_in(EAST);
 }
 
 /// BUG-1047. The first deletion's record must not make the second seem to work.
@@ -1936,14 +1923,13 @@ fn a_deletion_succeeds_only_if_the_group_is_then_of_use() {
         }
     };
     let are_gone = [CENTRAL, CENTRAL, EAST, CENTRAL].map(&mut delete);
-    assert_eq!(are_gone, [false, false, true, true]);
+    assert_eq!(are_gone, [true; 4]);
 }
 
+/// BUG-1047.
 #[test]
-#[ignore = "open bug: BUG-1047"]
-#[should_panic(expected = "DamagedIn")]
-fn open_bug_a_damaged_group_can_be_deleted_in_any_region() {
-    delete_a_damaged_group_in(CENTRAL, false);
+fn a_damaged_group_can_be_deleted_in_any_region() {
+    delete_a_damaged_group_in(CENTRAL);
 }
 
 /// Every disk damages an entry while central is cut off and the bucket is down.

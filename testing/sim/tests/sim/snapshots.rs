@@ -1042,10 +1042,9 @@ fn open_bug_a_trim_behind_a_snapshot_succeeds_in_a_split() {
     });
 }
 
+/// BUG-1083.
 #[test]
-#[ignore = "open bug: BUG-1083"]
-#[should_panic(expected = "nothing is trimmed: Err(Behind)")]
-fn open_bug_entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
+fn entries_are_trimmed_behind_a_snapshot_after_a_forged_floor() {
     let (mut world, processes) = start(1, |_| {});
     let trimmed = run(&mut world, &processes[0], async |session| {
         save_around_a_forged_floor(&session).await;

@@ -280,6 +280,9 @@ pub struct GroupLog {
     tolerance: Tolerance,
     /// Where this stage has gone on after lost records. Two regions' losses could each lead back to the other.
     resumed_at: Vec<Stamp>,
+    /// The most last records that were found to have no plan, and how many searches have reached back into lost ones.
+    planless: u64,
+    damaged_searches: u32,
     /// The place that it last [passed on to](Self::pause_at), and whether it is still there.
     passed_to: Option<Bookmark>,
     is_paused: bool,
@@ -324,6 +327,8 @@ impl GroupLog {
             stage,
             tolerance,
             resumed_at: Vec::new(),
+            planless: 0,
+            damaged_searches: 0,
             passed_to: None,
             is_paused: false,
             lacks_places: false,
@@ -367,13 +372,17 @@ impl GroupLog {
                 (&mut LoadStage::Searching { wanted: Some(wanted), read, .. }, Ok(None))
                     if read == wanted =>
                 {
-                    self.search(client, Some(4 * wanted).filter(|wanted| *wanted <= MAX_SEARCH_RECORDS))
+                    self.planless = wanted;
+                    self.search(client, self.next_search())
                 }
                 (LoadStage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
-                (
-                    LoadStage::Searching { wanted: Some(_), .. },
-                    Err(ReadError::Trimmed { .. } | ReadError::Damaged { .. }),
-                ) => self.search(client, None),
+                (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
+                    self.search(client, None)
+                }
+                (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Damaged { .. })) => {
+                    self.damaged_searches += 1;
+                    self.search(client, self.next_search())
+                }
                 (LoadStage::Replaying, Err(ReadError::Trimmed { .. }))
                     if self.tolerance >= Tolerance::Expiry =>
                 {
@@ -498,6 +507,17 @@ impl GroupLog {
 
     pub fn close(&self, client: &mut ClientCore) {
         self.feed.close(client);
+    }
+
+    /// How many of the last records to read next. Any region may have written a plan or deletion just after a loss, so it
+    /// comes up to one again in short steps. It does not bisect, since a read takes long to fail.
+    fn next_search(&self) -> Option<u64> {
+        let wanted = match self.damaged_searches {
+            0 => 4 * self.planless,
+            1 => self.planless + self.planless / 2 + 1,
+            _ => return None,
+        };
+        (wanted <= MAX_SEARCH_RECORDS).then_some(wanted)
     }
 
     fn search(&mut self, client: &mut ClientCore, wanted: Option<u64>) {

@@ -19,8 +19,8 @@ pub use self::status::{GroupPlace, GroupStatus, MemberStatus, RepeatedWork, Shar
 pub use self::steer::GroupMove;
 use crate::machine::{self, GroupLog, GroupState, Subscription, Tolerance};
 use crate::{
-    AsEntry, AsTopics, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Retain, Session,
-    SnapshotError, Standby, Topic, TopicError,
+    AsEntry, AsTopics, Client, Entry, GroupError, GroupOptions, MemberId, NewTopic, ReadError, Retain,
+    Session, SnapshotError, Standby, Topic, TopicError,
 };
 
 const MAX_DESCRIBED_AT_ONCE: usize = 64;
@@ -119,16 +119,20 @@ impl Session {
         let mut topics = Vec::from_iter(given.topics().cloned());
         self.note_wall_clock(&options.start);
         options.host.get_or_insert_with(|| client.shared().process_name());
-        // A group that exists keeps its retention.
-        let retain = log_retention(&topics);
-        let log = match client.create_topic_with(&log_name(name)?, 1, retain).await {
-            Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
-            created => created?,
-        };
         // A member looks a settled topic up no more, and the caller's may be from before a restore.
         for topic in topics.iter_mut().filter(|topic| topic.is_settled()) {
             *topic = client.topic(topic.name()).await?;
         }
+        // A group that exists keeps its retention.
+        let retain = log_retention(&topics);
+        let group_topics = topics.iter().map(Topic::id).collect();
+        let log = match client
+            .create_topic_from(NewTopic { retain, group_topics, ..NewTopic::new(&log_name(name)?, 1) })
+            .await
+        {
+            Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
+            created => created?,
+        };
         let own = Subscription::new(topics)?;
         let machine = client.shared().with(|state, now| {
             machine::MemberCore::new(&mut state.machine, now, self.state(), &log, own, options)
@@ -286,7 +290,15 @@ impl Client {
                     behind.push(name);
                 }
                 Err(error) if is_gone(&error) => {}
-                Err(GroupError::Forbidden) => return Err(SnapshotError::GroupForbidden(name)),
+                Err(GroupError::Forbidden) => {
+                    if self
+                        .describe_topic(&format!("{GROUP_PREFIX}{name}"))
+                        .await?
+                        .is_group_on(&wanted.shards)
+                    {
+                        return Err(SnapshotError::GroupForbidden(name));
+                    }
+                }
                 Err(error) => return Err(SnapshotError::Group { name, error }),
             }
         }

@@ -128,7 +128,7 @@ impl Client {
         if !is_damaged {
             return Ok(());
         }
-        // A load gets past lost records only at a later record of the region that wrote them.
+        // Another region's lost records may have come after the deletion.
         match self.load_group(name, Tolerance::Nothing).await {
             Err(GroupError::Read(ReadError::Damaged { region, .. })) => Err(GroupError::DamagedIn { region }),
             loaded => loaded.map(drop),

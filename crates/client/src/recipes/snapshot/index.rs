@@ -83,6 +83,8 @@ pub struct SnapshotIndex {
     pub manifests: BTreeMap<Origin, Manifest>,
     /// The place that each region may have trimmed to.
     pub floors: BTreeMap<Origin, Bookmark>,
+    /// The record that first had each of those.
+    floor_records: BTreeMap<Origin, Stamp>,
     /// How far this region has trimmed behind each floor. It is looked up only if [one is uncovered](Self::has_uncovered_floor).
     pub trimmed: Vec<Bookmark>,
 }
@@ -98,7 +100,9 @@ impl SnapshotIndex {
         let mut index = Self::new(shard, reader.bookmark());
         while let Some(entry) = reader.next().await.transpose()? {
             let origins = session.client().shared().state.lock().machine.origins();
-            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
+            IndexRecord::from_bytes(entry.data)
+                .into_iter()
+                .for_each(|record| index.merge(record, entry.stamp, origins));
         }
         Ok(Self { as_of: reader.bookmark(), ..index })
     }
@@ -118,7 +122,9 @@ impl SnapshotIndex {
                 (index.floors.get(&here).cloned(), shared.state.lock().machine.origins());
             let time = entry.time();
             let age = now.duration_since(time).unwrap_or_else(|ahead| ahead.duration());
-            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record, origins));
+            IndexRecord::from_bytes(entry.data)
+                .into_iter()
+                .for_each(|record| index.merge(record, entry.stamp, origins));
             if let Some(earlier) = earlier.filter(|earlier| *earlier != index.floors[&here])
                 && entry.stamp.origin() == here
                 && age <= timeout
@@ -130,11 +136,19 @@ impl SnapshotIndex {
     }
 
     fn new(shard: Shard, as_of: Bookmark) -> Self {
-        Self { shard, as_of, manifests: BTreeMap::new(), floors: BTreeMap::new(), trimmed: Vec::new() }
+        Self {
+            shard,
+            as_of,
+            manifests: BTreeMap::new(),
+            floors: BTreeMap::new(),
+            floor_records: BTreeMap::new(),
+            trimmed: Vec::new(),
+        }
     }
 
     /// By S1 and S2, each region's manifests and floors only rise, so the order of records does not matter.
-    fn merge(&mut self, record: IndexRecord, origins: u8) {
+    /// But a region may replace a forged floor of its own that it has read.
+    fn merge(&mut self, record: IndexRecord, stamp: Stamp, origins: u8) {
         let is_sound = |it: &Manifest| it.stamp.origin().0 < origins && it.sha256.len() == SHA256_OUTPUT_LEN;
         for manifest in record.manifests.into_iter().filter(is_sound) {
             if self.manifests.get(&manifest.stamp.origin()).is_none_or(|known| known.stamp < manifest.stamp) {
@@ -142,7 +156,14 @@ impl SnapshotIndex {
             }
         }
         for (origin, Framed(floor)) in record.floors.into_iter().filter(|(origin, _)| origin.0 < origins) {
-            if self.floors.get(&origin).is_none_or(|known| floor.covers(known)) {
+            let is_read = |known: &Stamp| record.as_of.0.place_on(self.shard, known.origin()) >= Some(*known);
+            let replaces = origin == stamp.origin() && self.floor_records.get(&origin).is_some_and(is_read);
+            if self
+                .floors
+                .get(&origin)
+                .is_none_or(|known| floor != *known && (replaces || floor.covers(known)))
+            {
+                self.floor_records.insert(origin, stamp);
                 self.floors.insert(origin, floor);
             }
         }
@@ -167,6 +188,11 @@ impl SnapshotIndex {
 
     pub fn covers_floor(&self, here: Origin, manifest: &Manifest) -> bool {
         self.floors.get(&here).is_none_or(|floor| manifest.bookmark.0.covers(floor))
+    }
+
+    /// By S2, only a forged floor is covered by no snapshot.
+    pub fn is_forged(&self, floor: &Bookmark) -> bool {
+        !self.manifests.values().any(|it| it.bookmark.0.covers(floor))
     }
 
     /// Whether some region may have trimmed what the newest lacks, as after a split. That is seldom so.

@@ -255,7 +255,9 @@ impl Series {
     fn check_may_trim(&self) -> Result<(), SnapshotError> {
         match (&self.doubt, self.newest()) {
             (Some(error), _) => Err(error.clone().into()),
-            (_, Some(newest)) if !self.index.covers_floor(self.here(), newest) => Err(SnapshotError::Behind),
+            (_, Some(newest)) if self.floor().is_some() && !self.index.covers_floor(self.here(), newest) => {
+                Err(SnapshotError::Behind)
+            }
             _ => Ok(()),
         }
     }
@@ -314,13 +316,13 @@ impl Series {
 
     /// Whether the newest goes beyond the region's floor, and may be trimmed behind.
     pub fn can_raise_floor(&self) -> bool {
-        let floor = self.index.floors.get(&self.here());
+        let floor = self.floor().map(|floor| floor.place);
         self.check_may_trim().is_ok()
             && self.newest().is_some_and(|newest| floor.is_none_or(|floor| !floor.covers(&newest.bookmark.0)))
     }
 
     pub fn floor(&self) -> Option<Floor> {
-        let place = self.index.floors.get(&self.here())?.clone();
+        let place = self.index.floors.get(&self.here()).filter(|it| !self.index.is_forged(it))?.clone();
         Some(Floor { place, record: None, until_ms: None })
     }
 
@@ -359,7 +361,11 @@ impl Series {
         floor: Option<Floor>,
         shards: &[Shard],
     ) -> Result<Vec<String>, SnapshotError> {
-        let Some(Floor { place: floor, record, until_ms }) = floor else { return Ok(Vec::new()) };
+        let Some(Floor { place: floor, record, until_ms }) =
+            floor.filter(|it| !self.index.is_forged(&it.place))
+        else {
+            return Ok(Vec::new());
+        };
         let shards: Vec<_> = shards.iter().filter(|shard| has_shard(&floor.shards, **shard)).collect();
         let Ok(mut before) = floor.split(shards.iter().copied()) else { return Ok(Vec::new()) };
         self.check_may_trim()?;

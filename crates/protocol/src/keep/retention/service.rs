@@ -72,7 +72,7 @@ impl Retention {
         // Only the topic must exist: until its count of shards is settled, a trim names every shard that it could have.
         let mut topics = cutoffs.iter().flat_map(|it| &it.shards).filter_map(|shard| shard.topic());
         if let Some(topic) = topics.find(|topic| head.draft().state.shard_counts.of(*topic).shards() == 0) {
-            head.query_topic(ctx, topic);
+            head.query_for_trim(ctx, topic, from, id);
             return ctx.respond(from, retry);
         }
         let answer = match trim_shards(ctx, head.builder(), cutoffs) {

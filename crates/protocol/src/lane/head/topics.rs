@@ -9,15 +9,15 @@
 //! Only committed counts are sent, and counts only rise, so a late or repeated message does no harm. The lane's copy
 //! survives a failover, and serves while the epoch lane is down. It may be behind, and so may the region's catalogue. So an
 //! append that names an unknown shard is refused only if every region that is not retired has denied the shard since
-//! the append came. Otherwise it is told to retry. A trim always is, since its other lanes may have carried it out.
+//! the append came. Otherwise it is told to retry. A trim is told that at once, and refused later in the same way.
 //! See journal/192 and journal/bug-1082.
 
-use sennit_wire::{Lane, Origin, Shard, Time, TopicId};
+use sennit_wire::{Lane, Origin, Refusal, Response, Shard, Time, TopicId};
 
 use super::Head;
 use super::append::BlockedOn;
 use crate::context::NodeContext;
-use crate::messages::{HeadMessage, HeadTime};
+use crate::messages::{ConnectionId, HeadMessage, HeadTime};
 use crate::state::{Change, bit};
 use crate::timeouts::{SHARD_QUERY_DELAY, SHARD_QUERY_TIMEOUT};
 
@@ -32,6 +32,8 @@ pub(super) struct ShardQuery {
     asked_at: Option<Time>,
     /// A [`bit`] for each region that has denied the shard.
     denials: u16,
+    /// The last trim that named the shard before the question was sent.
+    trim: Option<(ConnectionId, u64)>,
 }
 
 impl ShardQuery {
@@ -41,7 +43,17 @@ impl ShardQuery {
 }
 
 impl Head {
-    pub fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
+    /// Has a trim refused if no region has the topic.
+    pub fn query_for_trim(&mut self, ctx: &mut NodeContext, topic: TopicId, from: ConnectionId, id: u64) {
+        self.query_shard(ctx, topic.shard(0));
+        let unsent =
+            self.shard_queries.iter_mut().find(|it| it.shard == topic.shard(0) && it.asked_at.is_none());
+        if let Some(query) = unsent {
+            query.trim = Some((from, id));
+        }
+    }
+
+    fn query_topic(&self, ctx: &mut NodeContext, topic: TopicId) {
         ctx.send_to_head(ctx.setup.layout.epoch_lane(), HeadMessage::TopicQuery(self.lane, topic));
     }
 
@@ -50,7 +62,13 @@ impl Head {
         self.query_topic(ctx, topic);
         let serves = |it: &ShardQuery| it.shard == shard && it.asked_at.is_none();
         if self.shard_queries.len() < MAX_SHARD_QUERIES && !self.shard_queries.iter().any(serves) {
-            self.shard_queries.push(ShardQuery { shard, began_at: ctx.now, asked_at: None, denials: 0 });
+            self.shard_queries.push(ShardQuery {
+                shard,
+                began_at: ctx.now,
+                asked_at: None,
+                denials: 0,
+                trim: None,
+            });
         }
     }
 
@@ -59,6 +77,10 @@ impl Head {
         self.shard_queries.retain(|it| known.lacks(it.shard) && ctx.now - it.began_at < SHARD_QUERY_TIMEOUT);
         let (region, lane, asked) = (ctx.setup.origin, self.lane, ctx.head_time(self.builder.generation));
         for query in &mut self.shard_queries {
+            if let Some((to, id)) = query.trim.filter(|_| query.is_denied(ctx)) {
+                query.trim = None;
+                ctx.respond(to, Response::Refused { id, refusal: Refusal::UnknownShard(query.shard) });
+            }
             if query.asked_at.is_none() && ctx.now - query.began_at >= SHARD_QUERY_DELAY {
                 query.asked_at = Some(ctx.now);
                 for to in Vec::from_iter(living_regions(ctx)) {

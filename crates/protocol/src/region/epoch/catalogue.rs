@@ -16,9 +16,9 @@
 //! A deleted topic stays in the catalogue, and never comes back. The next of its name has another id (K3).
 
 use sennit_wire::{
-    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_TOPICS, MAX_TOPICS_PER_TOKEN, MAX_TOPICS_WITH_DELETED,
-    NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
-    TopicListing, TopicRetention, validate_configs,
+    Cluster, Configs, Epoch, GROUP_PREFIX, MAX_NAMED_BY_GROUP, MAX_TOPICS, MAX_TOPICS_PER_TOKEN,
+    MAX_TOPICS_WITH_DELETED, NewTopic, Origin, Principal, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE,
+    TopicDefinition, TopicId, TopicListing, TopicOptions, TopicRetention, validate_configs,
 };
 
 use super::raises::needs_fence;
@@ -45,7 +45,12 @@ pub(crate) fn create_topic(
         }
         Some((last, _)) => last,
     };
-    if !known.contains_key(&topic) {
+    let named = known.get(&topic).map_or(&definition, |it| &it.definition).options.group_topics.as_ref();
+    let group_topics = named.map(|named| named | &new.group_topics);
+    let is_news = known.get(&topic).is_none_or(|it| it.definition.options.group_topics != group_topics);
+    if is_news && group_topics.as_ref().is_some_and(|it| it.len() > MAX_NAMED_BY_GROUP) {
+        return Err(Refusal::TooManyTopics);
+    } else if !known.contains_key(&topic) {
         let created = builder.state.catalogue.created_by.get(&principal).copied().unwrap_or(0);
         // Other tokens may have filled it, here or in any region. Only then does an administrator use up a quota.
         let live = || known.values().filter(|it| !it.is_deleted()).count();
@@ -69,9 +74,10 @@ pub(crate) fn create_topic(
         let known = &known[&topic].definition;
         let retention = known.retention.created_again(definition.retain());
         let shards = known.shards.max(new.shards);
-        if (&retention, shards) != (&known.retention, known.shards) && known.name == new.name {
+        if (is_news || (&retention, shards) != (&known.retention, known.shards)) && known.name == new.name {
             tracing::info!(name = new.name, retain = %new.retain, shards, "extending a group's log");
-            log(ctx, builder, TopicDefinition { retention, shards, ..known.clone() });
+            let options = TopicOptions { group_topics, ..known.options.clone() };
+            log(ctx, builder, TopicDefinition { retention, shards, options, ..known.clone() });
         }
     }
     Ok(builder.answer_lookup(ctx, id, topic))
