@@ -14,7 +14,7 @@ use sennit::{Client, Pending};
 
 use crate::broker::Caller;
 use crate::fetch::Fetcher;
-use crate::frame::{Answer, Request};
+use crate::frame::{Answer, Frame, Request};
 use crate::{admin, group, list_offsets, metadata, produce, sasl};
 
 /// Each kind of request, with the newest version that is understood.
@@ -83,7 +83,7 @@ pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival
     let host = &*caller.broker.host;
     let frame = match request.key {
         ApiKey::ApiVersions => list_versions(&request),
-        ApiKey::Fetch => fetcher.fetch(caller, &request).await,
+        ApiKey::Fetch => return Ok(ready(fetcher.fetch(caller, &request).await).boxed_local()),
         ApiKey::ListOffsets => request.answer(&list_offsets::list(caller, request.decode()?).await?),
         ApiKey::InitProducerId => request.answer(&caller.broker.producer_ids.issue(request.decode()?)),
         ApiKey::Metadata => {
@@ -114,7 +114,7 @@ pub async fn begin(caller: &Arc<Caller>, fetcher: &mut Fetcher, arrival: Arrival
         | ApiKey::DeleteGroups => group::answer(caller, &request).await,
         key => bail!("a {key:?} request is out of place"),
     };
-    Ok(ready(frame).boxed_local())
+    Ok(ready(frame.map(Frame::from)).boxed_local())
 }
 
 /// A decoded request can be a hundred times the size of its frame, so only one that carries records may be large.

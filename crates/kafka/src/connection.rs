@@ -1,6 +1,6 @@
 //! One connection. Its requests begin in order, and are answered in order, but a producer's may wait together.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
@@ -23,7 +23,7 @@ use crate::balance::Balancer;
 use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
-use crate::frame::{Answer, Prefix};
+use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::InFlight;
 use crate::sasl;
 
@@ -243,8 +243,20 @@ async fn send_answers(
         }
         let Some((frame, _permit)) = ready.flatten() else { return Ok(()) };
         in_flight.record_answer();
-        in_time(output.write_all(&frame?)).await?;
+        in_time(write_frame(&mut output, &frame?)).await?;
     }
+}
+
+async fn write_frame(output: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+    let mut slices = Vec::from_iter(frame.pieces.iter().map(|piece| IoSlice::new(piece)));
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        match output.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            bytes => IoSlice::advance_slices(&mut unwritten, bytes),
+        }
+    }
+    Ok(())
 }
 
 async fn send(output: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> Result<()> {

@@ -115,12 +115,12 @@ impl Cursor {
     }
 
     /// See [`Window::take`].
-    pub fn take_batches(&mut self, max_bytes: usize, needs_one: bool) -> Result<Bytes, Failure> {
+    pub fn take_batches(&mut self, max_bytes: usize, needs_one: bool) -> Result<Vec<Bytes>, Failure> {
         let mut window = self.reader.shared.window.borrow_mut();
         if self.offset == window.next_offset() {
             return match &window.ending {
                 Some(Ending::Failed(failure)) => Err(failure.clone()),
-                _ => Ok(Bytes::new()),
+                _ => Ok(Vec::new()),
             };
         }
         let (batches, offset) = window.take(self.id, max_bytes, needs_one);

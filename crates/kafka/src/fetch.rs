@@ -16,16 +16,15 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_request::FetchPartition;
-use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use sennit::Client;
-use sennit_gateway::Permit;
 use tokio::time::timeout;
 
 use crate::broker::Caller;
 use crate::cursor::{Cursor, Readers};
 use crate::failure::Failure;
-use crate::frame::Request;
+use crate::fetched::{self, Fetched, size_of_all};
+use crate::frame::{Frame, Request};
 use crate::group::{consumed_by, group_named_by};
 use crate::read_ahead::in_background;
 use crate::source::Source;
@@ -63,22 +62,16 @@ enum FeedState {
     Failed(Failure),
 }
 
-/// An answer, which counts against the broker's memory until it has been sent.
-struct Charged {
-    frame: Bytes,
-    _permit: Permit,
-}
-
 impl Fetcher {
     pub fn new(readers: Rc<Readers>) -> Self {
         Self { readers, feeds: HashMap::new() }
     }
 
-    pub async fn fetch(&mut self, caller: &Arc<Caller>, request: &Request) -> Result<Bytes> {
+    pub async fn fetch(&mut self, caller: &Arc<Caller>, request: &Request) -> Result<Frame> {
         let asked: FetchRequest = request.decode()?;
         if asked.session_epoch > 0 {
             let code = ResponseError::FetchSessionIdNotFound.code();
-            return request.answer(&FetchResponse::default().with_error_code(code));
+            return request.answer(&FetchResponse::default().with_error_code(code)).map(Frame::from);
         }
         let max_bytes = (asked.max_bytes.max(1) as usize).min(MAX_ANSWER_BYTES);
         let mut feeds =
@@ -87,16 +80,12 @@ impl Fetcher {
         gather(&mut feeds, &asked, max_bytes).await;
 
         let ready_bytes: usize = feeds.iter().map(|(_, feed)| feed.ready_bytes()).sum();
-        let _permit =
+        let permit =
             caller.broker.answer_bytes.acquire(&caller.holder, ready_bytes.min(MAX_ANSWER_BYTES)).await;
-        let mut partitions = self.drain(feeds, max_bytes).into_iter();
-        let topics = asked.topics.into_iter().map(|topic| {
-            FetchableTopicResponse::default()
-                .with_partitions(partitions.by_ref().take(topic.partitions.len()).collect())
-                .with_topic(topic.topic)
-        });
-        let frame = request.answer(&FetchResponse::default().with_responses(topics.collect()))?;
-        Ok(Bytes::from_owner(Charged { frame, _permit }))
+        let fetched = self.drain(feeds, max_bytes);
+        let pieces =
+            fetched::encode(request.version(), request.header.correlation_id, &asked.topics, fetched)?;
+        Ok(Frame { pieces, _permit: Some(permit) })
     }
 
     pub fn close_idle(&mut self) {
@@ -133,24 +122,19 @@ impl Fetcher {
     }
 
     /// Each feed's part of the answer, in the request's order. Those that have not failed are kept for the next fetch.
-    fn drain(&mut self, feeds: Vec<(usize, Feed)>, max_bytes: usize) -> Vec<PartitionData> {
+    fn drain(&mut self, feeds: Vec<(usize, Feed)>, max_bytes: usize) -> Vec<Fetched> {
         let (now, mut sent_bytes) = (Instant::now(), 0);
-        let mut partitions = vec![PartitionData::default(); feeds.len()];
+        let mut partitions = vec![Fetched::default(); feeds.len()];
         for (position, mut feed) in feeds {
-            let index = feed.name.1;
-            let data = match feed.take(max_bytes.saturating_sub(sent_bytes), sent_bytes == 0) {
+            partitions[position] = match feed.take(max_bytes.saturating_sub(sent_bytes), sent_bytes == 0) {
                 Ok((records, end)) => {
-                    sent_bytes += records.len();
+                    sent_bytes += size_of_all(&records);
                     let sent_at = if records.is_empty() { feed.sent_at } else { Some(now) };
                     self.feeds.insert(feed.name.clone(), Feed { named_at: now, sent_at, ..feed });
-                    PartitionData::default()
-                        .with_high_watermark(end)
-                        .with_last_stable_offset(end)
-                        .with_records(Some(records))
+                    Fetched { error_code: 0, high_watermark: end, batches: records }
                 }
                 Err(failure) => refuse(&feed.name, failure),
             };
-            partitions[position] = data.with_partition_index(index);
         }
         partitions
     }
@@ -200,9 +184,9 @@ impl Feed {
     }
 
     /// Its records, and its high watermark.
-    fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Bytes, i64), Failure> {
+    fn take(&mut self, spare_bytes: usize, needs_one: bool) -> Result<(Vec<Bytes>, i64), Failure> {
         match &mut self.state {
-            FeedState::Opening { .. } => Ok((Bytes::new(), UNKNOWN_END)),
+            FeedState::Opening { .. } => Ok((Vec::new(), UNKNOWN_END)),
             FeedState::Open(cursor) => {
                 let records = cursor.take_batches(self.max_bytes.min(spare_bytes), needs_one)?;
                 cursor.share();
@@ -210,12 +194,6 @@ impl Feed {
             }
             FeedState::Failed(failure) => Err(failure.clone()),
         }
-    }
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.frame
     }
 }
 
@@ -273,7 +251,7 @@ async fn wait_for(feeds: &mut [(usize, Feed)], min_bytes: usize) {
 }
 
 /// The answer has no room for a reason, so those that need an operator are logged.
-fn refuse((topic, partition): &PartitionName, failure: Failure) -> PartitionData {
+fn refuse((topic, partition): &PartitionName, failure: Failure) -> Fetched {
     use ResponseError::{
         CorruptMessage, KafkaStorageError, LeaderNotAvailable, NotLeaderOrFollower,
         UnsupportedForMessageFormat,
@@ -283,5 +261,5 @@ fn refuse((topic, partition): &PartitionName, failure: Failure) -> PartitionData
     }
     // Java's consumer takes the first of these from a fetch as fatal.
     let kind = if failure.kind == LeaderNotAvailable { NotLeaderOrFollower } else { failure.kind };
-    PartitionData::default().with_error_code(kind.code()).with_high_watermark(UNKNOWN_END)
+    Fetched { error_code: kind.code(), high_watermark: UNKNOWN_END, batches: Vec::new() }
 }

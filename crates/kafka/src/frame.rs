@@ -5,13 +5,28 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::{ApiKey, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
+use sennit_gateway::Permit;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The key and the version, which begin every header.
 const KIND_BYTES: usize = 4;
 
 /// What remains of a request once the next may begin. It gives the frame to send, which is empty if none is due.
-pub type Answer = LocalBoxFuture<'static, Result<Bytes>>;
+pub type Answer = LocalBoxFuture<'static, Result<Frame>>;
+
+/// An encoded answer.
+#[derive(Default)]
+pub struct Frame {
+    pub pieces: Vec<Bytes>,
+    /// A large one counts against the broker's memory until it has been sent.
+    pub _permit: Option<Permit>,
+}
+
+impl From<Bytes> for Frame {
+    fn from(whole: Bytes) -> Self {
+        Self { pieces: vec![whole], _permit: None }
+    }
+}
 
 /// The first bytes of a request. They are enough to decide whether to read the rest.
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@
 //!
 //! | Module | Its question |
 //! |---|---|
-//! | `frame` | How is a request read, and its answer written? |
+//! | `frame`, `fetched` | How is a request read, and its answer written? |
 //! | `failure` | Which of Kafka's codes stands for an error? |
 //! | `compression`, `batch` | How are records encoded? |
 //! | `producer_ids` | How does an idempotent producer get its id? |
@@ -32,6 +32,7 @@ mod connection;
 mod cursor;
 mod failure;
 mod fetch;
+mod fetched;
 mod frame;
 #[doc(hidden)]
 pub mod fuzzing;

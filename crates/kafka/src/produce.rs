@@ -4,7 +4,6 @@
 //! arrived, which puts its records after all that the region had acknowledged or delivered.
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
@@ -17,7 +16,7 @@ use crate::batch::{Batch, Record};
 use crate::broker::Caller;
 use crate::compression::decompress;
 use crate::failure::Failure;
-use crate::frame::{Answer, Request};
+use crate::frame::{Answer, Frame, Request};
 use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
 
@@ -77,13 +76,13 @@ pub async fn begin(
             join_all(topics.into_iter().map(|(name, partitions)| finish_topic(&session, name, partitions)))
                 .await;
         if acks != 0 {
-            return request.answer(&ProduceResponse::default().with_responses(responses));
+            return request.answer(&ProduceResponse::default().with_responses(responses)).map(Frame::from);
         }
         // Such a producer reads no answer, so only a closed connection can tell it of a failure.
         for partition in responses.iter().flat_map(|topic| &topic.partition_responses) {
             ensure!(partition.error_code == 0, "records with acks=0 failed: {:?}", partition.error_message);
         }
-        Ok(Bytes::new())
+        Ok(Frame::default())
     };
     Ok(answer.boxed_local())
 }

@@ -108,10 +108,10 @@ impl Window {
 
     /// The consumer's next batches, up to `max_bytes`, and its offset after them. With `needs_one`, the first goes
     /// whatever its size (KIP-74).
-    pub fn take(&mut self, id: ConsumerId, max_bytes: usize, needs_one: bool) -> (Bytes, u64) {
+    pub fn take(&mut self, id: ConsumerId, max_bytes: usize, needs_one: bool) -> (Vec<Bytes>, u64) {
         let offset = self.place(id).offset;
         if !self.serves(offset) {
-            return (Bytes::new(), offset);
+            return (Vec::new(), offset);
         }
         let (mut taken, mut bytes, mut after) = (Vec::new(), 0, self.next.offset);
         for (start, batch) in self.batches.range(self.index_from(offset)..) {
@@ -123,7 +123,7 @@ impl Window {
             taken.push(batch.clone());
         }
         self.place(id).offset = after;
-        (if taken.len() == 1 { taken.remove(0) } else { taken.concat().into() }, after)
+        (taken, after)
     }
 
     fn place(&mut self, id: ConsumerId) -> &mut Place {
@@ -180,7 +180,7 @@ mod tests {
         assert_eq!((window.bytes(), window.unsent_bytes()), (2 * each, each));
         assert_eq!([10, 12, 13, 16, 17].map(|at| window.serves(at)), [false, true, false, true, false]);
         window.drop_sent(0);
-        assert_eq!(window.take(slow, usize::MAX, true), (Bytes::new(), 12));
+        assert_eq!(window.take(slow, usize::MAX, true), (Vec::new(), 12));
         assert_eq!(window.take(quick, usize::MAX, true).1, 16);
     }
 }
