@@ -471,23 +471,3 @@ fn status_never_says_that_a_bucket_has_everything_while_nobody_is_looking() {
         watch(&mut world);
     }
 }
-
-/// BUG-2320. The last entries share a bundle with the records that closed their epoch.
-#[test]
-fn retention_by_age_takes_an_idle_streams_last_entries_from_the_bucket() {
-    for (regions, lanes, upload_after_ms) in
-        [(&[3][..], 1, 100), (&[3], 2, 1000), (&[3, 3], 1, 300), (&[3, 3], 2, 1000)]
-    {
-        let mut shape = with_bucket(Shape { entry_bytes: 2000, ..Shape::of(regions, lanes, 2) });
-        shape.storage.retain_age = Some(Duration::from_secs(4));
-        shape.tuning.upload_after = Duration::from_millis(upload_after_ms);
-        let mut world = World::healthy(shape);
-        for count in [100, 37, 13] {
-            append(&mut world, EAST, count);
-            world.run_for(Duration::from_secs(12));
-            let store = world.server(world.replicas(EAST, STREAM.lane)[0]).unwrap().store();
-            let (trimmed, all) = (store.trim(STREAM).through.entries, store.tip(STREAM).entries);
-            assert_eq!(trimmed, all, "{regions:?}, {lanes} lanes, {upload_after_ms} ms");
-        }
-    }
-}

@@ -218,10 +218,31 @@ fn a_region_that_joins_late_counts_the_entries_that_it_never_got() {
     });
 }
 
+/// BUG-2320. The last entries share a bundle with the record that closed their epoch.
+#[test]
+fn retention_by_age_takes_an_idle_streams_last_entries_from_the_bucket() {
+    for (regions, writes) in [(2, 1), (1, 1), (2, 2), (3, 1)] {
+        let mut rig = Rig::new(with_bucket(Shape::plain(regions)), regions);
+        (0..writes).for_each(|_| rig.write());
+        rig.check();
+        rig.world.change_settings(EAST, false, |it| it.set_retain_age(Some(SECOND))).unwrap();
+        rig.world.run_for(6 * SECOND);
+        for lane in (0..3).map(Lane) {
+            let store = rig.world.server(rig.world.replicas(EAST, lane)[0]).unwrap().store();
+            for stream in rig.world.regions().into_iter().map(|origin| Stream { lane, origin }) {
+                let (trim, tip) = (&store.trim(stream).through, store.tip(stream));
+                assert_eq!(
+                    trim.entries, tip.entries,
+                    "{regions} regions, {writes} writes, {stream:?}: {trim:?} of {tip:?}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn a_restore_keeps_the_offsets_inside_its_cut_and_goes_on_from_there() {
     let mut rig = Rig::new(with_bucket(Shape::plain(2)), 2);
-    // Retention leaves an idle stream's last bundle in the bucket, so there must be more than one.
     (0..2).for_each(|_| rig.write());
     rig.check();
     rig.expire();
