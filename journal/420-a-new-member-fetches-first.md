@@ -15,8 +15,9 @@ A generation commits nothing until every member has the state. So a lane waited 
 The controller tells a *candidate* to prefetch, and places it once it is level. Every member keeps the changes meanwhile, since any may be the next head. They keep nothing otherwise.
 The state comes on the bulk channel, and goes to a file a MiB at a time. The log then names that file. A state of up to 1 MiB takes the old way, so an ordinary failover is as quick as before.
 
-With five states of 5.9 MB, links of 2 MB/s and disks of 10 MB/s, every 100 ms has an answered append while a wiped node rejoins, or takes a drained one's lanes. By arithmetic, each state held its lane for 3.5 s.
+With five states of 5.9 MB, links of 2 MB/s and disks of 10 MB/s, every 100 ms has an answered append while a wiped node rejoins, or takes a drained one's lanes. Without the prefetch, an append waited 8.6 s.
 The newcomer's log takes under 1 MB, where it took 29 MB.
+On three real nodes of a debug build, with 20,000 names and states of 1.5 and 1.9 MB, a wiped node rejoined in a second. The longest append took 22 ms, and 12 ms before.
 
 **The cost.** A lane that has lost a member takes appends on two replicas until the third is level, where it used to stop.
 

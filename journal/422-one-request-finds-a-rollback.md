@@ -12,5 +12,7 @@ Nothing went, since a node reads the records from the bucket just before (O2). S
 | The epoch lane's oldest object keeps the full pace, and any loss gives it to all streams. A lifecycle rule is noticed in | 40 minutes | 1 minute | $0.10 to $0.30 |
 | Not chosen: a survey of every lane every 5 s | | 5 s | $59 |
 
+In the simulator, a region now spends $9.52 a month idle, from $9.20, and $93.12 under a light load.
+
 No request that is made anyway could do it. A rolled-back bucket has the same marker, and no knock either.
 The loss of one stream's oldest object alone still takes 40 minutes to notice, as that of any other object does.

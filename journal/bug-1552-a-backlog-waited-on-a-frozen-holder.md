@@ -9,7 +9,7 @@ In 5 of 20 seeds the backlog took 2.6 to 4.5 s. Without that fix it took at most
 
 **Fix.** After half a second with no progress it does, and goes on fetching meanwhile. Those seeds now take at most 1.9 s.
 
-**Test.** `a_backlog_does_not_wait_long_for_a_new_member_whose_own_source_is_frozen`. Mutant 1752.
+**Test.** `a_backlog_does_not_wait_long_for_a_new_member_whose_own_source_is_frozen`. Mutant 1752 went with the mechanism: since 20c74fe8, no member fetches for a receiver.
 
 **Cost.** A receiver may try once more a holder that it cannot reach.
 

@@ -6,6 +6,8 @@
 
 **Cause.** A trim may not pass the record that closes its epoch, since another region may lack the next. In an object, that record shares a bundle with the entries before it and the records after. An idle region's horizon never moves past the bundle.
 
-**Fix.** The scan is also told which epoch every region has admitted. It takes a bundle that ends before that, if all of the object's entries are due.
+**Fix.** An upload keeps that record out of every bundle, as compaction already did. An object from before this keeps its last entries until the region next has an append.
 
-**Test.** `retention_by_age_takes_an_idle_streams_last_entries_from_the_bucket`. Mutant 2320.
+**A wrong guess.** c43d3be0 let a scan take a bundle that every region had admitted. But an idle region admits no further either, and that change's test passed without it. It is undone.
+
+**Tests.** `a_trim_can_end_where_an_objects_last_entries_are_closed`, and `retention_by_age_takes_an_idle_streams_last_entries_from_the_bucket`, which failed under salt 5. Mutant 2320.

@@ -106,12 +106,7 @@ fn trim(store: &mut Store) {
         let index = store.tip(stream).position.index.saturating_sub(kept_records);
         store.request_trim_scan(
             stream,
-            sennit_storage::TrimLimit {
-                stamp: Stamp::end_of(Epoch(index)),
-                shipped: Epoch(index),
-                deps: None,
-                gaps_through: 0,
-            },
+            sennit_storage::TrimLimit { stamp: Stamp::end_of(Epoch(index)), deps: None, gaps_through: 0 },
         );
     }
 }

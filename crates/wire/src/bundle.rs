@@ -20,8 +20,8 @@ use bytes::Bytes;
 
 use crate::cutoff::EntryFilter;
 use crate::{
-    ChunkEntry, ChunksBuilder, Generation, Header, Index, Record, Shard, ShardChunk, Tombstone, Trailing,
-    Wire, put_varint, take_varint,
+    ChunkEntry, ChunksBuilder, Epoch, Generation, Header, Index, Record, Shard, ShardChunk, Tombstone,
+    Trailing, Wire, put_varint, take_varint,
 };
 
 /// No bundle stands for more records than this.
@@ -44,6 +44,17 @@ pub fn bundle(records: &[Record]) -> Vec<Record> {
 /// The same consecutive records in as few bundles as they fit in. Bundles are joined too.
 pub fn rebundle(records: &[Record]) -> Vec<Record> {
     join_stretches(records, 2, |record| record.openings().is_some())
+}
+
+/// Consecutive records: those before the one that closes their newest entry's epoch, that one, and the rest.
+///
+/// A trim of the newest entries ends at that record, and cannot split a bundle. So what is stored is bundled in these parts.
+pub fn split_at_closing(records: &[Record]) -> [&[Record]; 3] {
+    let newest_entry = records.last().map_or(Epoch(0), |last| last.stream_state().newest_entry);
+    let (open, closed) =
+        records.split_at(records.partition_point(|it| it.stream_state().closed < newest_entry));
+    let (closing, rest) = closed.split_at(closed.len().min(usize::from(newest_entry > Epoch(0))));
+    [open, closing, rest]
 }
 
 fn join_stretches(

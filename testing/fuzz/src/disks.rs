@@ -74,10 +74,7 @@ fn exercise(disk: &MemoryDisk, random: &mut Rng) -> Option<()> {
             let seek = Seek { from: random.u64(..=store.tip(stream).position.index), ..Seek::default() };
             store.take_trim_scan(stream).inspect(|trim| store.apply_trim(stream, trim));
             let stamp = sennit_wire::Stamp::end_of(Epoch(random.u64(..100)));
-            store.request_trim_scan(
-                stream,
-                TrimLimit { stamp, shipped: stamp.epoch(), deps: None, gaps_through: u64::MAX },
-            );
+            store.request_trim_scan(stream, TrimLimit { stamp, deps: None, gaps_through: u64::MAX });
             std::hint::black_box((
                 store.gaps(stream).count(),
                 store.find(Query { stream, seek, want, max_bytes: 4000, last_epoch: None }),

@@ -37,7 +37,6 @@ pub(crate) struct TrimScanRequest {
     /// The trim so far.
     pub trimmed: Index,
     pub stamp: Stamp,
-    pub shipped: Epoch,
     pub deps: Option<EpochVector>,
     /// The records that no region has.
     pub lost: Vec<Damage>,

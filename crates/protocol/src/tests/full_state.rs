@@ -416,7 +416,6 @@ fn a_holder_sends_a_trim_of_many_shards_in_small_messages() {
     assert!(lane.nodes[1].server.is_verified(Lane(0)));
     let generation = lane.map.lanes[0].generation();
     let scan = TrimScanRequest {
-        shipped: Default::default(),
         origin: Origin(0),
         trimmed: 0,
         stamp: Stamp::end_of(Epoch(1 << 30)),

@@ -541,9 +541,9 @@ impl ArchiveReader {
             // An idle stream's last object ends in records that no other region has admitted.
             if trim.through.closed < end.newest_entry.min(epoch) {
                 for record in self.records_from(bucket, from)? {
-                    let may_be_unshipped = record.stream_state().closed >= limit.shipped;
+                    let is_closing = record.stream_state().closed >= epoch;
                     if trim.through.closed >= epoch
-                        || (may_be_unshipped && record.is_bundle())
+                        || (is_closing && record.is_bundle())
                         || admits_more(record.stream_state())
                     {
                         break;

@@ -3,7 +3,9 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum};
+use sennit_wire::{
+    Epoch, Index, Lane, Position, Record, Rope, Stream, Wire, bundle, checksum, split_at_closing,
+};
 
 use super::reader::unless_lost;
 use super::standing::exists;
@@ -39,7 +41,8 @@ pub fn upload(
     assert!(records.is_sorted_by(|one, next| next.first_index() <= one.index() + 1), "an object has no gap");
     // The last record closes an epoch. A trim of that epoch must end there, and cannot split a bundle.
     let (earlier, closing) = records.split_at(records.len() - 1);
-    let (records, mut output) = ([&bundle(earlier)[..], closing].concat(), PackOutput::default());
+    let earlier = split_at_closing(earlier).map(bundle).concat();
+    let (records, mut output) = ([&earlier[..], closing].concat(), PackOutput::default());
     let last = records.last().expect("an object has a record").header();
 
     let (mut blocks, mut rest) = (Vec::new(), &records[..]);
@@ -296,4 +299,35 @@ fn delete_between(bucket: &dyn Bucket, folder: &str, after: &str, end: &str) -> 
         .list_after(folder, after, end)?
         .iter()
         .try_for_each(|name| bucket.delete(&format!("{folder}/{name}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{Header, Stamp};
+
+    use super::*;
+    use crate::{Archive, MemoryBucket, Trim, TrimLimit};
+
+    /// BUG-2320. Record 12 closes the last entries' epoch, and an empty epoch follows.
+    #[test]
+    fn a_trim_can_end_where_an_objects_last_entries_are_closed() {
+        let records = Vec::from_iter((1..=24).map(|index| {
+            let mut header = Header::default();
+            header.stream_state.position.index = index;
+            header.stream_state.clock = Stamp::end_of(Epoch(1));
+            (header.stream_state.closed, header.stream_state.newest_entry) = (Epoch(index / 12), Epoch(1));
+            Record::assemble(header, &[], &[])
+        }));
+        let reader = |roots| {
+            ArchiveReader::new(
+                RegionFolder::default(),
+                records[0].header().stream,
+                Archive { roots, ..Archive::default() },
+            )
+        };
+        let bucket = MemoryBucket::default();
+        let object = upload(&bucket, &reader(Vec::new()), 1, 1, &records).unwrap().object;
+        let limit = TrimLimit { stamp: Stamp::end_of(Epoch(1)), deps: None, gaps_through: 0 };
+        assert_eq!(reader(vec![object]).trim_scan(&bucket, Trim::default(), limit).unwrap().index(), 12);
+    }
 }

@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use std::{io, mem};
 
 use bytes::Bytes;
-use sennit_wire::{Epoch, Index, Record, rebundle};
+use sennit_wire::{Index, Record, rebundle, split_at_closing};
 
 use crate::disk::{is_full, read_or_zero};
 use crate::format::names::SegmentId;
@@ -279,13 +279,8 @@ impl CompactionWriter {
 
     fn bundle_waiting(&mut self) {
         let (records, _) = (mem::take(&mut self.waiting), mem::take(&mut self.waiting_bytes));
-        let Some(OpenExtent { held, last, .. }) = &self.extent else { return };
-        // A trim of the newest entries ends at the record that closes their epoch, and cannot split a bundle.
-        let newest_entry = last.stream_state().newest_entry;
-        let (open, closed) =
-            records.split_at(records.partition_point(|it| it.stream_state().closed < newest_entry));
-        let (closing, rest) = closed.split_at(closed.len().min(usize::from(newest_entry > Epoch(0))));
-        for row in [open, closing, rest].into_iter().flat_map(rebundle) {
+        let Some(OpenExtent { held, .. }) = &self.extent else { return };
+        for row in split_at_closing(&records).into_iter().flat_map(rebundle) {
             // A bundle needs only one tombstone for each shard.
             let row = self.sweep.apply(&row).unwrap_or(row);
             let held = row.first_index().max(*held.start())..=row.index().min(*held.end());

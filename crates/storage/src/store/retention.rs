@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Epoch, EpochVector, Index, Stamp, Stream, StreamState, Wire};
+use sennit_wire::{EpochVector, Index, Stamp, Stream, StreamState, Wire};
 
 use super::{HeldRange, Space, Store};
 use crate::catalog::{Segment, StreamLog};
@@ -50,8 +50,6 @@ pub struct TrimLimit {
     /// No later entry is dropped, and no record after the first that closes this stamp's epoch. A region that
     /// has admitted the epoch has all of those.
     pub stamp: Stamp,
-    /// Every region has admitted this epoch. A bundle in the bucket that ends before it may go, wherever it ends.
-    pub shipped: Epoch,
     /// No record that admits more than this is dropped, since readers need it to place remote entries.
     pub deps: Option<EpochVector>,
     /// It goes on over the gaps that end at or before this record, and so tells every shard's readers that they lost entries.

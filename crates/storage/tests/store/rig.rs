@@ -85,7 +85,7 @@ pub fn from(index: Index) -> Seek {
 
 /// Lets a trim go as far as this record.
 pub fn through(index: Index) -> TrimLimit {
-    TrimLimit { stamp: Stamp::end_of(Epoch(index)), shipped: Epoch(index), deps: None, gaps_through: 0 }
+    TrimLimit { stamp: Stamp::end_of(Epoch(index)), deps: None, gaps_through: 0 }
 }
 
 pub fn only(shard: u32) -> Selection {

@@ -54,10 +54,7 @@ impl TrimScanRequest {
                 self.lost.iter().any(|lost| lost.first <= *gap.start() && *gap.end() <= lost.last)
             };
             let gaps_through = store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
-            store.request_trim_scan(
-                stream,
-                TrimLimit { stamp: self.stamp, shipped: self.shipped, deps: self.deps, gaps_through },
-            );
+            store.request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
         }
     }
 }
@@ -211,8 +208,7 @@ impl Trimmer {
             let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
             let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
             assert!(stamp.epoch() <= shipped[origin], "T7: some region has yet to admit {stamp}");
-            let request =
-                Box::new(TrimScanRequest { origin, trimmed, stamp, shipped: shipped[origin], deps, lost });
+            let request = Box::new(TrimScanRequest { origin, trimmed, stamp, deps, lost });
             request.begin(&mut ctx.store, log);
             if !ctx.store.holds(stream, next..=next) {
                 for node in RangeMap::holders(ctx, stream, next) {
