@@ -54,7 +54,7 @@ The code was 01a0e1d6, on the branch `tries/byte-path-switches`. Rows are in the
 | No relay | 300,000 | about all | p99 90-380 | |
 | Sennit | 200,000 | 145,000; 165,000 | 1,663/4,653; 975/3,080 | 2; 3 |
 | No relay | 200,000 | 199,000; 165,000 | 37/279; 893/2,785 | 5; 5 |
-| No striping (its total was 219,000 of 260,000, and a site's figures may be missing) | 200,000 | | 44/432 | 3 |
+| No striping (only its own site finished) | 200,000 | 199,000 | 44/432 | 3 |
 
 In the first three of those, the tails fell 6 to 13 s behind and were stopped, so the runs were not checked.
 

@@ -40,7 +40,7 @@ pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
 
 /// A running node. Dropping it stops it abruptly, as a crash would.
 pub struct Node {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
     ended: oneshot::Receiver<Result<(), Failure>>,
 }

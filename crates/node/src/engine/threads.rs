@@ -13,7 +13,10 @@ use sennit_transport::Alarm;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+#[cfg(test)]
+use self::tests::thread_cpu_time;
 use super::Engine;
+#[cfg(not(test))]
 use crate::resources::thread_cpu_time;
 use crate::timeouts::THREAD_LOAD_INTERVAL;
 
@@ -91,5 +94,64 @@ impl ThreadLoad {
     fn take(&mut self) -> f64 {
         let before = std::mem::replace(self, Self::new());
         self.cpu_time.saturating_sub(before.cpu_time).div_duration_f64(self.since - before.since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::net::TcpListener;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use sennit::{Client, ClientOptions, Start, Until};
+
+    use super::*;
+    use crate::provision::{self, Site};
+    use crate::{Node, NodeConfig};
+
+    static IS_BUSY: AtomicBool = AtomicBool::new(false);
+
+    /// A thread seems either overloaded or idle, whatever the machine is doing.
+    pub fn thread_cpu_time() -> Duration {
+        thread_local!(static HOURS: Cell<u64> = const { Cell::new(0) });
+        HOURS.set(HOURS.get() + u64::from(IS_BUSY.load(Ordering::Relaxed)));
+        Duration::from_secs(3600 * HOURS.get())
+    }
+
+    #[tokio::test]
+    async fn appends_keep_their_order_while_the_engine_moves_to_and_fro() {
+        let folder = tempfile::tempdir().unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let sites = vec![Site { address, http: None, kafka: None, zone: String::new() }];
+        provision::init(folder.path(), 4, 2, &[("east".into(), sites)], &Default::default()).unwrap();
+        let read = |name| std::fs::read_to_string(folder.path().join(name)).unwrap();
+        let mut config: NodeConfig = toml::from_str(&read("east-1/node.toml")).unwrap();
+        (config.threads, config.tuning.replicas, config.tuning.min_replicas) = (Some(2), 1, 1);
+        let config_path = folder.path().join("east-1/node.toml");
+        std::fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
+        let mut node = Node::start(&config_path, false).unwrap();
+        let options = ClientOptions::from_file(folder.path().join(provision::CLUSTER_FILE)).unwrap();
+        let options =
+            options.token(read(provision::ADMIN_TOKEN_FILE).trim()).timeout(Duration::from_secs(60));
+        provision::found(options.clone(), Default::default()).unwrap();
+
+        let (session, mut count) = (Client::connect(options).await.unwrap().session(), 0);
+        let has_own_thread = node.shared.metrics.engine_has_own_thread.clone();
+        for is_busy in [true, false, true, false, true] {
+            IS_BUSY.store(is_busy, Ordering::Relaxed);
+            let began = Instant::now();
+            while has_own_thread.get() != i64::from(is_busy) {
+                assert!(began.elapsed() < Duration::from_secs(60), "the engine did not move");
+                let appends = (count..count + 10).map(|number| session.append(3, format!("{number}")));
+                futures::future::try_join_all(appends).await.unwrap();
+                count += 10;
+            }
+        }
+        let mut reader = session.read([3], Start::Beginning, Until::End).await.unwrap();
+        for number in 0..count {
+            assert_eq!(reader.next().await.unwrap().unwrap().data, format!("{number}"));
+        }
+        assert!(reader.next().await.is_none());
+        node.serve_until(async {}).await.unwrap();
     }
 }
