@@ -52,6 +52,7 @@ mod limits;
 mod liveness;
 mod policy;
 mod refill;
+mod reshapes;
 mod restores;
 mod rng;
 mod run;

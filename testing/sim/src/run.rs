@@ -17,6 +17,7 @@ use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
 use crate::heals::Heals;
 use crate::policy::PolicyChanges;
 use crate::refill::Refill;
+use crate::reshapes::Reshapes;
 use crate::restores::Restores;
 use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
@@ -175,6 +176,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally, delays: &mut Vec
     if Heals::is_in(seed) {
         let timed = Heals::run(seed, choices, delays);
         tally.evidence.insert((Promise::Splits, "heals timed after a node's fault"), timed);
+    }
+    if Reshapes::is_in(seed) {
+        let judged = Reshapes::run(seed, choices);
+        tally.evidence.insert((Promise::Durable, "entries in order across raises"), judged);
     }
     if PolicyChanges::is_in(seed) {
         let kept = PolicyChanges::run(seed, choices);
