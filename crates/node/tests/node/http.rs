@@ -588,6 +588,7 @@ async fn every_path_that_is_described_is_served() {
                 }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
                 "/v1/topics/{name}/retention" => "/v1/topics/orders/retention?retain=1h".into(),
+                "/v1/topics/{name}/shards" => "/v1/topics/orders/shards?shards=24".into(),
                 "/v1/trim" => format!("{path}?shards=0&before={}", text(&page["bookmark"])),
                 "/v1/bookmarks/split" => format!("{path}?shards=0&bookmark={}", text(&page["bookmark"])),
                 "/v1/bookmarks/join" => format!("{path}?bookmarks={}", text(&page["bookmark"])),
