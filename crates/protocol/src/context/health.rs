@@ -16,19 +16,17 @@ use sennit_storage::Store;
 use sennit_wire::{Lane, Layout, Time};
 
 use super::NodeContext;
+use super::lag::Lag;
 use super::state_writes::StateWrites;
 use super::sync_times::SyncTimes;
 use crate::messages::{ReplicaStatus, Vitals, Work};
-use crate::timeouts::{
-    DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, LAG_HALF_LIFE, MIN_BACKLOG_AGE, SENT_HALF_LIFE,
-};
+use crate::timeouts::{DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, MIN_BACKLOG_AGE, SENT_HALF_LIFE};
 
 pub(crate) struct HealthMonitor {
     sync_times: SyncTimes,
     /// A decaying maximum of the rate at which it sends. Bytes are counted as they are queued, and leave later.
     peak_sent: (u64, Time),
-    /// A decaying maximum of how late its ticks run, and when the last one did.
-    lag: (Duration, Time),
+    pub lag: Lag,
     /// Of `sync_times`. Every append asks for it.
     quickest_sync: Duration,
     /// All the work that it had done at each recent heartbeat.
@@ -45,7 +43,7 @@ impl HealthMonitor {
         Self {
             sync_times: SyncTimes::default(),
             peak_sent: Default::default(),
-            lag: Default::default(),
+            lag: Lag::default(),
             quickest_sync: Duration::ZERO,
             work: VecDeque::new(),
             state_writes: StateWrites::default(),
@@ -82,12 +80,6 @@ impl HealthMonitor {
         self.quickest_sync
     }
 
-    /// A tick has run so long after it was due.
-    pub fn record_lag(&mut self, now: Time, lag: Duration) {
-        let kept = 0.5_f64.powf((now - self.lag.1).div_duration_f64(LAG_HALF_LIFE));
-        self.lag = (lag.max(self.lag.0.mul_f64(kept)), now);
-    }
-
     /// What was measured before a node was set aside says nothing of it afterwards.
     pub fn forget_syncs(&mut self) {
         self.sync_times = SyncTimes::default();
@@ -121,7 +113,8 @@ impl NodeContext {
         health.peak_sent = (work.sent.max((health.peak_sent.0 as f64 * kept) as u64), now);
         Vitals {
             sync: health.sync_times.report(now),
-            lag_us: health.lag.0.as_micros() as u64,
+            lag_us: health.lag.worst.as_micros() as u64,
+            recurring_lag_us: health.lag.recurring.as_micros() as u64,
             work: Work { sent: health.peak_sent.0, ..work },
             latest_work: work_within(MIN_BACKLOG_AGE),
             ..links.vitals(now, &self.map)

@@ -51,6 +51,8 @@ struct RaftStorage {
 pub(super) struct Consensus {
     raft: RawNode<RaftStorage>,
     election_ticks: usize,
+    /// The fraction of a tick that is yet to be taken off the election's clock.
+    excused_ticks: f64,
     /// The last term in which it tried to give up the lead.
     transferred_in: u64,
     /// Where to answer the member that was last heard, who may not be in the map yet.
@@ -94,7 +96,7 @@ impl Consensus {
         };
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, memory, &silence).expect("the configuration is valid");
-        Self { raft, election_ticks, last_sender: None, proposed: 0, transferred_in: 0 }
+        Self { raft, election_ticks, excused_ticks: 0.0, last_sender: None, proposed: 0, transferred_in: 0 }
     }
 
     /// The newest map that is known to be agreed.
@@ -143,7 +145,13 @@ impl Consensus {
         true
     }
 
-    pub fn tick(&mut self) {
+    /// The election timeout lasts `stretch` times as long. Heartbeats are as frequent as ever.
+    pub fn tick(&mut self, stretch: f64) {
+        self.excused_ticks += 1.0 - 1.0 / stretch;
+        if self.excused_ticks >= 1.0 {
+            self.excused_ticks -= 1.0;
+            self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.saturating_sub(1);
+        }
         // Raft would draw this at random, which a simulation could not repeat.
         let others =
             self.map().controllers.iter().filter(|member| member.boot_id.0 != self.raft.raft.leader_id);
@@ -156,7 +164,7 @@ impl Consensus {
     pub fn handle_down(&mut self, node: NodeId) {
         let leader = Member { node, boot_id: BootId(self.raft.raft.leader_id) };
         if !self.is_leader() && self.map().controllers.contains(&leader) {
-            (self.raft.raft.election_elapsed..self.election_ticks).for_each(|_| self.tick());
+            (self.raft.raft.election_elapsed..self.election_ticks).for_each(|_| self.tick(1.0));
         }
     }
 

@@ -90,9 +90,8 @@ impl Controller {
     }
 
     fn leader(&self, ctx: &NodeContext) -> Option<NodeId> {
-        let recent = |(_, heard): &(NodeId, Time)| {
-            ctx.now - *heard < LEADERLESS_AFTER * ctx.setup.tuning.failure_timeout
-        };
+        let recent =
+            |(_, heard): &(NodeId, Time)| ctx.now - *heard < LEADERLESS_AFTER * self.detector.timeout(ctx);
         self.leader.filter(recent).map(|(node, _)| node)
     }
 
@@ -362,7 +361,7 @@ impl Controller {
             self.note_commits_at = ctx.now + SEEN_COMMITS_INTERVAL;
             note_commits(ctx);
         }
-        self.detector.tick(ctx.now);
+        self.detector.tick(ctx);
         self.divergence.update(ctx.now, &ctx.map, self.leader(ctx).is_some());
         if self.divergence.is_stopped() {
             // Raft's state stays, as in a pause, since this process may already have voted.
@@ -385,7 +384,7 @@ impl Controller {
 
     pub fn tick_consensus(&mut self) {
         if let Some(consensus) = &mut self.consensus {
-            consensus.tick();
+            consensus.tick(self.detector.stretch());
         }
     }
 

@@ -127,8 +127,9 @@ pub(crate) enum PrefetchStatus {
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Vitals {
     pub sync: Option<SyncTime>,
-    /// How late its ticks have lately run, at worst.
+    /// How late its ticks have lately run, at worst, and more than once.
     pub lag_us: u64,
+    pub recurring_lag_us: u64,
     /// To its nearest peer. A slow node is far from all, and makes no other seem so.
     pub round_trip_us: Option<u64>,
     /// The rate of the fastest link to it.

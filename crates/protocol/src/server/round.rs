@@ -43,7 +43,7 @@ impl Server {
         self.ctx.flow.interval.begin_round(now.time);
         self.count_skipped_ticks();
         if now.time >= self.tick_at {
-            self.ctx.health.record_lag(now.time, now.time - self.tick_at);
+            self.ctx.health.lag.record(now.time, now.time - self.tick_at);
             self.tick();
             self.skip_ticks_if_idle();
             self.agenda.add_all();

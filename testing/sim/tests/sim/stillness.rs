@@ -1,10 +1,11 @@
 //! On noisy machines, lanes stay where they are unless something is wrong, and move at once when it is.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit::{Start, Until};
-use sennit_sim::{CpuCost, Limits, Noise, SessionId, Shape, Transcript, World};
-use sennit_wire::{NodeId, Origin};
+use sennit_sim::{CpuCost, Limits, Noise, Party, SessionId, Shape, Transcript, World};
+use sennit_wire::{NodeId, Origin, Time};
 
 const EAST: Origin = Origin(0);
 const LANES: u16 = 8;
@@ -17,6 +18,10 @@ struct Scene {
     world: World,
     sessions: [SessionId; 4],
     random: fastrand::Rng,
+    /// Every node keeps waiting for a core, for up to this long.
+    starvation: Duration,
+    /// When each next waits.
+    runs_until: BTreeMap<NodeId, Time>,
 }
 
 impl Scene {
@@ -26,7 +31,19 @@ impl Scene {
         let mut world = World::new(Shape { limits, ..Shape::of(region_sizes, LANES, LANES.into()) }, seed);
         world.await_health();
         let sessions = [(); 4].map(|()| world.new_session(EAST));
-        Self { world, sessions, random: fastrand::Rng::with_seed(seed) }
+        let (starvation, runs_until) = Default::default();
+        Self { world, sessions, random: fastrand::Rng::with_seed(seed), starvation, runs_until }
+    }
+
+    /// The threads for its disk and its sockets wait too, each for a time of its own. Most waits are short.
+    fn starve(&mut self, node: NodeId) {
+        if self.runs_until.get(&node).is_none_or(|until| self.world.now() >= *until) {
+            let [engine, disk, link] = [(); 3].map(|()| self.starvation.mul_f64(self.random.f64().powi(2)));
+            self.world.pause(node, engine);
+            self.world.slow_disk(node, 2 * disk);
+            self.world.delay_link(node, link / 2);
+            self.runs_until.insert(node, self.world.now() + engine + STEP / 10);
+        }
     }
 
     fn load(&mut self, duration: Duration, appends_per_s: u32, entry_bytes: usize) {
@@ -37,6 +54,9 @@ impl Scene {
                 owed -= 1.0;
                 let shard = f64::from(LANES + 1).powf(self.random.f64()) as u32 - 1;
                 self.world.append_sized(self.sessions[self.random.usize(..4)], &[shard], entry_bytes);
+            }
+            if !self.starvation.is_zero() {
+                self.world.nodes_of(EAST).into_iter().for_each(|node| self.starve(node));
             }
             self.world.run_for(STEP);
         }
@@ -84,6 +104,68 @@ fn overload_ejects_no_node() {
 fn an_overload_of_the_cpu_ejects_no_node() {
     let cpu = CpuCost { per_kib: Duration::from_micros(300), ..CpuCost::SERVER };
     assert_overload_ejects_no_node(Limits { cpu, ..servers() });
+}
+
+#[test]
+fn a_region_whose_nodes_all_wait_for_a_core_moves_no_lane() {
+    for (longest_ms, seed) in
+        [50, 150, 400, 800].into_iter().flat_map(|it| (1..=6).map(move |seed| (it, seed)))
+    {
+        let (mut scene, case) = (starved(longest_ms, seed), format!("waits of {longest_ms} ms, seed {seed}"));
+        scene.load(15 * SECOND, 50, 200);
+        assert_eq!(Transcript::times_reached("a lane was placed"), 0, "{case}");
+        for node in scene.world.nodes_of(EAST) {
+            scene.world.slow_disk(node, Duration::ZERO);
+            scene.world.delay_link(node, Duration::ZERO);
+        }
+        scene.world.run_for(3 * SECOND);
+        scene.finish_with_no_ejection(&case);
+    }
+}
+
+#[test]
+fn such_a_region_still_replaces_a_node_that_has_failed() {
+    let cut_off = |world: &mut World, node| {
+        world.nodes_of(EAST).into_iter().for_each(|other| world.cut(Party::Node(node), Party::Node(other)));
+    };
+    let faults = [
+        ("a hung disk", (|world, node| world.delay_syncs(node, 60 * SECOND)) as fn(&mut World, NodeId)),
+        ("a cut", cut_off),
+    ];
+    for ((what, fault), seed) in faults.into_iter().flat_map(|it| (1..=4).map(move |seed| (it, seed))) {
+        for (longest_ms, limit) in [(25, SECOND), (150, 5 * SECOND)] {
+            let (mut scene, node) = (starved(longest_ms, seed), NodeId(seed as u16 - 1));
+            fault(&mut scene.world, node);
+            scene.load(limit, 50, 200);
+            assert!(
+                !scene.placements().concat().contains(&node),
+                "{what}, waits of {longest_ms} ms, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_pause_of_every_node_does_not_delay_the_next_failover() {
+    let mut scene = Scene::new(&[5], servers(), 1);
+    scene.world.nodes_of(EAST).into_iter().for_each(|node| scene.world.pause(node, 2 * SECOND));
+    scene.load(5 * SECOND / 2, 50, 200);
+    assert!(scene.placements().concat().contains(&NodeId(3)));
+    scene.world.pause(NodeId(3), 5 * SECOND);
+    scene.load(SECOND, 50, 200);
+    assert!(!scene.placements().concat().contains(&NodeId(3)));
+}
+
+/// A settled region, whose waits for a core have grown to this in three seconds.
+fn starved(longest_ms: u64, seed: u64) -> Scene {
+    let mut scene = Scene::new(&[4 + seed as u16 % 3], servers(), seed);
+    scene.load(8 * SECOND, 50, 200);
+    Transcript::begin(false);
+    for halvings in (0..6).rev() {
+        scene.starvation = Duration::from_millis(longest_ms >> halvings);
+        scene.load(SECOND / 2, 50, 200);
+    }
+    scene
 }
 
 fn assert_overload_ejects_no_node(limits: Limits) {

@@ -21,6 +21,9 @@ use crate::timeouts::{MAX_PUNCTUAL_LAG, MIN_BACKLOG_AGE, SLOW_DISK_SLACK, SLOW_L
 
 const OUTLIER_FACTOR: u32 = 3;
 
+/// A sync or a round trip passes between threads, and may wait for a core this many times.
+const WAITS_FOR_A_CORE: u32 = 6;
+
 /// Load explains a slow sync if the node has this many times the work of any node whose syncs are quick.
 const OVERLOAD_FACTOR: f64 = 1.25;
 
@@ -51,7 +54,7 @@ impl<'a> Outliers<'a> {
 
     /// Whether the whole region syncs so slowly that a wait of this length marks out no node.
     pub fn is_usual(&self, wait: Duration) -> bool {
-        self.usual_sync().is_some_and(|usual| !is_outlier(wait, usual, SLOW_DISK_SLACK))
+        self.usual_sync().is_some_and(|usual| !self.is_outlier(wait, usual, SLOW_DISK_SLACK))
     }
 
     /// Whether the node sends much, as to many readers, and its messages are seen to queue behind that.
@@ -72,6 +75,10 @@ impl<'a> Outliers<'a> {
         self.nodes.get(&node).is_some_and(|it| is_short_of_cpu(it) && it.work.exceeds(1.0, LIGHT_WORK))
     }
 
+    fn is_outlier(&self, took: Duration, usual: Duration, slack: Duration) -> bool {
+        took > OUTLIER_FACTOR * usual + slack + WAITS_FOR_A_CORE * self.view.detector.region_lag
+    }
+
     /// When all slow down at once, some node's floor is the first to rise. By then the latest syncs all have.
     fn usual_sync(&self) -> Option<Duration> {
         let longest = |(node, vitals): (&NodeId, &&Vitals)| {
@@ -83,22 +90,19 @@ impl<'a> Outliers<'a> {
 
     fn by_sync(&self) -> Vec<NodeId> {
         let Some(usual) = self.usual_sync() else { return Vec::new() };
-        let hung_for = |node| {
-            Some(self.view.disk_busy_for(node)).filter(|it| *it >= self.view.ctx.setup.tuning.failure_timeout)
-        };
+        let hung_for = |node| Some(self.view.disk_busy_for(node)).filter(|it| *it >= self.view.timeout());
         let is_slow = |node: &NodeId| {
             // A burst that has just ended is still in the floor, and no longer in the work.
             let floor = self.nodes[node].sync.map(|it| Duration::from_micros(it.floor_us.min(it.latest_us)));
-            floor.max(hung_for(*node)).is_some_and(|took| is_outlier(took, usual, SLOW_DISK_SLACK))
+            floor.max(hung_for(*node)).is_some_and(|took| self.is_outlier(took, usual, SLOW_DISK_SLACK))
         };
         let (mut slow, quick): (Vec<_>, Vec<_>) = self.nodes.keys().copied().partition(is_slow);
         let proven = quick.iter().map(|node| self.nodes[node].work).fold(LIGHT_WORK, Work::highest);
-        let is_region_starved =
-            2 * self.nodes.values().filter(|it| is_short_of_cpu(it)).count() > self.nodes.len();
+
         let waits_for_cpu = |it: &Vitals| it.sync.is_some_and(|sync| sync.floor_us <= 2 * it.lag_us);
         let is_overloaded = |node| {
             let vitals = self.nodes[&node];
-            (waits_for_cpu(vitals) && (is_region_starved || vitals.work.exceeds(1.0, LIGHT_WORK)))
+            (waits_for_cpu(vitals) && (self.view.is_starved() || vitals.work.exceeds(1.0, LIGHT_WORK)))
                 || vitals.work.exceeds(OVERLOAD_FACTOR, proven)
                 || is_overloaded_without(self.view, node)
         };
@@ -120,7 +124,7 @@ impl<'a> Outliers<'a> {
                 Duration::from_micros(vitals.sync.map_or(0, |it| 2 * it.floor_us.max(it.latest_us)));
             let traffic = vitals.work.received.max(vitals.work.sent);
             round_trip(vitals)
-                .is_some_and(|it| is_outlier(it.saturating_sub(own_wait), usual, SLOW_LINK_SLACK))
+                .is_some_and(|it| self.is_outlier(it.saturating_sub(own_wait), usual, SLOW_LINK_SLACK))
                 && traffic < usual_rate.map_or(LIGHT_WORK.sent, |usual| usual / u64::from(OUTLIER_FACTOR))
         };
         self.nodes.iter().filter(|(_, vitals)| is_slow(vitals)).map(|(node, _)| *node).collect()
@@ -136,7 +140,7 @@ impl<'a> Outliers<'a> {
     /// end's do, it is the receiver's.
     fn by_rate(&self) -> Vec<NodeId> {
         let Some(usual) = self.usual_rate().map(time_for_a_mib) else { return Vec::new() };
-        let is_slow = |bytes_per_s| is_outlier(time_for_a_mib(bytes_per_s), usual, SLOW_LINK_SLACK);
+        let is_slow = |bytes_per_s| self.is_outlier(time_for_a_mib(bytes_per_s), usual, SLOW_LINK_SLACK);
         let mut by_sender: BTreeMap<NodeId, Vec<(NodeId, &LinkBacklog)>> = BTreeMap::new();
         let is_punctual = |node: &NodeId| self.nodes.get(node).is_some_and(|it| !is_short_of_cpu(it));
         for (receiver, vitals) in self.nodes.iter().filter(|(node, _)| is_punctual(node)) {
@@ -177,10 +181,6 @@ impl<'a> Outliers<'a> {
 /// Such a node is late to send and to read, so its messages say nothing of its links.
 fn is_short_of_cpu(vitals: &Vitals) -> bool {
     Duration::from_micros(vitals.lag_us) > MAX_PUNCTUAL_LAG
-}
-
-fn is_outlier(took: Duration, usual: Duration, slack: Duration) -> bool {
-    took > OUTLIER_FACTOR * usual + slack
 }
 
 /// The longest that is left once the slowest quarter, or the slowest one, is taken away.

@@ -1,16 +1,24 @@
 //! The controller's failure detector. A node is alive if its last heartbeat is within `failure_timeout`, and it has
 //! not closed a connection since. It gets twice as long while a queue is seen between it and this node.
 //!
-//! See journal/53.
+//! When most nodes wait for a core, every answer is late, and a move only adds work. So this timeout and the planner's
+//! others *stretch* with the region's lag, much as in Lifeguard (Dadgar et al., 2018). No minority can stretch them.
+//!
+//! See journal/53 and journal/370.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
 use crate::context::NodeContext;
+use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{Heartbeat, ReplicaStatus};
 use crate::state::Member;
-use crate::timeouts::{OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL};
+use crate::timeouts::{LAG_PER_TIMEOUT, MAX_PUNCTUAL_LAG, OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL};
+
+const MAX_STRETCH: f64 = 16.0;
+const LOGGED_STRETCH: f64 = 2.0;
 
 pub(crate) struct FailureDetector {
     nodes: BTreeMap<NodeId, LastHeartbeat>,
@@ -19,6 +27,8 @@ pub(crate) struct FailureDetector {
     /// Whether there may be something new to plan for.
     is_dirty: bool,
     replan_at: Time,
+    /// By how much over half of the nodes keep being unpunctual.
+    pub region_lag: Duration,
 }
 
 struct LastHeartbeat {
@@ -31,7 +41,14 @@ struct LastHeartbeat {
 
 impl FailureDetector {
     pub fn new(now: Time) -> Self {
-        Self { nodes: BTreeMap::new(), began: now, ticked: now, is_dirty: false, replan_at: now }
+        Self {
+            nodes: BTreeMap::new(),
+            began: now,
+            ticked: now,
+            is_dirty: false,
+            replan_at: now,
+            region_lag: Duration::ZERO,
+        }
     }
 
     pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, heartbeat: Heartbeat) {
@@ -45,16 +62,43 @@ impl FailureDetector {
         self.nodes.insert(node, LastHeartbeat { heartbeat, heard: now, down: false, leaderless_since });
     }
 
+    fn measure_region_lag(&self, ctx: &NodeContext) -> Duration {
+        let mut lags_us: Vec<_> =
+            self.all_alive(ctx).map(|(_, it)| it.health.vitals.recurring_lag_us).collect();
+        lags_us.sort_unstable();
+        let median_us = lags_us.iter().nth_back(lags_us.len() / 2).copied().unwrap_or(0);
+        Duration::from_micros(median_us).saturating_sub(MAX_PUNCTUAL_LAG)
+    }
+
+    /// How many times as long as usual a timeout lasts.
+    pub fn stretch(&self) -> f64 {
+        self.region_lag.div_duration_f64(LAG_PER_TIMEOUT).clamp(1.0, MAX_STRETCH)
+    }
+
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        timeout.mul_f64(self.stretch())
+    }
+
+    pub fn timeout(&self, ctx: &NodeContext) -> Duration {
+        self.stretched(ctx.setup.tuning.failure_timeout)
+    }
+
     pub fn handle_down(&mut self, node: NodeId) {
         if let Some(entry) = self.nodes.get_mut(&node).filter(|entry| !entry.down) {
             (entry.down, self.is_dirty) = (true, true);
         }
     }
 
-    pub fn tick(&mut self, now: Time) {
+    pub fn tick(&mut self, ctx: &NodeContext) {
+        let now = ctx.now;
         let paused = now - std::mem::replace(&mut self.ticked, now);
         if paused > OWN_PAUSE_THRESHOLD {
             self.nodes.values_mut().for_each(|entry| entry.heard = now.min(entry.heard + paused));
+        }
+        let was_patient = self.stretch() >= LOGGED_STRETCH;
+        self.region_lag = self.measure_region_lag(ctx);
+        if self.stretch() >= LOGGED_STRETCH && !was_patient {
+            tracing::warn!(target: DIAGNOSTICS, lag = ?self.region_lag, "most nodes wait for a core, so failovers take longer");
         }
         if now >= self.replan_at {
             (self.is_dirty, self.replan_at) = (true, now + REPLAN_INTERVAL);
@@ -71,7 +115,7 @@ impl FailureDetector {
 
     pub fn alive(&self, ctx: &NodeContext, node: NodeId) -> Option<&Heartbeat> {
         let entry = self.nodes.get(&node)?;
-        let (silence, timeout) = (ctx.now - entry.heard, ctx.setup.tuning.failure_timeout);
+        let (silence, timeout) = (ctx.now - entry.heard, self.timeout(ctx));
         let is_heard =
             silence < timeout || (silence < 2 * timeout && ctx.flow.links.may_be_queued(ctx.now, node));
         (!entry.down && is_heard).then_some(&entry.heartbeat)

@@ -37,6 +37,7 @@ impl Standstills {
         let mut named = status.laggards.clone();
         named.retain(|node| !view.is_writing_state(*node));
         if named.is_empty() {
+            self.tips.remove(&lane);
             return named;
         }
         let slow_disks = view.alive.keys().filter(|node| view.is_disk_slow(**node)).count();
@@ -48,7 +49,13 @@ impl Standstills {
             return Vec::new();
         }
         let stood_for = self.stood_for(lane, status.tip, now);
-        if stood_for < STANDSTILL_TIMEOUT && may_be_queueing(view, set_aside, placement, &named) {
+        // The head has waited for one plain timeout.
+        if stood_for + view.ctx.setup.tuning.failure_timeout < view.timeout() {
+            return Vec::new();
+        }
+        if stood_for < view.detector.stretched(STANDSTILL_TIMEOUT)
+            && may_be_queueing(view, set_aside, placement, &named)
+        {
             return Vec::new();
         }
         let previous = self.upheld.insert(lane, (head, now));
@@ -81,6 +88,7 @@ fn may_be_queueing(
     let is_suspect = |node: &NodeId| set_aside.contains(node) || view.is_disk_slow(*node);
     let outliers = Outliers::new(view, set_aside);
     let is_busy = !set_aside.is_empty()
+        || view.is_starved()
         || placement.nodes().any(|node| {
             view.is_link_full(node) || outliers.is_busy_sending(node) || outliers.is_busy_computing(node)
         })

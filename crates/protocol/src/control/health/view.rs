@@ -25,6 +25,16 @@ impl ClusterView<'_> {
         self.detector.alive(self.ctx, node)
     }
 
+    /// `failure_timeout`, [stretched](FailureDetector::stretched).
+    pub fn timeout(&self) -> Duration {
+        self.detector.timeout(self.ctx)
+    }
+
+    /// Whether most nodes keep waiting for a core.
+    pub fn is_starved(&self) -> bool {
+        !self.detector.region_lag.is_zero()
+    }
+
     pub fn is_running(&self, member: Member) -> bool {
         self.alive.get(&member.node) == Some(&member)
     }
@@ -55,7 +65,7 @@ impl ClusterView<'_> {
     }
 
     pub fn is_disk_slow(&self, node: NodeId) -> bool {
-        self.disk_busy_for(node) > self.ctx.setup.tuning.failure_timeout / 4
+        self.disk_busy_for(node) > self.timeout() / 4
     }
 
     /// Whether messages to it or from it may be queued behind others that are moving.
@@ -68,7 +78,7 @@ impl ClusterView<'_> {
     /// Whether it is half way to being taken for dead.
     pub fn is_falling_silent(&self, node: NodeId) -> bool {
         let heard = self.detector.last_heard(node);
-        heard.is_none_or(|heard| self.ctx.now - heard > self.ctx.setup.tuning.failure_timeout / 2)
+        heard.is_none_or(|heard| self.ctx.now - heard > self.timeout() / 2)
     }
 
     pub fn is_writing_state(&self, node: NodeId) -> bool {

@@ -234,9 +234,9 @@ impl Planner {
         map: &ClusterMap,
     ) -> ClusterView<'a> {
         let is_deaf = |node| {
-            detector
-                .leaderless_since(node)
-                .is_some_and(|since| ctx.now - since.max(self.began) >= CONTROLLER_MEMBER_TIMEOUT)
+            detector.leaderless_since(node).is_some_and(|since| {
+                ctx.now - since.max(self.began) >= detector.stretched(CONTROLLER_MEMBER_TIMEOUT)
+            })
         };
         let alive = detector.all_alive(ctx).filter(|(it, _)| !map.is_forgotten(it.node) && !is_deaf(it.node));
         let mut view = ClusterView {
@@ -325,8 +325,7 @@ impl Planner {
             let has_passed =
                 results.any(|(probed, ms)| *probed == node && Duration::from_millis(*ms) >= probation);
             // A node that is down gets no lanes anyway, and must not use up the quarter.
-            let is_down =
-                !view.alive.contains_key(&node) && now - self.began >= view.ctx.setup.tuning.failure_timeout;
+            let is_down = !view.alive.contains_key(&node) && now - self.began >= view.timeout();
             if has_passed || is_down {
                 reached!("a node that was set aside was taken back");
                 tracing::info!(node = map.name_of(node), "taking back a node that was set aside");
@@ -359,7 +358,7 @@ impl Planner {
     fn is_gone(&self, view: &ClusterView, map: &ClusterMap, member: Member) -> bool {
         let is_new = view.detector.last_heard(member.node).is_none()
             && !map.excluded.contains_key(&member.node)
-            && view.ctx.now - self.began < view.ctx.setup.tuning.failure_timeout;
+            && view.ctx.now - self.began < view.timeout();
         !view.is_running(member) && !is_new
     }
 
@@ -460,7 +459,7 @@ impl Planner {
             view.heartbeat(placement.head().node).is_some_and(|it| it.health.is_transferring);
         let is_moving_state =
             view.detector.status(placement.head().node, lane).is_some_and(|it| it.is_moving_state);
-        age >= view.ctx.setup.tuning.scaled(GENERATION_OPEN_TIMEOUT)
+        age >= view.detector.stretched(view.ctx.setup.tuning.scaled(GENERATION_OPEN_TIMEOUT))
             && !is_moving_state
             && !placement.nodes().any(|node| view.is_writing_state(node))
             && (!is_transferring || age >= MAX_TRANSFER_WAIT)
@@ -473,7 +472,7 @@ impl Planner {
         let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { MIN_CONTROLLERS };
         let is_lost = |it: &Member| {
             let silent = ctx.now - view.detector.last_heard(it.node).unwrap_or(self.began)
-                >= CONTROLLER_MEMBER_TIMEOUT.max(ctx.setup.tuning.failure_timeout);
+                >= view.detector.stretched(CONTROLLER_MEMBER_TIMEOUT).max(view.timeout());
             let unwanted = map.node_state(it.node) != Some(NodeState::Serving) || view.is_leaving(it.node);
             *it != ctx.setup.me && (view.detector.has_ended(*it) || silent || unwanted)
         };
