@@ -43,7 +43,7 @@ pub(crate) use self::retention::{
 };
 pub use self::settings::SettingsMessage;
 pub(crate) use self::shipping::{Advert, FeedStatus, Offer, Referral, RegionPong, SessionKey, Tally};
-pub use self::shipping::{Batch, FeedKey, Grant, Pull, RegionPing, ShippingMessage};
+pub use self::shipping::{Batch, FeedKey, Grant, Handover, Pull, RegionPing, ShippingMessage};
 pub use self::urgency::Urgency;
 
 /// A message between servers. It may be lost, repeated or delayed.

@@ -17,6 +17,7 @@ pub enum ShippingMessage {
     Pong(Box<RegionPong>),
     Pull(Box<Pull>),
     Grant(Grant),
+    Handover(Box<Handover>),
     /// It ends each batch of records.
     Tally(Tally),
     /// Consecutive records. They answer a seek that began at `from`, and may begin later.
@@ -79,6 +80,14 @@ pub(crate) struct SessionKey {
     /// The other end.
     pub node: NodeId,
     pub is_backfill: bool,
+}
+
+/// From a member that has left a lane, to one that stays: go on with this feed for a moment.
+#[derive(Clone, Debug, Wire)]
+pub struct Handover {
+    pub receiver: NodeId,
+    pub pull: Pull,
+    pub credit_bytes: u64,
 }
 
 /// A session's credit.

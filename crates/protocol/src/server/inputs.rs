@@ -166,8 +166,8 @@ impl Server {
     }
 
     fn shipping(&mut self) -> ShippingInputs<'_> {
-        let Self { ctx, replicas, mirrors, senders, .. } = self;
-        ShippingInputs { ctx, replicas, mirrors, senders }
+        let Self { ctx, replicas, mirrors, senders, handovers, .. } = self;
+        ShippingInputs { ctx, replicas, mirrors, senders, handovers }
     }
 
     fn handle_request(&mut self, from: ConnectionId, principal: Principal, mut request: Request) {
@@ -382,6 +382,9 @@ impl Server {
         let ctx = &mut self.ctx;
         match ctx.stream_users.waiters.remove(&ticket) {
             Some(ReadWaiter::Reader(key)) => self.reads.handle_answer(ctx, key, ticket, answer),
+            Some(ReadWaiter::Sender(key)) if self.handovers.senders.awaits(key, ticket) => {
+                self.handovers.senders.handle_answer(ctx, key, ticket, answer)
+            }
             Some(ReadWaiter::Sender(key)) => self.senders.handle_answer(ctx, key, ticket, answer),
             Some(ReadWaiter::Bundler(lane)) => self.mirrors.handle_bundled(ctx, lane, ticket, answer),
             Some(ReadWaiter::Refill(lane)) => self.mirrors.handle_refill_answer(ctx, lane, ticket, answer),

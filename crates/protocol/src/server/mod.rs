@@ -34,7 +34,7 @@ use crate::region::settings::SettingsLearner;
 use crate::serve::reads::ReadService;
 use crate::serve::subscriptions::Subscriptions;
 use crate::serve::totals::Counter;
-use crate::ship::{AcceptedDamage, MirrorSenders, Mirrors};
+use crate::ship::{AcceptedDamage, Handovers, MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member};
 use crate::timeouts::VERIFICATION_TIMEOUT;
 
@@ -58,6 +58,7 @@ pub struct Server {
     archiver: Archiver,
     settings: SettingsLearner,
     senders: MirrorSenders,
+    handovers: Handovers,
     reads: ReadService,
     subscriptions: Subscriptions,
     /// The disk reads that are under way for clients' verifications.
@@ -184,6 +185,7 @@ impl Server {
             archiver: Archiver::default(),
             settings: SettingsLearner::default(),
             senders: MirrorSenders::default(),
+            handovers: Handovers::default(),
             reads: ReadService::default(),
             subscriptions: Subscriptions::default(),
             clients: BTreeSet::new(),
@@ -273,7 +275,8 @@ impl Server {
         }
         let roles = self.replicas.iter().filter(|replica| !replica.is_idle());
         self.agenda.set_roles(roles.map(|replica| replica.log().lane).collect());
-        self.mirrors.follow_map(ctx);
+        self.mirrors.follow_map(ctx, &before);
+        Handovers::offer(ctx, &before, &self.senders);
         ctx.known.ranges.is_stale = true;
         let (old, new) = (before.routes(&ctx.setup.cluster), ctx.map.routes(&ctx.setup.cluster));
         if old.lanes != new.lanes && ctx.map.lanes.last().is_some_and(|it| it.head() == ctx.setup.me) {

@@ -66,6 +66,7 @@ impl Server {
         self.history.advance(&mut self.ctx, &self.replicas);
         self.archiver.advance(&mut self.ctx, &self.replicas);
         self.senders.advance(&mut self.ctx);
+        self.handovers.senders.advance(&mut self.ctx);
         self.reads.advance(&mut self.ctx);
         self.subscriptions.advance(&mut self.ctx, &self.replicas);
         let outage = self.outage();
@@ -186,6 +187,7 @@ impl Server {
         ctx.clocks.ticked_ms = (ctx.clocks.ticked_ms.1, steady.as_millis() as u64);
         ctx.flow.scheduler.tick(ctx.now);
         self.senders.tick(ctx.now);
+        self.handovers.tick(ctx.now);
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
         self.settings.tick(ctx, led_epoch_lane(ctx, &self.replicas));
@@ -217,7 +219,10 @@ impl Server {
             placement.includes(ctx.setup.me)
                 || placement.earlier.iter().any(|replica_set| replica_set.members.contains(&ctx.setup.me))
         };
-        if self.lifecycle == Lifecycle::Leaving && !ctx.map.lanes.iter().any(is_needed) {
+        if self.lifecycle == Lifecycle::Leaving
+            && !ctx.map.lanes.iter().any(is_needed)
+            && !self.mirrors.has_lanes()
+        {
             self.lifecycle = Lifecycle::Left;
             ctx.outputs.push_back(Output::Left);
         }

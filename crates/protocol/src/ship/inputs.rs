@@ -3,7 +3,7 @@
 use sennit_wire::NodeId;
 
 use super::slow_paths::SlowPaths;
-use super::{MirrorSenders, Mirrors};
+use super::{Handovers, MirrorSenders, Mirrors};
 use crate::context::{NodeContext, Relays, RemoteRegions};
 use crate::lane::replica::Replica;
 use crate::messages::{
@@ -15,6 +15,7 @@ pub(crate) struct ShippingInputs<'a> {
     pub replicas: &'a mut [Replica],
     pub mirrors: &'a mut Mirrors,
     pub senders: &'a mut MirrorSenders,
+    pub handovers: &'a mut Handovers,
 }
 
 impl ShippingInputs<'_> {
@@ -45,7 +46,7 @@ impl ShippingInputs<'_> {
 
     /// `back` is the way by which it came.
     fn handle_item(&mut self, from: NodeId, back: Relays, item: ShippingMessage) {
-        let Self { ctx, replicas, mirrors, senders } = self;
+        let Self { ctx, replicas, mirrors, senders, handovers } = self;
         let region = if ctx.map.nodes.contains_key(&from) {
             Some(ctx.setup.origin)
         } else {
@@ -76,7 +77,13 @@ impl ShippingInputs<'_> {
                     ctx.known.remote_copies.record(stream.lane, pull.region, pull.copy_end);
                 }
                 ctx.known.regions.paths.record_request(from, back);
-                senders.handle_pull(ctx, from, &pull, replica);
+                let lingers = pull.region == ctx.setup.origin && mirrors.lingers(stream);
+                senders.handle_pull(ctx, from, &pull, replica, lingers);
+            }
+            ShippingMessage::Handover(handover) => {
+                if let Some(replica) = replicas.get(usize::from(handover.pull.feed.stream.lane.0)) {
+                    handovers.accept(ctx, &handover, replica);
+                }
             }
             ShippingMessage::Grant(grant) => senders.handle_grant(ctx.now, from, grant),
             ShippingMessage::Records { feed, feed_id, from: index, region_uuids, records, are_original } => {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Lsn, Store};
-use sennit_wire::{Epoch, Generation, Index, Position, Record, Stamp, Stream, Time};
+use sennit_wire::{Epoch, Generation, Index, NodeId, Position, Record, Stamp, Stream, Time};
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
@@ -15,7 +15,7 @@ use super::tombstones::MissedCutoffs;
 use crate::context::{NodeContext, RemoteRegions, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
-use crate::timeouts::{DIVERGED_SOURCE_DELAY, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
+use crate::timeouts::{DIVERGED_SOURCE_DELAY, FEED_OVERLAP, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
 
 /// How many records of a hole are asked for at a time.
 const HOLE_STEP: Index = 1024;
@@ -23,6 +23,10 @@ const HOLE_STEP: Index = 1024;
 #[derive(Default)]
 pub(super) struct Mirror {
     pub receiver: Option<MirrorReceiver>,
+    /// The receiver that it replaced, and when that is to end. A feed that works is kept until the next has overtaken it.
+    pub retired: Option<(MirrorReceiver, Time)>,
+    /// The member that pulled from the origin until this node joined.
+    pub former_gateway: Option<NodeId>,
     sources: Sources,
     /// The lane's generation when the source was last chosen.
     chosen_in: Generation,
@@ -142,6 +146,12 @@ impl Mirror {
         avoids_origin: bool,
     ) {
         self.follow_trim(&ctx.store, stream);
+        // A neighbour that is ahead may itself be living on an old feed.
+        let is_overtaken =
+            self.receiver.as_ref().is_none_or(|it| it.has_taken_over && it.source.0 != ctx.setup.origin);
+        if let Some((retired, _)) = self.retired.take_if(|(_, end)| is_overtaken || ctx.now >= *end) {
+            retired.pull_nothing(ctx);
+        }
         self.missed.tick(ctx, stream);
         if self.has_hole {
             self.fill_hole(ctx, stream);
@@ -193,18 +203,47 @@ impl Mirror {
         reason: &'static str,
     ) {
         let mut earlier = self.receiver.take();
+        let mut is_working = earlier.as_ref().is_some_and(|it| is_level(ctx, it));
+        let is_remote = source.is_some_and(|(region, _)| region != ctx.setup.origin);
+        if let Some(node) = self.former_gateway.take().filter(|_| is_remote) {
+            let receiver = new_receiver(ctx, stream, (ctx.setup.origin, node));
+            receiver.pull(ctx);
+            (earlier, is_working) = (Some(receiver), true);
+        }
         if let Some(source) = source {
             if source.0 != stream.origin && source.0 != ctx.setup.origin {
                 reached!("a stream was pulled through a third region");
             }
-            let receiver = new_receiver(ctx, stream, source).succeeding(ctx, earlier.as_mut());
+            let mut receiver = new_receiver(ctx, stream, source).succeeding(ctx, earlier.as_mut());
+            if let Some((retired, _)) = self.retired.take_if(|(it, _)| it.source == source) {
+                receiver = receiver.resuming(&retired);
+            }
             receiver.pull(ctx);
             self.receiver = Some(receiver);
             self.source_log.record(source, reason);
         }
-        if let Some(earlier) = earlier.filter(|earlier| Some(earlier.source) != source) {
+        let Some(mut earlier) = earlier.filter(|earlier| Some(earlier.source) != source) else { return };
+        if is_working && self.retired.is_none() {
+            earlier.retire();
+            self.retired = Some((earlier, ctx.now + FEED_OVERLAP));
+        } else {
             earlier.pull_nothing(ctx);
         }
+    }
+
+    /// In place of [`Self::tick`], once this node has left the lane. The members may still need what a gateway is sent.
+    pub fn linger(&mut self, ctx: &mut NodeContext, stream: Stream, is_over: bool) {
+        self.follow_trim(&ctx.store, stream);
+        let here = ctx.setup.origin;
+        let ended = self.receiver.take_if(|it| is_over || it.source.0 == here);
+        for receiver in ended.into_iter().chain(self.retired.take().map(|(it, _)| it)) {
+            receiver.pull_nothing(ctx);
+        }
+    }
+
+    /// Whether it is pulling from another region, and is up to date.
+    pub fn is_level_gateway(&self, ctx: &NodeContext) -> bool {
+        self.receiver.as_ref().is_some_and(|it| it.source.0 != ctx.setup.origin && is_level(ctx, it))
     }
 
     /// Why the copy is not growing, if it should be. It is only for the log.
@@ -230,6 +269,15 @@ impl Mirror {
             is_cut_off.then(|| format!("its origin is out of reach, and {source} has nothing new"))
         }
     }
+}
+
+/// Whether the feed works, and has no backlog that a second feed would send again.
+fn is_level(ctx: &NodeContext, receiver: &MirrorReceiver) -> bool {
+    let has_backlog = receiver.is_offered() && is_old(ctx, receiver.feed.stream);
+    receiver.fault.is_none()
+        && receiver.is_answered()
+        && receiver.lateness(ctx.now) < PULL_INTERVAL
+        && !has_backlog
 }
 
 fn new_receiver(ctx: &mut NodeContext, stream: Stream, source: Source) -> MirrorReceiver {

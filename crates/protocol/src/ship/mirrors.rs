@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sennit_storage::{Answer, Lsn, Space, Store, Ticket};
-use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream, Time};
+use sennit_wire::{CopyReport, EpochVector, Index, Lane, Layout, NodeId, Origin, Record, Stream, Time};
 
 use super::backfill::Backfill;
 use super::bundler::Bundler;
@@ -19,8 +19,8 @@ use crate::keep::history::Repair;
 use crate::lane::log::Log;
 use crate::lane::replica::Replica;
 use crate::messages::{FeedKey, FeedStatus, SessionKey, Tally};
-use crate::state::RegionUuids;
-use crate::timeouts::OFFER_INTERVAL;
+use crate::state::{ClusterMap, RegionUuids};
+use crate::timeouts::{FEED_OVERLAP, OFFER_INTERVAL};
 
 /// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
 const THRIFTY_COPY_BYTES: u64 = 64 << 10;
@@ -47,23 +47,54 @@ struct LaneMirrors {
     bundler: Bundler,
     /// The newest epoch of each origin that is wholly on disk.
     closed: EpochVector,
+    /// If this node has left the lane: until when it goes on copying what it was the gateway for.
+    lingers_until: Option<Time>,
 }
 
 impl Mirrors {
-    pub fn follow_map(&mut self, ctx: &mut NodeContext) {
+    pub fn follow_map(&mut self, ctx: &mut NodeContext, before: &ClusterMap) {
         for lane in ctx.setup.layout.all_lanes() {
             if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.setup.me)) {
-                self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane, &mut self.whole));
-            } else if let Some(left) = self.lanes.remove(&lane) {
-                let whole = left.mirrors.into_iter().filter(|(_, mirror)| !mirror.has_hole);
-                self.whole.extend(whole.map(|(origin, _)| Stream { lane, origin }));
+                if self.lanes.get(&lane).is_some_and(|it| it.lingers_until.is_some()) {
+                    self.remove(lane);
+                }
+                self.lanes
+                    .entry(lane)
+                    .or_insert_with(|| LaneMirrors::new(ctx, lane, before, &mut self.whole));
+            } else if let Some(left) = self.lanes.get_mut(&lane).filter(|it| it.lingers_until.is_none()) {
+                let is_well = !ctx.is_disk_full() && !ctx.map.set_aside.contains(&ctx.setup.me.node);
+                if is_well && left.mirrors.values().any(|it| it.is_level_gateway(ctx)) {
+                    left.lingers_until = Some(ctx.now + FEED_OVERLAP);
+                } else {
+                    self.remove(lane);
+                }
             }
         }
     }
 
+    fn remove(&mut self, lane: Lane) {
+        let mirrors = self.lanes.remove(&lane).into_iter().flat_map(|it| it.mirrors);
+        let whole = mirrors.filter(|(_, mirror)| !mirror.has_hole);
+        self.whole.extend(whole.map(|(origin, _)| Stream { lane, origin }));
+    }
+
+    /// Whether the stream still arrives here, though this node has left its lane.
+    pub fn lingers(&self, stream: Stream) -> bool {
+        let lane = self.lanes.get(&stream.lane).filter(|it| it.lingers_until.is_some());
+        lane.and_then(|it| it.mirrors.get(&stream.origin)).is_some_and(|it| it.receiver.is_some())
+    }
+
+    pub fn has_lanes(&self) -> bool {
+        !self.lanes.is_empty()
+    }
+
+    fn of_member(&self, lane: Lane) -> Option<&LaneMirrors> {
+        self.lanes.get(&lane).filter(|it| it.lingers_until.is_none())
+    }
+
     /// The newest epoch of each origin that this node has wholly on disk. A replica reports it as `copied`.
     pub fn closed(&self, lane: Lane) -> Option<&EpochVector> {
-        self.lanes.get(&lane).map(|mirrors| &mirrors.closed)
+        self.of_member(lane).map(|mirrors| &mirrors.closed)
     }
 
     /// Whether every source has answered its last keep-alive, and has nothing more.
@@ -182,8 +213,8 @@ impl Mirrors {
             .lanes
             .values_mut()
             .flat_map(|lane| lane.mirrors.values_mut())
-            .map(|mirror| &mut mirror.receiver);
-        mirrors.chain(self.backfills.values_mut().map(|backfill| &mut backfill.receiver)).flatten()
+            .flat_map(|mirror| [mirror.receiver.as_mut(), mirror.retired.as_mut().map(|(it, _)| it)]);
+        mirrors.chain(self.backfills.values_mut().map(|backfill| backfill.receiver.as_mut())).flatten()
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
@@ -275,8 +306,16 @@ impl Mirrors {
             ctx.known.regions.paths.offers = offers(ctx, replicas);
         }
         let is_split = RemoteRegions::is_split(ctx);
+        let mut left = Vec::new();
 
-        for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {
+        for (&lane, LaneMirrors { mirrors, bundler, lingers_until, .. }) in &mut self.lanes {
+            if let Some(end) = *lingers_until {
+                for (&origin, mirror) in mirrors {
+                    mirror.linger(ctx, Stream { lane, origin }, ctx.now >= end);
+                }
+                left.extend((ctx.now >= end).then_some(lane));
+                continue;
+            }
             bundler.tick(ctx, is_split);
             let replica = &replicas[usize::from(lane.0)];
             // Before it has caught up, a replica does not know what its region has admitted.
@@ -292,6 +331,7 @@ impl Mirrors {
                 }
             }
         }
+        left.into_iter().for_each(|lane| self.remove(lane));
         for (lane, _) in
             self.backfills.extract_if(.., |lane, _| repairs.iter().all(|it| it.stream.lane != *lane))
         {
@@ -340,7 +380,7 @@ impl Mirrors {
                 source: receiver.map(|receiver| receiver.source.0),
             }
         };
-        self.lanes.get(&lane).map_or_else(Vec::new, |lane| lane.mirrors.iter().map(report).collect())
+        self.of_member(lane).map_or_else(Vec::new, |lane| lane.mirrors.iter().map(report).collect())
     }
 }
 
@@ -368,18 +408,23 @@ fn oldest_ready<'a>(
 }
 
 impl LaneMirrors {
-    fn new(ctx: &mut NodeContext, lane: Lane, whole: &mut BTreeSet<Stream>) -> Self {
+    fn new(ctx: &mut NodeContext, lane: Lane, before: &ClusterMap, whole: &mut BTreeSet<Stream>) -> Self {
         let origins = Vec::from_iter(ctx.remote_origins());
         let mirror = |origin| {
             let stream = Stream { lane, origin };
             let (was_whole, has_released) =
                 (whole.remove(&stream), ctx.known.ranges.released_suspect.remove(&stream));
-            (origin, Mirror::new(ctx, stream, was_whole && !has_released))
+            let mut mirror = Mirror::new(ctx, stream, was_whole && !has_released);
+            let ring = before.placement(lane).map_or(&[][..], |it| &it.replica_set.members);
+            let gateway = ring.get(Layout::gateway(ctx.setup.origin, origin, ring.len()));
+            mirror.former_gateway = gateway.map(|it| it.node).filter(|node| *node != ctx.setup.me.node);
+            (origin, mirror)
         };
         Self {
             mirrors: origins.into_iter().map(mirror).collect(),
             bundler: Bundler::new(ctx, lane),
             closed: EpochVector::default(),
+            lingers_until: None,
         }
     }
 }

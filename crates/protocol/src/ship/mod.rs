@@ -16,6 +16,7 @@ mod accepted_damage;
 mod backfill;
 mod bundler;
 mod gap;
+mod handover;
 mod headroom;
 mod inflow;
 mod inputs;
@@ -34,6 +35,7 @@ mod sources;
 mod tombstones;
 
 pub(crate) use self::accepted_damage::AcceptedDamage;
+pub(crate) use self::handover::Handovers;
 pub use self::inflow::NODE_CREDIT_BYTES;
 pub(crate) use self::inputs::ShippingInputs;
 pub(crate) use self::mirrors::Mirrors;

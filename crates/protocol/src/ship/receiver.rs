@@ -67,6 +67,8 @@ pub(super) struct MirrorReceiver {
     gap: Option<(Index, Time)>,
     /// Whether any records have come.
     pub is_flowing: bool,
+    /// Whether its own feed has brought any that an earlier one had not.
+    pub has_taken_over: bool,
     /// A record that the source has offered and that has not come, and since when.
     owed: Option<(Index, Time)>,
     heard: Option<Time>,
@@ -103,6 +105,7 @@ impl MirrorReceiver {
             feed_id,
             gap: None,
             is_flowing: false,
+            has_taken_over: false,
             owed: None,
             heard: None,
         }
@@ -125,6 +128,16 @@ impl MirrorReceiver {
             }
         }
         self
+    }
+
+    /// Its successor takes its records from now on. It is kept only so that its session lasts.
+    pub fn retire(&mut self) {
+        (self.arrived, self.arrived_bytes, self.owed) = Default::default();
+    }
+
+    /// Goes back to the feed of a retired receiver, which has not stopped.
+    pub fn resuming(self, retired: &Self) -> Self {
+        Self { feed_id: retired.feed_id, ..self }
     }
 
     pub fn session(&self) -> SessionKey {
@@ -201,6 +214,7 @@ impl MirrorReceiver {
         let bytes = weight(&records);
         (self.expected, self.is_flowing) = (last.saturating_add(1), true);
         self.owed.take_if(|(index, _)| *index <= last);
+        self.has_taken_over |= feed_id == self.feed_id;
         self.arrived_bytes += bytes;
         self.arrived.push_back(records);
         bytes

@@ -49,7 +49,10 @@ pub(super) struct MirrorSender {
     /// It has come to a record that is not here, and will say so once the receiver has all before it.
     is_blocked: bool,
     /// Whether this node will get the stream's later records.
-    is_member: bool,
+    pub is_member: bool,
+    /// The pull that opened it, and `next` at each of the last two ticks, the older first.
+    first_pull: Box<Pull>,
+    recent: [Index; 2],
     /// The records from `next` up to `seek`, which are read and not yet sent.
     fetched: VecDeque<Record>,
     pub fetched_bytes: u64,
@@ -61,7 +64,7 @@ pub(super) struct MirrorSender {
     live: LiveBudget,
     began: Time,
     pub heard: Time,
-    reading: Option<Ticket>,
+    pub reading: Option<Ticket>,
     drained: Option<Drained>,
     /// It has come to an accepted loss.
     gap: Option<Box<GapFiller>>,
@@ -148,6 +151,8 @@ impl MirrorSender {
             received: pull.from,
             is_blocked: false,
             is_member: false,
+            first_pull: Box::new(pull.clone()),
+            recent: [pull.from; 2],
             until: pull.until,
             backlog_bytes: 0,
             next: pull.from,
@@ -216,10 +221,16 @@ impl MirrorSender {
 
     /// A feed that was held up may not make up for it later, except as a backlog.
     pub fn tick(&mut self, now: Time) {
+        self.recent = [self.recent[1], self.next];
         self.live.top_up(now);
         if self.drained.is_none() || !self.fetched.is_empty() {
             self.live.balance_us -= self.live.balance_us.max(0) / 8;
         }
+    }
+
+    /// It begins a little early, since another node's records may overtake this one's last.
+    pub fn recent_pull(&self) -> Pull {
+        Pull { from: self.recent[0], restore_points: None, ..*self.first_pull.clone() }
     }
 
     pub fn is_confirmed(&self) -> bool {

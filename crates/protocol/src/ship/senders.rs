@@ -12,7 +12,7 @@ use crate::context::{NodeContext, SenderKey};
 use crate::diagnostics::QueueSize;
 use crate::keep::history::doubtful_end;
 use crate::lane::replica::Replica;
-use crate::messages::{FeedStatus, Grant, Offer, Pull, SessionKey};
+use crate::messages::{FeedStatus, Grant, Handover, Offer, Pull, SessionKey};
 use crate::timeouts::SENDER_IDLE_TIMEOUT;
 
 /// A paced feed sends a millisecond's worth at once, or this much.
@@ -25,7 +25,16 @@ pub(crate) struct MirrorSenders {
 }
 
 impl MirrorSenders {
-    pub fn handle_pull(&mut self, ctx: &mut NodeContext, from: NodeId, pull: &Pull, replica: &Replica) {
+    /// A node that `lingers` has just left the lane, and still copies the stream. It serves as a member would that had yet
+    /// to hear of the move.
+    pub fn handle_pull(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: NodeId,
+        pull: &Pull,
+        replica: &Replica,
+        lingers: bool,
+    ) {
         let (key, feed_id) = ((from, pull.feed), pull.feed_id);
         if pull.region_uuids.conflicts_with(&ctx.map.region_uuids) || ctx.map.retired.contains(&pull.region) {
             return;
@@ -37,7 +46,11 @@ impl MirrorSenders {
         }
         // This region's members may take doubtful history as a last resort. They check local records for themselves.
         let is_last_resort = pull.feed.is_backfill && pull.region == ctx.setup.origin;
-        if !is_last_resort && !can_ship(ctx, replica, pull.feed.stream) {
+        let lingers = lingers
+            && !pull.feed.is_backfill
+            && !replica.log().has_diverged()
+            && doubtful_end(ctx, pull.feed.stream).is_none();
+        if !is_last_resort && !lingers && !can_ship(ctx, replica, pull.feed.stream) {
             self.feeds.remove(&key);
             // A node that has long left the lane is never verified again, but it can say what is not on its disk.
             let gap = gap_at(&ctx.store, pull.feed.stream, pull.from).filter(|_| pull.is_requested);
@@ -59,6 +72,7 @@ impl MirrorSenders {
         let (sender, outflow) = self.ends(key);
         outflow.heard = ctx.now;
         sender.handle_pull(ctx, key, pull, replica, outflow);
+        sender.is_member |= lingers;
         if pull.until == 0 {
             self.feeds.remove(&key);
         }
@@ -67,6 +81,24 @@ impl MirrorSenders {
     pub fn handle_grant(&mut self, now: Time, from: NodeId, grant: Grant) {
         let key = SessionKey { node: from, is_backfill: grant.is_backfill };
         self.outflows.entry(key).or_default().handle_grant(now, grant);
+    }
+
+    pub fn end_feed(&mut self, key: SenderKey) {
+        self.feeds.remove(&key);
+    }
+
+    /// What another member would need to go on with each feed that has no backlog.
+    pub fn level_feeds(&self) -> impl Iterator<Item = Handover> {
+        self.feeds.iter().filter_map(|(key, sender)| {
+            let window_bytes = self.outflows.get(&session_of(*key))?.window_bytes();
+            let is_level = !key.1.is_backfill && sender.backlog_bytes <= window_bytes / 4;
+            // A window lasts about half a second.
+            is_level.then(|| Handover {
+                receiver: key.0,
+                pull: sender.recent_pull(),
+                credit_bytes: window_bytes.saturating_mul(2),
+            })
+        })
     }
 
     fn ends(&mut self, key: SenderKey) -> (&mut MirrorSender, &mut Outflow) {
@@ -130,6 +162,10 @@ impl MirrorSenders {
             outflow.feeds += 1;
             outflow.backlog_bytes = outflow.backlog_bytes.saturating_add(sender.backlog_bytes);
         }
+    }
+
+    pub fn awaits(&self, key: SenderKey, ticket: Ticket) -> bool {
+        self.feeds.get(&key).is_some_and(|sender| sender.reading == Some(ticket))
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, key: SenderKey, ticket: Ticket, answer: Answer) {
