@@ -131,14 +131,17 @@ impl Consensus {
         }
     }
 
-    /// Asks a member that is up to date, and not set aside, to take the lead. It tries once in each term, and returns
-    /// whether it did.
-    pub fn transfer_lead(&mut self) -> bool {
+    /// Asks the least busy member that is up to date, and not set aside, to take the lead. It tries once in each term,
+    /// and returns whether it did.
+    pub fn transfer_lead(&mut self, traffic: impl Fn(NodeId) -> u64) -> bool {
         let raft = &self.raft.raft;
         let is_level =
             |id: &u64| raft.prs().get(*id).is_some_and(|it| it.matched == raft.raft_log.last_index());
         let others = self.map().controllers.iter().filter(|it| !self.map().set_aside.contains(&it.node));
-        let heir = others.map(|it| it.boot_id.0).filter(|id| *id != raft.id).find(is_level);
+        let heir = others
+            .filter(|it| it.boot_id.0 != raft.id && is_level(&it.boot_id.0))
+            .min_by_key(|it| traffic(it.node))
+            .map(|it| it.boot_id.0);
         let Some(heir) = heir.filter(|_| self.transferred_in < raft.term) else { return false };
         self.transferred_in = raft.term;
         self.raft.transfer_leader(heir);

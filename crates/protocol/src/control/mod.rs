@@ -434,7 +434,8 @@ impl Controller {
                 health::view::min_members(&ctx.setup.tuning, &map).min(ctx.setup.tuning.replicas.into()),
             );
             // A slow node is as slow to agree on a map, so it leaves its own ejection to the next leader.
-            let has_stepped_down = map.set_aside.contains(&ctx.setup.me.node) && consensus.transfer_lead();
+            let has_stepped_down = map.set_aside.contains(&ctx.setup.me.node)
+                && consensus.transfer_lead(|node| self.detector.traffic(node));
             if !has_stepped_down {
                 consensus.propose(&map, ctx.store.version());
             }

@@ -163,11 +163,12 @@ impl<'a> Outliers<'a> {
                 // A slow sender's other messages are not seen to be late until they arrive.
                 let is_sender_cleared =
                     !is_sender_queueing && Duration::from_millis(link.lasted_ms) >= 2 * MIN_BACKLOG_AGE;
+                let hears_others_late = vitals.late_senders.iter().any(|it| *it != sender);
                 if is_sender_queueing && is_slow(sent) {
                     slow.push(sender);
                 } else if (!vitals.hears_any_on_time || is_sender_cleared)
                     && is_slow(vitals.latest_work.received)
-                    && !self.view.is_falling_silent(sender)
+                    && (hears_others_late || !self.view.is_falling_silent(sender))
                 {
                     slow.push(*receiver);
                 }

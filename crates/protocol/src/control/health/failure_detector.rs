@@ -133,6 +133,12 @@ impl FailureDetector {
             .is_some_and(|entry| entry.down || entry.heartbeat.boot_id != member.boot_id)
     }
 
+    /// The bytes that the node last said it moved in a second. One that is down has the most.
+    pub fn traffic(&self, node: NodeId) -> u64 {
+        let work = self.nodes.get(&node).filter(|it| !it.down).map(|it| it.heartbeat.health.vitals.work);
+        work.map_or(u64::MAX, |it| it.sent.saturating_add(it.received))
+    }
+
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.nodes.get(&node).map(|entry| entry.heard)
     }
