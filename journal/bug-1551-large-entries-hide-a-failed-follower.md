@@ -1,12 +1,6 @@
 # BUG-1551: a stream of large entries hides a failed follower for over a second
 
-2027-01-03. Severity: medium (late). Status: partly fixed.
-
-**Kind.** Outages and stalls.
-
-**What happens.** While a lane takes one entry of 1 MiB after another on links of 2 MB/s, a follower whose link turns very slow can hold it up for a little over a second.
-
-**How to avoid it.** Use smaller entries, or faster links.
+2027-01-03. Severity: medium (late). Status: fixed.
 
 **How it shows.** In an independent review of [BUG-1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md)'s fix, in the simulator, one lane was sent one entry of 1 MiB after another, and a follower failed.
 The table has the longest time to replace it, in six seeds, before that fix and after. A slow node should lose its lanes within a second. Nothing was lost.
@@ -29,3 +23,7 @@ The tests leave out two small appends that those runs had, and there the slow li
 **What is left.** All of it. Undoing BUG-1120's fix would save 0.4 s here, and bring back stalls of 30 s with no fault at all. A head cannot tell a hung disk from an ack that is queued.
 
 **2027-01-08.** With [a new rule](281-one-rule-ejects-a-slow-node.md) a hung disk is replaced within a second. So is a slow link, except at 2 MB/s, where it takes 1.12 s.
+
+**The fix.** Every slow case was one in which the slow follower also led the controller. Behind its own link each peer seemed to be falling silent, which excused that link.
+And it gave the lead to the first member in the list, the head, whose full link took 0.3 s over the election. It now judges itself if it hears others late too, and hands over to the least busy member.
+The slowest of 30 cases takes 0.68 s (`a_link_that_slows_is_replaced_within_a_second_among_large_entries`).

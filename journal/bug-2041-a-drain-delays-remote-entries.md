@@ -19,4 +19,5 @@ With no move an entry takes 125 ms, and the aim is 50 more. Links and placement 
 | And turn at once to the new member, which fetches the few records that it lacks, as in 0.4.0 | 354 to 542 ms |
 | And let a new feed send 300 ms of the log unpaced | 471 to 570 ms |
 
-Starting the new member's feeds before the move has not been tried.
+Old feeds now [overlap the new ones](371-old-feeds-overlap-new-ones.md), so on links with room a move costs 50 ms at most. This script still gave 393 to 631 ms.
+Its slow entries come 0.4 s after the move, in lanes that did not move and that have credit.

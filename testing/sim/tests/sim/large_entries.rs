@@ -420,9 +420,7 @@ fn a_hung_disk_is_replaced_within_a_second_among_large_entries() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-1551"]
-#[should_panic(expected = "the replacements took")]
-fn open_bug_a_link_that_slows_is_replaced_within_a_second_among_large_entries() {
+fn a_link_that_slows_is_replaced_within_a_second_among_large_entries() {
     let slow_link = |world: &mut World, node| world.limit_card(node, MB / 5);
     let took = [2, 5, 10, 20, 50].map(|mb| longest_to_replace_among_large_entries(mb, slow_link));
     assert!(took.iter().all(|it| *it <= SECOND), "the replacements took {took:?}");
