@@ -12,7 +12,7 @@ use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_log::SourceLog;
 use super::sources::{Sources, is_old, lacks_admitted};
 use super::tombstones::MissedCutoffs;
-use crate::context::{NodeContext, RemoteRegions, damage_at};
+use crate::context::{NodeContext, RemoteRegions, Stock, damage_at};
 use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
 use crate::state::Placement;
 use crate::timeouts::{DIVERGED_SOURCE_DELAY, FEED_OVERLAP, PULL_INTERVAL, SOURCE_STALE_TIMEOUT, TICK};
@@ -273,7 +273,11 @@ impl Mirror {
 
 /// Whether the feed works, and has no backlog that a second feed would send again.
 fn is_level(ctx: &NodeContext, receiver: &MirrorReceiver) -> bool {
-    let has_backlog = receiver.is_offered() && is_old(ctx, receiver.feed.stream);
+    let (stream, regions) = (receiver.feed.stream, &ctx.known.regions);
+    let is_ahead = |node: &NodeId| matches!(regions.paths.stock(ctx.now, *node, stream), Stock::Has(it) if it.last >= receiver.next);
+    let is_behind =
+        receiver.is_offered() || regions.replicas(stream.origin, stream.lane).iter().any(is_ahead);
+    let has_backlog = is_behind && is_old(ctx, stream);
     receiver.fault.is_none()
         && receiver.is_answered()
         && receiver.lateness(ctx.now) < PULL_INTERVAL
