@@ -188,7 +188,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1540](bug-1540-topics-ages-went-on-after-an-overrule.md) | medium | fixed | Before an upgrade was finalized, retention went on after an overrule |
 | [1541](bug-1541-late-horizons-before-an-upgrade-is-finalized.md) | medium | fixed | Before an upgrade was finalized, late horizons took entries that were to be kept |
 | [1550](bug-1550-a-refused-trim-had-trimmed-other-lanes.md) | high | fixed | A refused trim had trimmed its other lanes |
-| [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | **open** | A stream of large entries hides a failed follower for over a second |
+| [1551](bug-1551-large-entries-hide-a-failed-follower.md) | medium | fixed | A stream of large entries hides a failed follower for over a second |
 | [1552](bug-1552-a-backlog-waited-on-a-frozen-holder.md) | low | fixed | A backlog waited for a member that was fetching it from a frozen node |
 | [1570](bug-1570-a-slow-bucket-was-never-verified.md) | low | fixed | `status` never said that a slow bucket had everything |
 | [1590](bug-1590-parts-keep-a-gateway-on-a-bad-link.md) | low | fixed | With two regions, parts of a large record keep a gateway on a bad link |
