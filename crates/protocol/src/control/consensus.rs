@@ -391,7 +391,7 @@ mod tests {
     fn run(group: &mut [Consensus; 2]) {
         for turn in 0..200 {
             let from = turn % 2;
-            group[from].tick();
+            group[from].tick(1.0);
             for (to, message) in group[from].advance() {
                 group[usize::from(to.0)].handle(NodeId(from as u16), message);
             }
