@@ -24,7 +24,7 @@ use crate::broker::{Broker, Caller};
 use crate::cursor::Readers;
 use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
-use crate::in_flight::InFlight;
+use crate::in_flight::{InFlight, Streak};
 use crate::sasl;
 
 /// For TLS and SASL together.
@@ -206,6 +206,7 @@ async fn begin_requests(
     mut waiting: mpsc::Receiver<(Arrival, Permit)>,
     begun: mpsc::Sender<(Answer, Permit)>,
 ) -> Result<()> {
+    let mut streak = Streak::default();
     loop {
         let place = begun.reserve().await?;
         match timeout(IDLE_CURSORS_INTERVAL, waiting.recv()).await {
@@ -213,7 +214,7 @@ async fn begin_requests(
                 if matches!(arrival, Arrival::Other(_)) {
                     drop(begun.reserve_many(MAX_UNANSWERED - 1 - MAX_UNANSWERED_BEFORE_OTHERS).await?);
                 }
-                place.send((api::begin(caller, &mut fetcher, arrival).await?, permit))
+                place.send((api::begin(caller, &mut fetcher, &mut streak, arrival).await?, permit))
             }
             Ok(None) => return Ok(()),
             Err(_) => {}

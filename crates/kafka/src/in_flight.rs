@@ -2,9 +2,12 @@
 //!
 //! An idempotent producer may have five requests unanswered. If it sends to one partition, each has one batch, by default
 //! of 16 KiB. A group commit every 4 ms would then hold it to 20 MB/s, or half of that if it misses every other one.
-//! So the runs of a producer that keeps reaching its limit do not make a node batch. See journal/401.
+//! So the runs of such a producer do not make a node batch, while it keeps reaching its limit. One that sends to several
+//! partitions makes up for a wait with larger requests, and sparing it would double its cost. See journal/401.
 
 use std::cell::Cell;
+
+use kafka_protocol::messages::produce_request::TopicProduceData;
 
 /// Kafka's `max.in.flight.requests.per.connection`: Java's default, and the most that an idempotent producer may have.
 const PRODUCERS_LIMIT: usize = 5;
@@ -36,9 +39,48 @@ impl InFlight {
     }
 }
 
+/// The partition of a connection's last batch, and how many in a row have gone there.
+#[derive(Default)]
+pub struct Streak {
+    topic: String,
+    index: i32,
+    batches: usize,
+}
+
+impl Streak {
+    pub fn record(&mut self, request: &[TopicProduceData]) {
+        for topic in request {
+            topic.partition_data.iter().for_each(|it| self.record_batch(&topic.name, it.index));
+        }
+    }
+
+    fn record_batch(&mut self, topic: &str, index: i32) {
+        if (&*self.topic, self.index) != (topic, index) {
+            topic.clone_into(&mut self.topic);
+            (self.index, self.batches) = (index, 0);
+        }
+        self.batches += 1;
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.batches >= MEMORY_REQUESTS
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_batch_for_another_partition_ends_a_streak() {
+        let mut streak = Streak::default();
+        for (topic, index) in [("orders", 0), ("orders", 1), ("payments", 1)] {
+            streak.record_batch(topic, index);
+            assert!(!streak.is_long());
+            (0..MEMORY_REQUESTS).for_each(|_| streak.record_batch(topic, index));
+            assert!(streak.is_long());
+        }
+    }
 
     #[test]
     fn only_a_producer_that_has_lately_stopped_at_five_is_at_its_limit() {

@@ -17,6 +17,7 @@ use crate::broker::Caller;
 use crate::compression::decompress;
 use crate::failure::Failure;
 use crate::frame::{Answer, Frame, Request};
+use crate::in_flight::Streak;
 use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
 
@@ -42,16 +43,19 @@ pub async fn begin(
     client: Client,
     barrier: Pending,
     is_at_limit: bool,
+    streak: &mut Streak,
 ) -> Result<Answer> {
     let ProduceRequest { acks, topic_data, .. } = request.decode()?;
     let batches: usize = topic_data.iter().map(|topic| topic.partition_data.len().max(1)).sum();
     ensure!(batches <= MAX_BATCHES, "a request has {batches} batches, and the limit is {MAX_BATCHES}");
+    streak.record(&topic_data);
+    let is_synchronous = is_at_limit && streak.is_long();
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
     let mut submitter = Submitter {
         caller,
         session: client.session(),
         client,
-        is_at_limit,
+        is_synchronous,
         spare_bytes: MAX_DECOMPRESSED_BYTES,
     };
     let mut topics = Vec::new();
@@ -99,7 +103,7 @@ struct Submitter<'a> {
     client: Client,
     session: Session,
     /// See [`crate::in_flight`].
-    is_at_limit: bool,
+    is_synchronous: bool,
     /// How much more the request may decompress to.
     spare_bytes: usize,
 }
@@ -144,7 +148,7 @@ impl Submitter<'_> {
 
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence) {
-            pending.push(self.session.submit_run(run.synchronous(self.is_at_limit)).await);
+            pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
     }
