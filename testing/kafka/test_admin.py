@@ -7,6 +7,7 @@ from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaExcep
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from clients import CONFLUENT, java_tool
+from conftest import BINARY
 from members import ask_coordinator, committed, new_name, poll_until, send
 from wire import Connection, batch
 
@@ -128,4 +129,6 @@ def test_partitions_are_added(admin):
     outcome(admin.create_partitions([NewPartitions(name, 6)]))
     with pytest.raises(KafkaException, match="INVALID_PARTITIONS"):
         outcome(admin.create_partitions([NewPartitions(name, 6)]))
+    # Kafka's brokers hear of a change a moment after it is acknowledged.
+    poll_until(lambda: BINARY or len(admin.list_topics(name).topics[name].partitions) == 6)
     assert len(admin.list_topics(name).topics[name].partitions) == 6

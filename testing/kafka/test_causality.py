@@ -65,10 +65,12 @@ def test_a_merged_topic_has_an_atomic_entry_once_for_each_shard_and_names_its_so
     assert broker.fetch(f"_merged.{one}__missing", {0: 0})[0].error == KafkaError.UNKNOWN_TOPIC_OR_PART
 
 
-def test_an_acknowledged_offset_counts_the_records_of_other_regions(cluster):
-    topic = cluster.create_settled_topic(4)
+def test_an_acknowledged_offset_counts_the_records_of_other_regions(own_cluster):
+    """With over 16 lanes, each region writes a shard in another. A head then cannot count the others' records."""
+    cluster = own_cluster("--regions", "east,far", "--nodes", "4", "--lanes", "18", "--rtt", "20ms")
+    topic = cluster.create_settled_topic(18)
     brokers = [Connection(cluster.brokers(region)[f"{region}-1"]) for region in ["far", "east"]]
-    for partition, (turn, broker) in itertools.product(range(4), enumerate(2 * brokers)):
+    for partition, (turn, broker) in itertools.product(range(18), enumerate(2 * brokers)):
         deadline = time.monotonic() + PATIENCE_S
         while broker.list_offsets(topic, LATEST, [partition]) != [(0, 3 * turn)]:
             assert time.monotonic() < deadline
