@@ -27,3 +27,9 @@ These were reasoned about, and only those in bold were built.
 | | **Each lane counts the writer's batches afresh after a raise** | A lane lists up to 2,048 earlier eras and gaps. |
 
 A region also opens a fence when it hears that another has finished its raise, since groups go by that. So three regions make up to three fences each.
+
+## Wrong guesses
+
+- A restore was thought to need nothing. But its catalogue can have a raise whose fence no restored record has, so a new head now opens one.
+- The record that stands in for a retired region's raise had no fence, so no group heard of it. A script found that.
+- The first seeds lost committed records, which looked like a fault of recovery. With programs on the real SDK the world follows no commits, so it had wiped the last good disk. These seeds now damage no disk.

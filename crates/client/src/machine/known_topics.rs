@@ -79,6 +79,7 @@ impl KnownTopics {
 
     /// `fence` came with the topic, and `asked` is the news as it was when the topic was asked for.
     pub(super) fn remember(&mut self, topic: &Topic, fence: Epoch, asked: TopicNews) {
+        let fence = topic.last_raise().map_or(fence, |raise| raise.epoch.max(fence));
         self.hear_of_fence(fence);
         let (id, new) = (topic.id(), KnownTopic { topic: topic.clone(), fence: fence.max(asked.fence) });
         let age = |it: &KnownTopic| (it.fence, it.topic.raises().count());

@@ -10,8 +10,8 @@ use sennit::{
     ShardSet, Start, Topic, TopicError, Until,
 };
 use sennit_protocol::messages::HeadMessage;
-use sennit_sim::{Output, Process, Shape, World};
-use sennit_wire::{Lane, Origin, Request, Response};
+use sennit_sim::{Output, Process, Restores, Shape, World};
+use sennit_wire::{AdminCommand, Lane, Origin, Request, Response};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -413,4 +413,54 @@ fn a_count_rises_only_to_a_multiple_and_services_still_start() {
         let refusal = client.session().append_run(run).await.unwrap_err().refusal();
         assert!(matches!(refusal, Some(Refusal::Resized(_))));
     });
+}
+
+/// Only the epoch lane has uploaded the raise, and the west never heard of it.
+#[test]
+fn a_raise_that_a_restore_has_in_part_is_finished_in_every_region() {
+    let (mut shape, second) = (Shape::plain(2), Duration::from_secs(1));
+    shape.tuning.upload_after = second;
+    let mut work = Restores::new(shape, 2, 1);
+    work.run_in(EAST, async |session| session.client().create_topic("orders", 2).await.unwrap());
+    work.world.run_for(4 * second);
+    work.world.isolate(WEST);
+    work.hold_uploads(Lane(0));
+    work.run_in(EAST, async |session| session.client().resize_topic("orders", 12).await.unwrap());
+    work.world.run_for(4 * second);
+    work.world.mend_all();
+    work.restore(EAST);
+    for region in [EAST, WEST] {
+        work.run_in(region, async |session| {
+            let topic = session.client().topic("orders").await.unwrap();
+            let mut reader = session.read([&topic], Start::Beginning, Until::End).await.unwrap();
+            while reader.next().await.is_some() {}
+            let conditions = Conditions::new().tag("alice").unless_changed(&reader.bookmark());
+            let stamp =
+                session.append_if([&topic], NewEntry::new("1").key("alice"), &conditions).await.unwrap();
+            let moved = read(session.client(), topic.shard(9).unwrap(), Start::Beginning).await;
+            assert!(moved.iter().any(|entry| entry.stamp == stamp));
+        });
+    }
+}
+
+#[test]
+fn a_group_shares_the_new_shards_once_a_region_that_never_heard_is_retired() {
+    let mut shop = Shop::open(0);
+    for _ in 0..4 {
+        shop.start(EAST, async |client, topic| {
+            let options = GroupOptions { order: Some(GroupOrder::PerKey), ..Default::default() };
+            client.session().join_group("pay", &topic, options).await.unwrap().next().await
+        });
+    }
+    let working = |shop: &mut Shop| {
+        shop.world.run_for(Duration::from_secs(8));
+        let group = shop.run(EAST, async |client, _| client.describe_group("pay").await.unwrap());
+        group.members.iter().filter(|it| !it.shards.is_empty()).count()
+    };
+    assert_eq!(working(&mut shop), 2);
+    shop.world.destroy_region(WEST);
+    shop.raise(EAST, 8);
+    assert_eq!(working(&mut shop), 2);
+    shop.world.order(EAST, AdminCommand::Retire(WEST));
+    assert_eq!(working(&mut shop), 4);
 }

@@ -358,9 +358,9 @@ impl RecordBuilder {
     }
 
     /// Has the epoch lane open an epoch that is a [fence](StreamState::fence). No lane can enter it without hearing that.
-    pub fn open_fence(&mut self, ctx: &NodeContext) {
+    pub fn open_fence(&mut self, ctx: &NodeContext, earliest: Epoch) {
         reached!("a region opened a fence");
-        self.stream_state.fence = Epoch(self.clock.epoch().0 + 1);
+        self.stream_state.fence = Epoch(self.clock.epoch().0 + 1).max(earliest);
         self.clock.enter(ctx.now, self.fence());
     }
 

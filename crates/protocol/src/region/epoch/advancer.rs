@@ -10,7 +10,7 @@ use super::catalogue;
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::provenance::{Provenance, sources};
-use super::raises::finish_raises;
+use super::raises::{fence_restored_raises, finish_raises};
 use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
 use crate::context::{NodeContext, RemoteRegions};
@@ -142,6 +142,7 @@ impl EpochAdvancer {
         if !self.has_logged_counts {
             self.has_logged_counts = true;
             catalogue::log_former_counts(ctx, builder);
+            fence_restored_raises(ctx, builder);
         }
         catalogue::log_for_new_regions(ctx, builder);
         let (present, fence) = (builder.clock.epoch(), builder.fence());

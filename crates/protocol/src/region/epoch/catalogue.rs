@@ -171,7 +171,7 @@ pub(super) fn merge(
             }
         }
         if needs_fence(known.map(|it| &it.definition), &merged) {
-            builder.open_fence(ctx);
+            builder.open_fence(ctx, Epoch(0));
         }
         log(ctx, builder, merged);
     }

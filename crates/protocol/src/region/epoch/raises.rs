@@ -29,7 +29,7 @@ pub(crate) fn resize_topic(
             return Err(Refusal::DiskFull);
         }
         tracing::info!(name = raised.name, shards, "raising a topic's count of shards");
-        builder.open_fence(ctx);
+        builder.open_fence(ctx, Epoch(0));
         log(ctx, builder, raised);
     }
     Ok(builder.answer_lookup(ctx, id, topic))
@@ -41,10 +41,28 @@ pub(super) fn needs_fence(before: Option<&TopicDefinition>, after: &TopicDefinit
     after.options.raised_to > 0 && !after.options.is_deleted && before.map(counts) != Some(counts(after))
 }
 
+/// A restored catalogue may have raises that came after the region's last restored record, and so lack their fences.
+pub(super) fn fence_restored_raises(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let (here, fence) = (ctx.setup.origin, builder.fence());
+    let wanted = |topic: &TopicDefinition| {
+        let last = topic.raises_in(here).next_back().map_or(Epoch(0), |raise| raise.epoch);
+        (last > fence || topic.is_being_raised_in(here)).then_some(last)
+    };
+    if let Some(earliest) =
+        builder.state.catalogue.topics.values().filter_map(|it| wanted(&it.definition)).max()
+    {
+        builder.open_fence(ctx, earliest);
+    }
+}
+
 /// Logs that `origin` places no key by an older count from `epoch` on.
 pub(super) fn finish_raises(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, epoch: Epoch) {
     let topics = builder.state.catalogue.topics.values().map(|it| &it.definition);
-    for mut definition in Vec::from_iter(topics.filter(|it| it.is_being_raised_in(origin)).cloned()) {
+    let due = Vec::from_iter(topics.filter(|it| it.is_being_raised_in(origin)).cloned());
+    if !due.is_empty() && origin != ctx.setup.origin {
+        builder.open_fence(ctx, Epoch(0));
+    }
+    for mut definition in due {
         reached!("a region began to place keys by a raised count");
         definition.options.raises.insert(Raise { origin, epoch, modulus: definition.shards });
         log(ctx, builder, definition);
