@@ -28,6 +28,11 @@ These were reasoned about, and only those in bold were built.
 
 A region also opens a fence when it hears that another has finished its raise, since groups go by that. So three regions make up to three fences each.
 
+## Measured
+
+One Python writer kept 5,000 keyed appends in flight, at 66,000 a second, while its topic went from 2 shards to 4, 16 and 64. Two regions of three nodes shared six cores of a busy machine.
+Each raise took 49 to 67 ms, and the writer's longest pause was 35 ms. A follower in the other region got all 298,743 entries, each key's in order.
+
 ## Wrong guesses
 
 - A restore was thought to need nothing. But its catalogue can have a raise whose fence no restored record has, so a new head now opens one.
