@@ -24,7 +24,7 @@ Beyond 28 ms, that stretches its timeouts in proportion, up to sixteen times. Th
 | For balance | 79 | 7 |
 | Acknowledged in a second | 23,000 | 29,000 |
 
-Those are single runs, before elections stretched. Leaders changed 24 and 5 times. In both, appends waited for seconds and readers had not caught up 10 s after the end.
+Those are single runs, before elections stretched. Leaders changed 24 and 5 times, and not at all once elections stretched too. In both, appends waited for seconds and readers had not caught up 10 s after the end.
 
 | Option | Why not |
 |---|---|

@@ -108,6 +108,8 @@ impl<'a> Outliers<'a> {
             (waits_for_cpu(vitals) && (self.view.is_starved() || vitals.work.exceeds(1.0, LIGHT_WORK)))
                 || vitals.work.exceeds(OVERLOAD_FACTOR, proven)
                 || is_overloaded_without(self.view, node)
+// As an overload ends, the busiest disk is the last to get through its queue.
+|| (vitals.latest_work.written > proven.written && crowded_lanes(self.view).any(|it| it.has_node(node)))
         };
         slow.retain(|node| {
             !self.view.is_writing_state(*node) && (hung_for(*node).is_some() || !is_overloaded(*node))
@@ -202,10 +204,15 @@ fn time_for_a_mib(bytes_per_s: u64) -> Duration {
 /// Whether half of the other nodes hold lanes in which appends queue, and in which this node has no part. Some node is
 /// always the first to fill in an overloaded region, and the others have no room for its work.
 pub(crate) fn is_overloaded_without(view: &ClusterView, node: NodeId) -> bool {
+    let others = crowded_lanes(view).filter(|placement| !placement.has_node(node));
+    let full: BTreeSet<_> = others.flat_map(Placement::nodes).collect();
+    2 * full.len() >= view.alive.len()
+}
+
+/// The lanes in which appends queue.
+fn crowded_lanes<'a>(view: &'a ClusterView) -> impl Iterator<Item = &'a Placement> {
     let is_crowded = |(lane, placement): &(Lane, &Placement)| {
         view.status(*lane, placement, placement.head().node).is_some_and(|status| status.is_crowded)
     };
-    let others = view.ctx.map.placements().filter(|(_, placement)| !placement.has_node(node));
-    let full: BTreeSet<_> = others.filter(is_crowded).flat_map(|(_, placement)| placement.nodes()).collect();
-    2 * full.len() >= view.alive.len()
+    view.ctx.map.placements().filter(is_crowded).map(|(_, placement)| placement)
 }
