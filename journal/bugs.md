@@ -164,7 +164,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1082](bug-1082-a-request-for-an-unknown-topic-is-retried-for-ever.md) | low | fixed | An append or a trim for a topic that does not exist was told to retry for ever |
 | [1083](bug-1083-a-forged-floor-stops-a-snapshot-name.md) | low | fixed | A forged record stopped its snapshot name for good |
 | [1084](bug-1084-an-unreadable-group-stops-other-topics-trims.md) | medium | fixed | Any token's group stops trims behind snapshots by tokens that may not read it |
-| [1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md) | medium | **open** | Large entries in two lanes at once cost a healthy node its lanes |
+| [1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md) | medium | fixed | Large entries in two lanes at once cost a healthy node its lanes |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | **open** | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | **open** | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1140](bug-1140-inherited-entries-were-not-announced.md) | medium | fixed | A tear just after a failover was called healthy |

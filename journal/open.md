@@ -50,7 +50,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [460](bug-460-a-trim-behind-a-snapshot-waited-for-a-remote-link.md) | low | A trim behind a snapshot waited for a remote link |
 | [483](bug-483-a-full-disk-cannot-hear-from-a-region.md) | medium | A trim behind a snapshot cannot free a full disk if there is another region |
 | [1020](bug-1020-a-wait-for-a-full-member-took-half-a-second.md) | low | A wait for a full member could hold an atomic append for half a second |
-| [1120](bug-1120-large-entries-in-two-lanes-set-a-node-aside.md) | medium | Large entries in two lanes at once cost a healthy node its lanes |
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
