@@ -1,5 +1,6 @@
 """Every client gets back what any client sent, at the offset that it was told."""
 
+import time
 from datetime import datetime
 
 import pytest
@@ -74,6 +75,28 @@ def test_a_misplaced_key_is_refused_with_the_setting_that_mends_it(cluster):
     assert any("partitioner=murmur2_random" in log.read_text() for log in cluster.folder.glob("*/node.log"))
     with pytest.raises(ClientFailed, match="partitioner=murmur2_random"):
         JAVA_CLIENT.produce(cluster.bootstrap(), topic, [Record(b"v", b"key", partition=index) for index in [0, 1]])
+
+
+@pytest.mark.parametrize("is_idempotent", [True, False])
+def test_an_idle_producer_learns_of_a_raise_from_its_first_refusal(cluster, is_idempotent):
+    topic = cluster.create_topic(1)
+    settings = {"partitioner": "murmur2_random", "enable.idempotence": is_idempotent}
+    producer = Producer({"bootstrap.servers": cluster.bootstrap()} | settings)
+
+    def count_stored():
+        errors = []
+        for n in range(40):
+            producer.produce(topic, b"v", b"key-%d" % n, on_delivery=lambda error, _: errors.append(error))
+        assert producer.flush(PATIENCE_S) == 0
+        return sum(error is None for error in errors)
+
+    stored = count_stored()
+    for shards in ["4", "16"]:
+        cluster.run("topic", "resize", topic, "--shards", shards)
+        time.sleep(2)  # The broker must hear of the raise before the producer does.
+        stored += count_stored() + 40
+        assert count_stored() == 40
+    assert len(cluster.read(topic)) == stored
 
 
 @pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])

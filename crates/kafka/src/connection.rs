@@ -119,6 +119,7 @@ impl Connection {
             broker: thread.broker.clone(),
             clients: thread.clients.clone(),
             credentials: self.credentials.clone(),
+            refreshed_counts: Default::default(),
             holder: self.holder.clone(),
         });
         let ((input, output), (begun, due)) =

@@ -137,7 +137,7 @@ impl Submitter<'_> {
         };
         let mut runs = vec![new_run()];
         batch.visit_records(&body, max_record_bytes, |record| {
-            check_key(&partition, record)?;
+            check_key(self.caller, &partition, record)?;
             let invalid = |error| Failure::new(ResponseError::InvalidRecord, error);
             while !runs.last_mut().expect("there is a first run").push(record).map_err(invalid)? {
                 runs.push(new_run());
@@ -166,11 +166,15 @@ fn numbered(runs: Vec<Run>, first: Option<RecordSequence>) -> Vec<Run> {
 }
 
 /// Native readers of a key look only on its shard, so they would miss a record that was put elsewhere.
-fn check_key(Partition { topic, shard }: &Partition, record: &Record) -> Result<(), Failure> {
-    if record.key.is_none_or(|key| topic.accepts_key(key, shard.number())) {
-        return Ok(());
+fn check_key(caller: &Caller, Partition { topic, shard }: &Partition, record: &Record) -> Result<(), Failure> {
+    let Some(key) = record.key.filter(|key| !topic.accepts_key(key, shard.number())) else { return Ok(()) };
+    let (has_moved, count) = (topic.once_accepted_key(key, shard.number()), topic.shard_count());
+    if has_moved && caller.refreshed_counts.lock().insert(topic.id(), count) != Some(count) {
+        // Only such a code has a producer ask for the count at once. It would otherwise use the old one for minutes.
+        return Err(Failure::new(ResponseError::NotLeaderOrFollower, "the topic has more partitions now"));
     }
     let remedy = match topic.key_hash() {
+        _ if has_moved => "the topic has more partitions now, so send the record again",
         KeyHash::Murmur2 => {
             "use the Java client's default partitioner, which in librdkafka is partitioner=murmur2_random"
         }

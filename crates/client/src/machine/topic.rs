@@ -63,6 +63,13 @@ impl Topic {
         !self.has_strict_keys() || self.key_hash().of(key.as_ref()) % self.key_modulus() == number
     }
 
+    /// Whether the key belonged on that shard before the lookup's region raised the count.
+    pub fn once_accepted_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
+        let hash = self.key_hash().of(key.as_ref());
+        let mut epochs = self.own_raises().map(|raise| Epoch(raise.epoch.0.saturating_sub(1)));
+        epochs.any(|epoch| hash % self.key_modulus_as_of(epoch) == number)
+    }
+
     /// As of when it was looked up.
     pub fn configs(&self) -> &Configs {
         &self.listing.definition.options.configs
