@@ -95,7 +95,7 @@ class Topic:
         """The ids of its shards, which will do wherever a shard's number does."""
     @property
     def settled(self) -> bool:
-        """Whether every region had heard of it when it was looked up, so that its count of shards is final."""
+        """Whether every region had heard of it when it was looked up, so that only a resize changes its count."""
     @property
     def retain(self) -> str:
         """How long it keeps entries, as of when it was looked up: "default", "forever", or an age such as "30d"."""

@@ -90,10 +90,10 @@ enum Command {
     Tail(read::Tail),
     /// Let go of shards' history up to a bookmark, in one region
     Trim(trim::Trim),
-    /// Create, list or describe topics, or set their retention
+    /// Create, list, describe, resize or delete topics, or set their retention
     #[command(subcommand)]
     Topic(topic::Topic),
-    /// List, describe or delete consumer groups
+    /// List, describe, reset, move or delete consumer groups, or skip an entry
     #[command(subcommand)]
     Group(group::Group),
     /// Save, load or describe snapshots, and trim behind them

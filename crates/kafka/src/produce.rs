@@ -166,7 +166,11 @@ fn numbered(runs: Vec<Run>, first: Option<RecordSequence>) -> Vec<Run> {
 }
 
 /// Native readers of a key look only on its shard, so they would miss a record that was put elsewhere.
-fn check_key(caller: &Caller, Partition { topic, shard }: &Partition, record: &Record) -> Result<(), Failure> {
+fn check_key(
+    caller: &Caller,
+    Partition { topic, shard }: &Partition,
+    record: &Record,
+) -> Result<(), Failure> {
     let Some(key) = record.key.filter(|key| !topic.accepts_key(key, shard.number())) else { return Ok(()) };
     let (has_moved, count) = (topic.once_accepted_key(key, shard.number()), topic.shard_count());
     if has_moved && caller.refreshed_counts.lock().insert(topic.id(), count) != Some(count) {
