@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use sennit_wire::{Origin, Time};
 
+use super::shared_credit::{Claim, NODE_CREDIT_BYTES, OWN_BYTES};
 use crate::context::{NodeContext, Relays};
 use crate::messages::{Grant, SessionKey, ShippingMessage, Tally};
 use crate::timeouts::{MAX_SHIPPING_QUEUE, SOURCE_SILENCE_TIMEOUT};
@@ -31,12 +32,6 @@ const LIVE_BYTES: u64 = 4 << 20;
 const MAX_IDLE_BYTES: u64 = 768 << 10;
 
 const MIN_WINDOW_BYTES: u64 = 16 << 10;
-
-/// Any session may have this much, which is 400 MB a second over a round trip of 150 ms.
-const OWN_BYTES: u64 = 64 << 20;
-
-/// Those with backlogs share this besides. One alone can then take 2 GB a second over a round trip of 150 ms.
-pub const NODE_CREDIT_BYTES: u64 = 256 << 20;
 
 /// A burst is timed no more finely than a round, so it multiplies the window by this at most.
 const MAX_GROWTH: u64 = 32;
@@ -201,6 +196,13 @@ impl Inflow {
         self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes, self.max_bytes))
     }
 
+    pub fn claim(&self) -> Claim {
+        Claim {
+            granted_bytes: self.allowed.saturating_sub(self.received) + self.held_bytes,
+            wanted_bytes: self.window_bytes.filter(|_| self.backlog_bytes > 0).unwrap_or(0),
+        }
+    }
+
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.heard >= SOURCE_SILENCE_TIMEOUT
     }
@@ -263,7 +265,7 @@ impl Inflow {
             ((bytes_per_s * horizon.as_secs_f64()) as u64).min(self.flight.bytes.saturating_mul(MAX_GROWTH));
         let least = if self.flight.was_blocked { MIN_WINDOW_BYTES } else { self.window_bytes() };
         let awaits_disk = self.held_bytes > FIXED_WINDOW_BYTES.max(self.window_bytes() / 2);
-        let most = if awaits_disk { self.window_bytes() } else { self.max_bytes };
+        let most = if awaits_disk { self.window_bytes() } else { OWN_BYTES + NODE_CREDIT_BYTES };
         fitting.clamp(least, most)
     }
 
@@ -277,13 +279,13 @@ impl Inflow {
         }
     }
 
-    /// `max_bytes` is its share of [`NODE_CREDIT_BYTES`].
+    /// `max_bytes` bounds its window until the next tick.
     pub fn tick(&mut self, ctx: &mut NodeContext, key: SessionKey, max_bytes: u64, is_due: bool) {
         let (bytes, since) = std::mem::replace(&mut self.unmeasured, (0, ctx.now));
         let memory = SMOOTHING.as_secs_f64();
         self.bytes_per_s =
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
-        self.max_bytes = max_bytes + OWN_BYTES;
+        self.max_bytes = max_bytes;
         let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
         if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
             self.level_since = ctx.now;
