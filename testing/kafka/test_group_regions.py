@@ -57,6 +57,23 @@ def test_a_commit_inside_an_atomic_entry_of_a_merged_topic_repeats_only_that_ent
     assert (committed(east, group), committed(far, group)) == ({0: 11}, {0: 10})
 
 
+def test_a_merged_topic_takes_on_the_shards_of_a_raise(cluster):
+    east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_settled_topic(2)
+    merged, running, stopped = f"_merged.{topic}", new_name(), new_name()
+    send(east, topic, range(10), 2)
+    assert len(CONFLUENT.consume(east, merged, 10, group=stopped)) == 10
+    member = Member(east, merged, running)
+    poll_until(lambda: len(member.numbers) == 10, member)
+    cluster.run("topic", "resize", topic, "--shards", "8")
+    for number in range(10, 25):
+        cluster.run("append", "--shard", f"{topic}/{number % 8}", str(number))
+    poll_until(lambda: 24 in member.numbers, member)
+    assert member.numbers[10:] == list(range(10, 25))
+    poll_until(lambda: committed(far, running) == {0: 25}, member)
+    member.close()
+    assert committed(far, stopped) == {0: 10}
+
+
 def test_of_two_regions_that_begin_a_group_at_once_only_one_works(own_cluster):
     cluster = own_cluster("--regions", "east,far", "--nodes", "1", "--lanes", "2", "--rtt", "400ms")
     east, far, topic = cluster.bootstrap(), cluster.bootstrap("far"), cluster.create_topic()

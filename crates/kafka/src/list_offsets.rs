@@ -63,7 +63,7 @@ async fn find(
     asked: &ListOffsetsPartition,
 ) -> Result<ListOffsetsPartitionResponse, Failure> {
     let source = Source::find(client, topic, asked.partition_index).await?;
-    let shards = source.shards.iter().copied();
+    let shards = source.sets();
     let (session, nothing) = (client.session(), ListOffsetsPartitionResponse::default());
     match asked.timestamp {
         LATEST => Ok(nothing.with_offset((source.base + session.end_offset(shards).await?) as i64)),
@@ -84,15 +84,14 @@ async fn find(
 
 async fn first_from(
     session: &Session,
-    Source { shards, base, .. }: &Source,
+    source @ Source { shards, base, .. }: &Source,
     start: Start,
 ) -> Result<ListOffsetsPartitionResponse, ReadError> {
     let nothing = ListOffsetsPartitionResponse::default();
-    let Some(entry) = session.read(shards.to_vec(), start, Until::End).await?.next().await.transpose()?
-    else {
+    let Some(entry) = session.read(source.sets(), start, Until::End).await?.next().await.transpose()? else {
         return Ok(nothing);
     };
     let offset =
-        session.offset_of(shards.to_vec(), entry.stamp).await?.ok_or(ReadError::Uncounted(shards[0]))?;
+        session.offset_of(source.sets(), entry.stamp).await?.ok_or(ReadError::Uncounted(shards[0]))?;
     Ok(nothing.with_offset((base + offset) as i64).with_timestamp(timestamp_ms(&entry)))
 }

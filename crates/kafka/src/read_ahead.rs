@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, RemoteHandle};
 use sennit::{Entry, ReadError, Reader, Session, Start, Until};
 use sennit_gateway::{Holder, Permit, Pool};
-use sennit_wire::{MAX_ATOMIC_SHARDS, Principal};
+use sennit_wire::Principal;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -78,9 +78,9 @@ impl ReadAhead {
         principal: Principal,
     ) -> Result<Self, ReadError> {
         let (abort, eviction) = AbortHandle::new_pair();
-        let (holder, shards) = (Holder { principal, abort }, source.shards.clone());
+        let (holder, shards) = (Holder { principal, abort }, source.sets());
         let base = source.base;
-        let end = base + session.end_offset(&shards).await?;
+        let end = base + session.end_offset(shards.clone()).await?;
         let reservation = match offset < end {
             true => Some(Reservation::new(memory.acquire(&holder, RESERVATION_BYTES).await)),
             false => None,
@@ -96,9 +96,9 @@ impl ReadAhead {
             let refresh_end = async {
                 loop {
                     tokio::join!(sleep(END_INTERVAL), shared.taken.notified());
-                    shared
-                        .end
-                        .set(session.end_offset(&shards).await.map_or(shared.end.get(), |end| base + end));
+                    shared.end.set(
+                        session.end_offset(shards.clone()).await.map_or(shared.end.get(), |end| base + end),
+                    );
                 }
             };
             tokio::select! {
@@ -193,12 +193,9 @@ impl Reservation {
 
 /// A reader, and how far before the offset it starts. It cannot start among the offsets of one atomic entry.
 async fn read_from(session: &Session, source: &Source, offset: u64) -> Result<(Reader, u64), ReadError> {
-    let (max_early, mut early) = (source.shards.len().min(MAX_ATOMIC_SHARDS) as u64 - 1, 0);
+    let (max_early, mut early) = (source.offsets_per_entry() - 1, 0);
     loop {
-        match session
-            .read(source.shards.clone(), Start::Offset(offset - source.base - early), Until::Forever)
-            .await
-        {
+        match session.read(source.sets(), Start::Offset(offset - source.base - early), Until::Forever).await {
             Err(ReadError::NoSuchOffset { offset, first, end })
                 if early < max_early && first < offset && offset < end =>
             {

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use kafka_protocol::ResponseError;
-use sennit::{Bookmark, Client, Shard, Stamp, Topic, TopicError};
-use sennit_wire::MERGED_PREFIX;
+use sennit::{Bookmark, Client, Shard, ShardSet, Stamp, Topic, TopicError};
+use sennit_wire::{BookmarkPart, MAX_ATOMIC_SHARDS, MERGED_PREFIX, difference, union};
 
 use crate::failure::Failure;
 use crate::partition::{Partition, offset_base};
@@ -15,7 +15,7 @@ use crate::partition::{Partition, offset_base};
 const SEPARATOR: &str = "__";
 
 pub struct Source {
-    /// Ascending.
+    /// Ascending, as of the lookup. To read or count, use [`Self::sets`].
     pub shards: Vec<Shard>,
     /// The sum of its topics' [`offset_base`], which rises whenever one of them is created again.
     pub base: u64,
@@ -59,7 +59,30 @@ impl Source {
     }
 
     pub fn has(&self, shard: Shard) -> bool {
-        self.shards.binary_search(&shard).is_ok()
+        self.shards == [shard] || self.merged_topic_of(shard).is_some()
+    }
+
+    /// A merged topic has whole topics, and so the shards that a raise adds.
+    pub fn sets(&self) -> Vec<ShardSet> {
+        match self.is_merged() {
+            true => self.merged.iter().map(ShardSet::from).collect(),
+            false => vec![self.shards[0].into()],
+        }
+    }
+
+    /// A commit from before a raise lacks the new shards, and has had nothing of them.
+    pub fn with_added_shards(&self, bookmark: Bookmark) -> Bookmark {
+        let shards = difference(&union(self.merged.iter().map(|it| it.id().shard_range())), &bookmark.shards);
+        if shards.is_empty() {
+            return bookmark;
+        }
+        let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
+        Bookmark::join([&bookmark, &unread]).unwrap_or(bookmark)
+    }
+
+    /// The most offsets that one entry takes.
+    pub fn offsets_per_entry(&self) -> u64 {
+        if self.is_merged() { MAX_ATOMIC_SHARDS as u64 } else { 1 }
     }
 
     pub fn was_consumed(&self, shard: Shard, stamp: Stamp) -> bool {
@@ -68,7 +91,10 @@ impl Source {
 
     /// Such as `orders/2`. None unless this is a merged topic.
     pub fn label(&self, shard: Shard) -> Option<String> {
-        let topic = self.merged.iter().find(|topic| topic.shard(shard.number()) == Some(shard))?;
-        Some(format!("{}/{}", topic.name(), shard.number()))
+        Some(format!("{}/{}", self.merged_topic_of(shard)?.name(), shard.number()))
+    }
+
+    fn merged_topic_of(&self, shard: Shard) -> Option<&Topic> {
+        self.merged.iter().find(|topic| shard.topic() == Some(topic.id()))
     }
 }

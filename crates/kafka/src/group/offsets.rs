@@ -125,8 +125,8 @@ async fn prepare(
 /// None if it is out of range, which Kafka allows. A merged topic's offset can be inside an atomic entry, which then comes again.
 async fn bookmark_at(client: &Client, source: &Source, offset: u64) -> Result<Option<Bookmark>, ReadError> {
     let Some(mut offset) = offset.checked_sub(source.base) else { return Ok(None) };
-    for _ in &source.shards {
-        match client.session().bookmark_at(&source.shards, offset).await {
+    for _ in 0..source.offsets_per_entry() {
+        match client.session().bookmark_at(source.sets(), offset).await {
             Err(ReadError::NoSuchOffset { first, end, .. }) if first < offset && offset < end => offset -= 1,
             Err(ReadError::NoSuchOffset { .. } | ReadError::Trimmed { .. }) => break,
             outcome => return outcome.map(Some),
@@ -258,7 +258,7 @@ async fn offset_here(
         found => found?,
     };
     let Some(bookmark) = commit.decode_bookmark() else { return Ok(source.base) };
-    match client.session().offset_of_bookmark(source.shards, &bookmark).await {
+    match client.session().offset_of_bookmark(source.sets(), &source.with_added_shards(bookmark)).await {
         Ok(offset) => Ok(source.base + offset),
         Err(ReadError::Trimmed { .. }) => Ok(source.base),
         Err(error) => Err(for_groups(error.into())),
