@@ -260,6 +260,10 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2280](bug-2280-a-change-of-coordinator-crashed-librdkafkas-admin-client.md) | low | fixed | A change of coordinator crashed librdkafka's admin client |
 | [2320](bug-2320-an-idle-streams-last-entries-stayed-in-the-bucket.md) | low | fixed | Retention left an idle stream's last entries in the bucket |
 | [2321](bug-2321-a-catch-up-filled-small-disks.md) | medium | fixed | A catch-up filled disks that the bucket would have freed |
+| [2340](bug-2340-a-kafka-producer-kept-the-old-count.md) | medium | fixed | After a raise, a Kafka producer kept the old count for minutes |
+| [2380](bug-2380-a-raise-parted-the-entries-of-a-tag.md) | high | fixed | A raise parted the entries of a tag, and guards passed wrongly |
+| [2381](bug-2381-an-old-topic-counted-and-trimmed-its-old-shards.md) | medium | fixed | A `Topic` from before a raise counted and trimmed only its old shards |
+| [2382](bug-2382-a-raise-could-shut-a-group.md) | medium | fixed | A raise could shut a group for good |
 
 <!-- end -->
 

@@ -176,15 +176,15 @@ pub enum BadConditions {
     )]
     NoKey,
     #[error(
-        "regions created the topic with different counts of shards, and here this key's shard is {0}; give the topic or the key, not a shard"
+        "the topic has had several counts of shards, and here this key's shard is {0}; give the topic or the key, not a shard"
     )]
     KeyElsewhere(Shard),
     #[error(
-        "regions created the topic with different counts of shards, so shard {0} may have entries of the same key; read the topic or the key, not a shard"
+        "the topic has had several counts of shards, so shard {0} may have entries of the same key; read the topic or the key, not a shard"
     )]
     KeyPartlyRead(Shard),
     #[error(
-        "regions created the topic with different counts of shards, so a tag on one shard must be a key, on that key's shard here, which is {0}"
+        "the topic has had several counts of shards, so a tag on one shard must be a key, on that key's shard here, which is {0}"
     )]
     TagElsewhere(Shard),
     #[error(
@@ -195,6 +195,10 @@ pub enum BadConditions {
         "the bookmark is from a history that this region lost when it was restored; read again from the start"
     )]
     OtherHistory,
+    #[error(
+        "the topic's count of shards was raised, so entries with this tag meet only on shard {0}; append by the tag as a key, or put the tag on a numbered shard"
+    )]
+    TagNotAKey(Shard),
 }
 
 impl Refused {

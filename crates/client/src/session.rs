@@ -303,10 +303,9 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         before: &Bookmark,
     ) -> Result<(), TrimError> {
-        self.client
-            .shared()
-            .run(TrimShards::new(&self.seen, self.client.with_known_counts(shards), before.clone()))
-            .await
+        let sets = Vec::from_iter(shards.into_iter().map(Into::into));
+        let sets = self.client.for_trim(sets).await?;
+        self.client.shared().run(TrimShards::new(&self.seen, sets, before.clone())).await
     }
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.

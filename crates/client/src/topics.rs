@@ -10,7 +10,9 @@ use sennit_wire::{
 use crate::machine::{
     AlterConfigs, AwaitTopic, Chooser, CreateTopic, DeleteTopic, FindTopics, ResizeTopic, SetRetention,
 };
-use crate::{AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError};
+use crate::{
+    AppendError, BadConditions, Client, Conditions, ReadError, Refused, Topic, TopicError, TrimError,
+};
 
 impl Client {
     /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
@@ -67,27 +69,36 @@ impl Client {
     /// It needs the grant to trim the topic, and is safe to repeat.
     ///
     /// Keys spread over the new shards, and each keeps its order and its guards. Writers, readers, groups and state machines
-    /// go on by themselves, with the [`Topic`] that they have.
+    /// go on by themselves, with the [`Topic`] that they have. But **tags that are not keys are
+    /// [refused](BadConditions::TagNotAKey) from then on**, since their entries might no longer meet.
     pub async fn resize_topic(&self, name: &str, shards: u32) -> Result<Topic, TopicError> {
         let topic = self.describe_topic(name).await?;
         self.shared().run(ResizeTopic::new(&topic, shards)).await
     }
 
-    /// Gives each whole topic the shards that the client has heard of since it was looked up.
-    pub(crate) fn with_known_counts(
+    /// Gives each whole topic the shards that it has now. It always asks, since an idle client may not have heard of a raise.
+    pub(crate) async fn with_present_counts(
         &self,
-        sets: impl IntoIterator<Item = impl Into<ShardSet>>,
-    ) -> Vec<ShardSet> {
-        let mut sets = Vec::from_iter(sets.into_iter().map(Into::into));
-        let machine = &self.shared().state.lock().machine;
+        mut sets: Vec<ShardSet>,
+    ) -> Result<Vec<ShardSet>, TopicError> {
         for set in &mut sets {
             if let ShardSet::Topic { id, .. } = *set
-                && let Some(known) = machine.known_topic(id).filter(|it| it.is_raised())
+                && let Some(found) = self.shared().run(FindTopics::fresh(id)).await?.pop()
+                && found.id() == id
+                && found.is_raised()
             {
-                *set = known.into();
+                *set = (&found).into();
             }
         }
-        sets
+        Ok(sets)
+    }
+
+    pub(crate) async fn for_trim(&self, sets: Vec<ShardSet>) -> Result<Vec<ShardSet>, TrimError> {
+        self.with_present_counts(sets).await.map_err(|error| match error {
+            TopicError::Outage(outage) => TrimError::Outage(outage),
+            TopicError::Refused(refusal) => refusal.into(),
+            _ => TrimError::Unavailable(self.cluster().layout().epoch_lane()),
+        })
     }
 
     /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it, and asks no node until it hears that some topic is deleted or resized.
@@ -226,11 +237,15 @@ impl Client {
     }
 
     pub(crate) async fn find_for_reader(&self, find: FindTopics) -> Result<Vec<Topic>, ReadError> {
-        self.shared().run(find).await.map_err(|error| match error {
+        self.shared().run(find).await.map_err(|error| self.fail_read_for(error))
+    }
+
+    pub(crate) fn fail_read_for(&self, failed_lookup: TopicError) -> ReadError {
+        match failed_lookup {
             TopicError::Outage(outage) => outage.into(),
             TopicError::Refused(refusal) => refusal.into(),
             _ => ReadError::Unavailable(self.cluster().layout().epoch_lane()),
-        })
+        }
     }
 
     /// What a reader takes for this set. Until a topic is settled, any shard may yet have any key.

@@ -143,6 +143,7 @@ impl From<Refusal> for Problem {
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Refusal::TooManyForGroup => (StatusCode::CONFLICT, "too_many_for_group"),
             Refusal::TooManyTopics => (StatusCode::CONFLICT, "too_many_topics"),
             Refusal::BatchedWithDeleted => return Self::unavailable(refusal),
             Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),

@@ -55,6 +55,7 @@ impl From<TopicError> for Failure {
                 ResponseError::UnknownTopicOrPartition
             }
             TopicError::Refused(Refusal::Forbidden) => ResponseError::TopicAuthorizationFailed,
+            TopicError::Refused(Refusal::TooManyForGroup) => ResponseError::PolicyViolation,
             _ => ResponseError::LeaderNotAvailable,
         };
         Self::new(kind, error)

@@ -271,6 +271,11 @@ pub enum Refusal {
     )]
     #[wire(tag = 42)]
     Resized(Epoch),
+    #[error(
+        "a group's topics would then have over 2,048 shards in all; ask for fewer, or find the group with `sennit group list` and delete its topic `_group.NAME`"
+    )]
+    #[wire(tag = 43)]
+    TooManyForGroup,
 }
 
 impl Refusal {

@@ -24,6 +24,9 @@ pub const MAX_TOPICS_WITH_DELETED: usize = 50_000;
 /// How many topics may have one name, one after another.
 pub const MAX_INCARNATIONS: u32 = 1024;
 
+/// For all of a group's topics. Its plan has a place and an owner for each shard.
+pub const MAX_GROUP_SHARDS: u32 = 2048;
+
 pub const MAX_TOPIC_NAME_BYTES: usize = 249;
 
 /// For all of a topic's configs. Each counts as its name, its value and four bytes more.

@@ -12,7 +12,7 @@ use sennit_wire::{
 };
 
 use self::search::{Goal, Search};
-use crate::machine::{CountEntries, Counted, FindTopics, OpenReader};
+use crate::machine::{CountEntries, Counted, OpenReader};
 use crate::{Client, ContextError, ReadError, Reader, RunReceipt, Session, Start, Topic, Until};
 
 type Place = PerOrigin<Stamp>;
@@ -213,12 +213,8 @@ impl Session {
     ) -> impl Future<Output = Result<Vec<Shard>, ReadError>> {
         let sets: Vec<ShardSet> = sets.into_iter().map(Into::into).collect();
         async move {
-            for set in &sets {
-                if let ShardSet::Topic { id, .. } = *set {
-                    self.client().find_for_reader(FindTopics::fresh(id)).await?;
-                }
-            }
-            listed(self.client().with_known_counts(sets))
+            let client = self.client();
+            listed(client.with_present_counts(sets).await.map_err(|error| client.fail_read_for(error))?)
         }
     }
 
@@ -230,7 +226,7 @@ impl Session {
 
     /// How many of a topic's entries are left, and how many it has had.
     pub(crate) async fn count_kept(&self, topic: &Topic) -> Result<(u64, u64), ReadError> {
-        let shards = &listed([topic])?;
+        let shards = &self.listed_now([topic]).await?;
         despite_trims(|| async move {
             let Search { at_end, .. } = Search::new(self, shards).await?;
             if at_end.iter().all(|it| it.floor == Place::default()) {

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{
-    AppendKey, BadTopic, Client, Conditions, Entry, GroupOptions, GroupOrder, NewEntry, Refusal, Run,
-    ShardSet, Start, Topic, TopicError, Until,
+    AppendError, AppendKey, BadConditions, BadTopic, Client, Conditions, Entry, GroupOptions, GroupOrder,
+    NewEntry, Refusal, Refused, Run, ShardSet, Start, Topic, TopicError, Until,
 };
 use sennit_protocol::messages::HeadMessage;
 use sennit_sim::{Output, Process, Restores, Shape, World};
@@ -305,6 +305,117 @@ fn a_guard_from_before_a_raise_is_stale_until_its_reader_has_read_on_though_no_e
         while reader.next().await.is_some() {}
         let new = reader.bookmark();
         session.append_if([&topic], entry(KEYS), &guard(0, &new)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_tag_that_several_keys_shared_on_one_shard_never_has_two_winners() {
+    Shop::open(0).run(EAST, async |client, orders| {
+        let (session, seats) = (client.session(), client.create_topic("seats", 1).await.unwrap());
+        for topic in [seats, orders] {
+            let first = topic.shard(0).unwrap();
+            let users = Vec::from_iter((0..KEYS).filter(|it| topic.locate(key(*it)).here == first));
+            client.resize_topic(topic.name(), 8).await.unwrap();
+            for round in 0..60 {
+                let (seat, way) = (format!("seat-{round}"), round % 6);
+                let read = session.read([&topic], Start::End, Until::End).await.unwrap().bookmark();
+                let since = || Conditions::new().unless_changed(&read);
+                let both = |user| [topic.key(key(user)), topic.key(&seat)];
+                session.append_if(both(users[0]), entry(users[0]), &since().tag(&seat)).await.unwrap();
+                for &user in &users {
+                    let (whole, own) = (ShardSet::from(&topic), topic.key(key(user)));
+                    let (sets, conditions) = match way {
+                        0 => (vec![whole], since().tag(&seat)),
+                        1 => (vec![whole], since().guard(&seat)),
+                        2 => (vec![own.into()], since().tag_on(own, &seat)),
+                        3 => (both(user).map(Into::into).into(), since().tag_on(own, &seat)),
+                        4 => (vec![first.into()], since().tag(&seat)),
+                        _ => (both(user).map(Into::into).into(), since().tag(&seat)),
+                    };
+                    let error = session.append_if(sets, entry(user), &conditions).await.unwrap_err();
+                    let is_mistake = matches!(error, AppendError::Refused(Refused::BadConditions(_)));
+                    assert!(error.conflict().is_some() || is_mistake && way < 5, "{error:?}");
+                }
+            }
+            // Tags and guards elsewhere ask nothing of the topic.
+            for user in users {
+                let read = session.read([0], Start::End, Until::End).await.unwrap().bookmark();
+                let elsewhere = Conditions::new().tag_on(0, "seat").guard("owner").unless_changed(&read);
+                session
+                    .append_if([ShardSet::from(0), (&topic).into()], entry(user), &elsewhere)
+                    .await
+                    .unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn tagged_appends_without_keys_that_a_fence_refuses_do_not_scatter() {
+    let mut shop = Shop::open(1);
+    let seats = shop.run(EAST, async |client, _| client.create_topic("seats", 1).await.unwrap());
+    shop.world.run_for(Duration::from_secs(1));
+    shop.world.drop_messages(|it| matches!(it.request(), Some(Request::Append(_))));
+    let (_, outcomes) = shop.start(EAST, async move |client, _| {
+        let (session, mut pendings, mut outcomes) = (client.session(), Vec::new(), Vec::new());
+        for number in 0..20 {
+            pendings
+                .push(session.submit_if([&seats], number.to_string(), &Conditions::new().tag("seat")).await);
+        }
+        for pending in pendings {
+            outcomes.push(pending.await);
+        }
+        let home = client.describe_topic("seats").await.unwrap().locate("seat").here;
+        assert!(read(&client, &seats, Start::Beginning).await.iter().all(|it| it.shards() == [home]));
+        (home, outcomes)
+    });
+    shop.world.run_for(Duration::from_millis(200));
+    shop.run(EAST, async |client, _| client.resize_topic("seats", 8).await.unwrap());
+    shop.world.clear_filter();
+    let (home, outcomes) = shop.wait(&outcomes);
+    let refused = Err(AppendError::Refused(Refused::BadConditions(BadConditions::TagNotAKey(home))));
+    assert!(outcomes.contains(&refused) && outcomes.iter().all(|it| it.is_ok() || *it == refused));
+}
+
+#[test]
+fn a_client_that_has_not_heard_of_a_raise_counts_and_trims_the_new_shards() {
+    let mut shop = Shop::open(1);
+    let idle = [(); 2].map(|()| shop.start(EAST, async |_, _| ()).0);
+    shop.world.run_for(Duration::from_millis(200));
+    shop.raise(EAST, 8);
+    let end = shop.run(EAST, async |client, topic| {
+        let session = client.session();
+        session.append_batch(None, [&topic], &Vec::from_iter((0..50).map(entry))).await.unwrap();
+        session.read([&topic], Start::End, Until::End).await.unwrap().bookmark()
+    });
+    let (client, topic) = (idle[0].client(), shop.topic.clone());
+    let size = shop.world.block_on(&idle[0], async move { client.topic_size(&topic).await.unwrap() });
+    assert_eq!(size.entries, 50);
+    let (client, topic) = (idle[1].client(), shop.topic.clone());
+    shop.world.block_on(&idle[1], async move { client.session().trim([&topic], &end).await.unwrap() });
+    shop.world.run_for(Duration::from_secs(1));
+    assert!(shop.run(EAST, async |client, topic| read(&client, &topic, Start::Oldest).await.is_empty()));
+}
+
+#[test]
+fn a_raise_that_would_shut_a_group_is_refused() {
+    Shop::open(0).run(EAST, async |client, orders| {
+        let (one, other) =
+            (client.create_topic("a", 1024).await.unwrap(), client.create_topic("b", 2).await.unwrap());
+        let join = async |orders| {
+            client
+                .session()
+                .join_group("all", [&orders, &one, &other], GroupOptions::default())
+                .await
+                .unwrap()
+        };
+        join(orders).await.leave().await;
+        let refused = client.resize_topic("orders", 1024).await;
+        assert_eq!(refused, Err(TopicError::Refused(Refusal::TooManyForGroup)));
+        join(client.resize_topic("orders", 1022).await.unwrap()).await.leave().await;
+        assert_eq!(client.resize_topic("b", 4).await, refused);
+        client.delete_topic("_group.all").await.unwrap();
+        client.resize_topic("b", 4).await.unwrap();
     });
 }
 

@@ -44,6 +44,9 @@ use crate::rich_entry::Decoded;
 ///
 /// Guards see only entries that carry the tag, so every writer of the account must tag its entries. They
 /// do not see other regions' entries, or a split would block them.
+///
+/// On a topic, name each tag after a key that the entry is appended by. Once the topic has been
+/// [raised](crate::Client::resize_topic), other tags are refused.
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
     /// A name without a shard is on all of the entry's.
@@ -252,7 +255,8 @@ impl Conditions {
         unread.map_or(Ok(()), |shard| Err(BadConditions::KeyPartlyRead(shard)))
     }
 
-    /// The same check for the topics that have been raised, perhaps while the append was waiting.
+    /// The same check for the topics that have been raised, perhaps while the append was waiting. Its keys must be
+    /// [placed](Self::with_keys_placed).
     pub(super) fn check_raised(
         &self,
         topics: &KnownTopics,
@@ -266,6 +270,24 @@ impl Conditions {
             // A group's commit guards only its own log, wherever its result goes.
             if !self.tags.is_empty() || self.guards_by_key(topic.id(), Chooser::Key) {
                 self.check_counts(topic, shards, to.hash.map_or(Chooser::Caller(key), |_| Chooser::Key))?;
+                self.check_names_meet(topic, shards)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// K4: a raise parts keys that shared a shard, and their entries may have relied on sharing a tag there. No client can tell,
+    /// so each name that is on the topic at all must also be on the shard that it has as a key. All of its guards meet there.
+    fn check_names_meet(&self, topic: &Topic, shards: &[Shard]) -> Result<(), BadConditions> {
+        let is_guarded = self.guards_by_key(topic.id(), Chooser::Key);
+        let guards = self.guards.iter().filter(|_| is_guarded).map(|name| (None, *name));
+        let names = self.tags.iter().copied().chain(guards);
+        for (shard, name) in names.filter(|(shard, _)| shard.is_none_or(|it| it.topic() == Some(topic.id())))
+        {
+            let home = topic.first_shard_of(name.ok_or(BadConditions::EmptyTag)?.as_key);
+            let is_on = |on| shard == on || self.tags.contains(&(on, name));
+            if !(shards.contains(&home) && (is_on(None) || is_on(Some(home)))) {
+                return Err(BadConditions::TagNotAKey(home));
             }
         }
         Ok(())

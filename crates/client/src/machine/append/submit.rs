@@ -389,9 +389,10 @@ impl ClientCore {
         shards: &[Shard],
         data: &[u8],
     ) -> Result<Tagging, AppendError> {
-        let resolved = conditions.check_raised(&self.view.topics, to, shards, data).and_then(|()| {
-            conditions.with_keys_placed(&self.view).resolve(self.view.cluster.id, self.view.origin, shards)
-        });
+        let conditions = conditions.with_keys_placed(&self.view);
+        let resolved = conditions
+            .check_raised(&self.view.topics, to, shards, data)
+            .and_then(|()| conditions.resolve(self.view.cluster.id, self.view.origin, shards));
         let tagging = resolved.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
         tagging.check(shards)?;
         Ok(tagging)

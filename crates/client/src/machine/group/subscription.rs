@@ -10,15 +10,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+pub use sennit_wire::MAX_GROUP_SHARDS;
 use sennit_wire::{EpochVector, Ranges, Shard, ShardSet, Time, TopicId, gcd, union};
 
 use super::places::Places;
 use crate::machine::{ClientCore, FindTopics, PendingOp, Topic};
 use crate::{GroupError, TopicError};
 
-/// These bound a plan, which has a place and an owner for each shard.
+/// This and [`MAX_GROUP_SHARDS`] bound a plan.
 pub const MAX_GROUP_TOPICS: usize = 32;
-pub const MAX_GROUP_SHARDS: u32 = 2048;
 
 /// What a group reads: a [`Topic`], or an array, slice or vector of them.
 pub trait AsTopics {

@@ -164,8 +164,9 @@ impl Session {
         name: &str,
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
     ) -> Result<Option<Snapshot>, SnapshotError> {
+        let sets = Vec::from_iter(shards.into_iter().map(Into::into));
         let shards =
-            ShardSet::all_known_shards(self.client().with_known_counts(shards)).ok_or(TrimError::ByKey)?;
+            ShardSet::all_known_shards(self.client().for_trim(sets).await?).ok_or(TrimError::ByKey)?;
         if shards.is_empty() {
             return Err(TrimError::NoShards.into());
         }

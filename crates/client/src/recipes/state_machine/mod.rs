@@ -441,9 +441,9 @@ async fn finish_recent_trim(session: &Session, name: &str, topic: &Topic) -> Res
     series.trim_to(floor, &shards_now(session, topic).await?).await.map(drop)
 }
 
-/// Another region may have given the topic more shards since it was looked up.
+/// A raise, or another region, may have given the topic more shards since it was looked up.
 async fn shards_now(session: &Session, topic: &Topic) -> Result<Vec<Shard>, SnapshotError> {
-    let count = session.client().topic(topic.name()).await?.shard_count();
+    let count = session.client().describe_topic(topic.name()).await?.shard_count();
     Ok((0..count).map(|number| topic.id().shard(number)).collect())
 }
 

@@ -7,7 +7,7 @@
 //! A **fence** is an epoch that every later record of the region names. A lane refuses what was placed before its newest
 //! fence, and a reader that meets one looks its topics up again. See journal/410.
 
-use sennit_wire::{Epoch, Origin, Raise, Refusal, Response, TopicDefinition, TopicId};
+use sennit_wire::{Epoch, MAX_GROUP_SHARDS, Origin, Raise, Refusal, Response, TopicDefinition, TopicId};
 
 use super::catalogue::log;
 use crate::context::NodeContext;
@@ -27,12 +27,24 @@ pub(crate) fn resize_topic(
     {
         if is_disk_full {
             return Err(Refusal::DiskFull);
+        } else if widest_group_on(builder, topic) + shards - known.definition.shards > MAX_GROUP_SHARDS {
+            return Err(Refusal::TooManyForGroup);
         }
         tracing::info!(name = raised.name, shards, "raising a topic's count of shards");
         builder.open_fence(ctx, Epoch(0));
         log(ctx, builder, raised);
     }
     Ok(builder.answer_lookup(ctx, id, topic))
+}
+
+/// The most shards that any group of the topic has, over all of its topics.
+fn widest_group_on(builder: &RecordBuilder, topic: TopicId) -> u32 {
+    let topics = &builder.state.catalogue.topics;
+    let shards =
+        |id: &TopicId| topics.get(id).filter(|it| !it.is_deleted()).map_or(0, |it| it.definition.shards);
+    let live = topics.values().filter(|it| !it.is_deleted());
+    let groups = live.filter_map(|it| it.definition.options.group_topics.as_ref());
+    groups.filter(|ids| ids.contains(&topic)).map(|ids| ids.iter().map(shards).sum()).max().unwrap_or(0)
 }
 
 /// Whether readers or groups must hear of the change before they go on.
