@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use sennit_wire::Shard;
 use serde::Serialize;
 
@@ -120,7 +121,7 @@ impl<'a> EntryJson<'a> {
     pub fn new(client: &Client, entry: &'a Entry) -> Self {
         let spell = |bytes: &'a [u8]| match str::from_utf8(bytes) {
             Ok(text) => (Some(text), None),
-            Err(_) => (None, Some(base64_simd::STANDARD.encode_to_string(bytes))),
+            Err(_) => (None, Some(BASE64_STANDARD.encode(bytes))),
         };
         let ((key, key_base64), (data, data_base64)) =
             (entry.key().map(spell).unwrap_or_default(), spell(&entry.data));
@@ -152,13 +153,19 @@ impl<'a> EntryJson<'a> {
 impl EntryJson<'_> {
     /// Appends what `serde_json` would. That looks at each byte of a string by itself, which is most of a large entry's cost.
     pub fn write_to(mut self, out: &mut Vec<u8>) {
-        let (text, base64) = (self.data.take(), self.data_base64.take());
+        let needs_escape =
+            |block: &[u8]| block.iter().fold(false, |any, it| any | matches!(it, ..b' ' | b'"' | b'\\'));
+        let plain = self.data.take_if(|text| !text.as_bytes().chunks(256).any(needs_escape));
+        let base64 = self.data_base64.take();
         serde_json::to_writer(&mut *out, &self).expect("an entry is valid JSON");
-        if let Some(data) = text.or(base64.as_deref()) {
+        if let Some((name, text)) =
+            plain.map(|it| ("data", it)).or(base64.as_deref().map(|it| ("data_base64", it)))
+        {
             out.pop();
-            out.extend_from_slice(if text.is_some() { br#","data":"# } else { br#","data_base64":"# });
-            json_escape_simd::escape_into(data, out);
-            out.push(b'}');
+            out.reserve(name.len() + text.len() + 8);
+            [",\"", name, "\":\"", text, "\"}"]
+                .iter()
+                .for_each(|part| out.extend_from_slice(part.as_bytes()));
         }
     }
 }
