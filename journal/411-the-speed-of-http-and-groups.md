@@ -22,3 +22,12 @@ In one more run, 256 `sennit read` processes on those cores received 26 MB for 1
 
 Large reads reach half of the command line's speed only while cores are free. A page is fetched, encoded and sent in turn, and the next begins only when the caller asks.
 In a profile, escaping JSON and then base64 were the HTTP thread's largest costs. Sending a page while it is built would overlap them, but a slow caller would then hold a reader's buffers. That was not built.
+
+Encoding with `json-escape-simd` and `base64-simd` (6d0d0c3f) gained nothing that showed through the noise, and was removed. Those two steps were 46% of the HTTP thread's samples, but plain text needs neither and is little faster.
+So the guess that encoding is the limit looks wrong. Each page also opens a new reader, whose window starts at 128 KiB; a larger start was not tried. These runs shared four cores of a busy machine.
+
+| MB/s over HTTP, in three runs | Plain encoders | SIMD | `sennit read`, in all six |
+|---|--:|--:|--:|
+| Text | 247; 212; 142 | 165; 226; 216 | 293 to 600 |
+| JSON documents | 177; 141; 135 | 168; 166; 147 | 296 to 481 |
+| Binary data | 143; 157; 174 | 229; 171; 168 | 294 to 882 |
