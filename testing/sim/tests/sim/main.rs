@@ -80,4 +80,5 @@ mod topics;
 mod torn_snapshots;
 mod trims;
 mod unfired;
+mod unheard_raises;
 mod wrong_answers;
