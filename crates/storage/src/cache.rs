@@ -34,7 +34,7 @@ pub struct Cache {
 }
 
 fn cost(record: &Record) -> u64 {
-    record.bytes().len() as u64 + OVERHEAD_BYTES
+    (record.bytes().len() + size_of_val(record.outline())) as u64 + OVERHEAD_BYTES
 }
 
 impl Cache {
