@@ -134,7 +134,7 @@ fn bytes_sent_with_thirty_tails(seed: u64) -> Vec<u64> {
 
 #[test]
 #[ignore = "open bug: BUG-2042"]
-#[should_panic(expected = "the p90 of appends was")]
+#[should_panic(expected = "the replays took")]
 fn open_bug_replays_take_what_appends_leave_of_a_link() {
     const ENTRIES: usize = 5000;
     let limits = Limits { node_bytes_per_s: Some(20 * MB), ..Limits::default() };
@@ -168,7 +168,7 @@ fn open_bug_replays_take_what_appends_leave_of_a_link() {
     assert!(all < 13 * one_replay, "pages were sent again, which would raise the limit too: {served:?}");
     assert!(busiest < 11 * one_replay, "the replays did not spread");
     let at_full_rate = Duration::from_secs_f64(busiest as f64 / (20 * MB) as f64);
-    assert!(took < at_full_rate.mul_f64(1.15), "{at_full_rate:?}");
+    assert!(took < at_full_rate.mul_f64(1.15), "the replays took {took:?}, and not {at_full_rate:?}");
     world.finish();
     assert!(p90 < Duration::from_millis(20), "the p90 of appends was {p90:?}");
 }
