@@ -95,7 +95,9 @@ impl Client {
 
     fn resize_topic(&self, name: String, shards: u32) -> PyResult<Task> {
         let client = self.0.clone();
-        self.1.task(async move { client.resize_topic(&name, shards).await.map(Topic).map_err(error::from_topic) })
+        self.1.task(
+            async move { client.resize_topic(&name, shards).await.map(Topic).map_err(error::from_topic) },
+        )
     }
 
     fn delete_topic(&self, name: String) -> PyResult<Task> {

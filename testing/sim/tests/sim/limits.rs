@@ -255,9 +255,8 @@ fn a_catch_up_on_full_links_pauses_for_local_delivery() {
 }
 
 #[test]
-#[ignore = "open bug: BUG-395"]
-#[should_panic(expected = "a local delivery took")]
-fn open_bug_a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
+#[ignore = "long; .ci/run runs it"]
+fn a_catch_up_on_full_links_stalls_local_delivery_in_no_seed() {
     let limits = Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() };
     let shape = Shape { limits, ..Shape::of(&[3, 3], Load::SHARDS as u16, Load::SHARDS) };
     for seed in 1..=32 {

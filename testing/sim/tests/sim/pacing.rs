@@ -123,9 +123,8 @@ fn a_backlog_takes_most_of_the_spare_bandwidth_with_one_millisecond_of_jitter() 
 }
 
 #[test]
-#[ignore = "open bug: BUG-2040"]
-#[should_panic(expected = "the backlog was slow")]
-fn open_bug_a_backlog_takes_most_of_the_spare_bandwidth_with_five_milliseconds_of_jitter() {
+#[ignore = "long; .ci/run runs it"]
+fn a_backlog_takes_most_of_the_spare_bandwidth_with_five_milliseconds_of_jitter() {
     let runs = through_links(5);
     assert_takes(0.7, runs);
     assert_spares_appends(runs);
