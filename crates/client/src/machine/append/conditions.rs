@@ -242,8 +242,12 @@ impl Conditions {
         if !topic.has_strict_keys() && !self.allows_lax_keys && self.guards_by_key(topic.id(), chooser) {
             return Err(BadConditions::LaxKeys);
         }
-        // A bookmark from before a raise is stale, which is no mistake.
-        if topic.key_stride() == topic.shard_count() || self.unread_raise_of(topic, shards).is_some() {
+        // A bookmark from before a raise is stale, which is no mistake. An append waits for a raise that is under way,
+        // and is checked again then.
+        if topic.key_stride() == topic.shard_count()
+            || topic.is_being_raised()
+            || self.unread_raise_of(topic, shards).is_some()
+        {
             return Ok(());
         }
         self.check_placement(topic, topic.key_stride(), shards, chooser)?;
