@@ -45,6 +45,37 @@ def got_of(entry: sennit.Entry) -> Got:
     return entry.data.partition(b" ")[0].decode(), str(entry.stamp)
 
 
+@contextmanager
+def passing_trouble() -> Iterator[None]:
+    try:
+        yield
+    except (TimeoutError, sennit.OutcomeUnknown):
+        pass
+    except sennit.SennitError as error:
+        if not error.retryable:
+            raise
+
+
+def suffer(cluster: Cluster, victims: list[str], random: Random) -> None:
+    faults = [("kill", 1, 2), ("kill", 2, 2), ("kill", len(victims), 2), ("pause", 1, 3), ("pause", 2, 12),
+              ("wipe", 1, 1), ("wipe", 2, 0), ("isolate", 1, 4), ("split", 0, 5), ("stop", 1, 1)]
+    for fault, many, seconds in random.sample(faults, len(faults)):
+        time.sleep(2)
+        nodes = random.sample(victims, many)
+        print(" ", fault, *nodes, flush=True)
+        for node in nodes:
+            cluster.fault("kill" if fault == "wipe" else fault, node)
+        for region in ("central", OTHER) if fault == "split" else ():
+            cluster.fault("split", HOME, region)
+        time.sleep(seconds)
+        if fault in ("split", "isolate"):
+            cluster.fault("heal")
+        else:
+            for node in nodes:
+                cluster.fault("resume" if fault == "pause" else "restart", node, *["--wipe"] * (fault == "wipe"))
+        cluster.await_health()
+
+
 class Crowd:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.seed = cluster, seed
@@ -145,23 +176,13 @@ class Crowd:
     def batch_shards(self, region: str) -> list[Any]:
         return [shard for name in TOPICS for shard in self.clients[region].topic(name).shards]
 
-    @contextmanager
-    def passing_trouble(self) -> Iterator[None]:
-        try:
-            yield
-        except (TimeoutError, sennit.OutcomeUnknown):
-            pass
-        except sennit.SennitError as error:
-            if not error.retryable:
-                raise
-
     def consume(self, random: Random, group: Any) -> None:
         """Commits the names of its entries as results. Now and then it leaves, and joins again."""
         client = self.clients[HOME]
         while not self.give_up.wait(0.1):
-            with self.passing_trouble(), client.session().join_group(group, map(client.topic, TOPICS), order=group) as member:
+            with passing_trouble(), client.session().join_group(group, map(client.topic, TOPICS), order=group) as member:
                 while not self.give_up.is_set() and (self.stop.is_set() or random.random() > 0.005):
-                    with self.passing_trouble():
+                    with passing_trouble():
                         if batch := member.batch(1):
                             member.commit_with(client.topic(group), b" ".join(entry.data for entry in batch))
 
@@ -183,29 +204,10 @@ class Crowd:
             if acknowledged - got or not all(name.startswith(f"{life}-") for name, _ in got):
                 self.complaints.append(f"life {life} of a topic was given {acknowledged}, and has {got}")
             while not self.stop.wait(0.3):
-                with self.passing_trouble():
+                with passing_trouble():
                     with suppress(sennit.UnknownTopic):
                         client.delete_topic("renewed")
                     break
-
-    def suffer(self, random: Random) -> None:
-        faults = [("kill", 1, 2), ("kill", 2, 2), ("kill", len(self.nodes), 2), ("pause", 1, 3), ("pause", 2, 12),
-                  ("wipe", 1, 1), ("wipe", 2, 0), ("isolate", 1, 4), ("split", 0, 5), ("stop", 1, 1)]
-        for fault, many, seconds in random.sample(faults, len(faults)):
-            time.sleep(2)
-            nodes = random.sample(list(self.nodes), many)
-            print(" ", fault, *nodes, flush=True)
-            for node in nodes:
-                self.cluster.fault("kill" if fault == "wipe" else fault, node)
-            for region in ("central", OTHER) if fault == "split" else ():
-                self.cluster.fault("split", HOME, region)
-            time.sleep(seconds)
-            if fault in ("split", "isolate"):
-                self.cluster.fault("heal")
-            else:
-                for node in nodes:
-                    self.cluster.fault("resume" if fault == "pause" else "restart", node, *["--wipe"] * (fault == "wipe"))
-            self.cluster.await_health()
 
     def run(self) -> list[str]:
         random, client = Random(self.seed), self.clients[HOME]
@@ -226,7 +228,7 @@ class Crowd:
                 members = [start(self.consume, group) for group, size in GROUPS.items() for _ in range(size)]
                 readers = [start(self.read, reading, kind) for reading, kind in zip(readings, kinds, strict=True)]
                 try:
-                    self.suffer(random)
+                    suffer(self.cluster, list(self.nodes), random)
                 except Unhealthy as unhealthy:
                     self.complaints.append(f"not healthy a minute after the last fault: {str(unhealthy).rpartition('not healthy')[2]}")
                 self.stop.set()
