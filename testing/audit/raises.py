@@ -94,6 +94,10 @@ class Raises:
                     user.client.resize_topic(name, shards)
                     self.counts[name] = max(self.counts[name], shards)
                     self.events["raises"] += 1
+            except ValueError:
+                # That is right only if the other region has raised it meanwhile.
+                if shards % len(self.clients[user.region].topic(name).shards) == 0:
+                    raise
             except sennit.SennitError as error:
                 self.events[f"raises that met {type(error).__name__}"] += 1
 
