@@ -27,7 +27,7 @@ KEYS = [f"key-{number}" for number in range(8)]
 MAX_SHARDS = 128
 # Each group's topics. Its results go to a topic of its own name.
 GROUPS = {"plain": TOPICS, "moved": TOPICS[:3], "rewound": TOPICS[:1]}
-# So many idempotency keys in so few lanes make states that a node must fetch before it joins.
+# So many idempotency keys and tags in so few lanes make states that a node must fetch before it joins.
 LANES, OLD_KEYS = 5, 250_000
 
 
@@ -210,7 +210,7 @@ class Raises:
         session = self.clients[HOME].session()
         stamps: list[str] = []
         for first in range(0, OLD_KEYS, 2_000):
-            pending = [session.submit(n % LANES, "", idempotency_key=f"undated:{n}") for n in range(first, first + 2_000)]
+            pending = [session.submit(n % LANES, "", idempotency_key=f"undated:{n}", tag=[f"a{n}", f"b{n}"]) for n in range(first, first + 2_000)]
             stamps += [str(each.result()) for each in pending]
         return stamps
 
