@@ -502,6 +502,30 @@ fn no_key_moves_until_every_lane_refuses_the_old_count() {
     shop.wait(&appended).unwrap();
 }
 
+/// BUG-2360.
+#[test]
+fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
+    let mut shop = Shop::open(0);
+    let bookmark = shop.run(EAST, async |client, topic| {
+        client.session().read([topic.key(key(0))], Start::Beginning, Until::End).await.unwrap().bookmark()
+    });
+    let lane = shop.world.cluster().layout().lane_of(shop.topic.locate(key(0)).here);
+    shop.world.drop_messages(
+        move |it| matches!(it.to_head(), Some((to, HeadMessage::ClockUpdate { .. })) if to == lane),
+    );
+    let (_, raised) = shop.start(EAST, async |client, _| client.resize_topic("orders", 512).await.unwrap());
+    shop.world.run_for(Duration::from_millis(200));
+    let (_, appended) = shop.start(EAST, async move |client, topic| {
+        let guard = Conditions::new().tag(key(0)).unless_changed(&bookmark);
+        client.session().append_if([&topic], entry(0), &guard).await
+    });
+    shop.world.run_for(Duration::from_millis(200));
+    assert!(!raised.is_ready());
+    shop.world.clear_filter();
+    let error = shop.wait(&appended).unwrap_err();
+    assert!(error.conflict().is_some(), "{error}");
+}
+
 #[test]
 fn a_count_rises_only_to_a_multiple_and_services_still_start() {
     Shop::open(0).run(EAST, async |client, topic| {
