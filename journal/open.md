@@ -57,8 +57,9 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links can more than double append p99 |
 | [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | A drain on busy links delays remote entries by half a second |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
-| [2181](bug-2181-sessions-can-hold-more-than-the-nodes-credit.md) | low | Shipping's sessions can hold more than the node's shared credit |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
+| [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
+| [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
 
 <!-- end -->
 
