@@ -3,11 +3,11 @@
 **The question.** [The last audit](350-the-audit-after-the-rebuild.md) ran few scenarios, and never saw the times hold. Since then counts of shards can be raised, a node fetches a large state before it joins,
 feeds overlap in a move, and timeouts stretch. Do [the promises](../docs/PROMISES.md) hold under faults? The auditor wrote none of that code.
 
-**The answer.** No run found a lost, doubled or misordered entry. One error was wrong, and is fixed (BUG-2360). Every time limit held in some run, **but many runs missed one,** above all the second for a heal.
+**The answer.** No run found a lost, doubled or misordered entry. One error was wrong, and is fixed (BUG-2360). The one run on a machine that was not overloaded, `tls` on `c239a16a`, kept all of its times. **Many others missed one,** above all the second for a heal.
 
 ## What ran
 
-The machine has 32 cores, and was shared with builds and tests, so its load average never fell below 37. Two to four runs went side by side. Data was in memory, so no sync was tested. Nodes were release builds without LTO.
+The machine has 32 cores, and was shared with builds and tests, so its load average was 37 or more until the last two runs. Two to four runs went side by side. Data was in memory, so no sync was tested. Nodes were release builds without LTO.
 Runs of `main.py` had `--rate 150 --excuse-slow-nodes`. No limit was changed. *Median* is that of appends, whose limit is 75 ms.
 
 | Commit | Run | Acknowledged | Load | Result |
@@ -30,15 +30,19 @@ Runs of `main.py` had `--rate 150 --excuse-slow-nodes`. No limit was changed. *M
 | | `crowd.py 4` | 81,666 | 71 to 131 | Passed |
 | | `hostile_tokens` | 55,119 | 180 to 236 | Late: median 1.6 s |
 | | `applications` | 168,200 | 112 to 236 | **Ended** after 8 of 17 faults (BUG-2361). Late: heal 1.98 s, backlog 9.7 s, wait in a split 1.87 s, round a cut 3.4 s, takeover 5.8 s, median 753 ms |
+| | `bucket` | 188,590 | 106 to 166 | Late: heal 2.05 s, median 104 ms |
 | `c239a16a` | `crowd.py 5` | 84,729 | 116 to 149 | Passed |
+| | `catch_up` | 120,440 | 73 to 144 | Passed |
+| | `applications` | 173,206 | 94 to 166 | Late: heal 2.35 s, backlog 7.0 s, median 85 ms |
+| | `tls` | 148,078 | 28 to 34 | Passed: heal 0.76 s, backlog 1.9 s, wait in a split 0.13 s, failover 0.04 s, median 7 ms |
 
-`bucket` and seed 1 caught all of their forgeries.
+`bucket`, seed 1 and the last `applications` caught all of their forgeries.
 
 ## Raises, and steered groups
 
 `testing/audit/raises.py` is new. Two regions keep raising ten topics, through the ten faults of `crowd.py`, while clients keep their old `Topic`s.
 It checks each key's order for pipelines, for two clients that take turns and repeat idempotency keys, and for a named writer that reopens. Rivals count up under guards. Tails of topics and of keys must equal a replay.
-One group must do each entry once, another is also moved between regions and told to skip, and a third is reset. A run has 24 to 41 raises and about 60,000 entries.
+One group must do each entry once, another is also moved between regions and told to skip, and a third is reset. A run has 24 to 41 raises and 50,000 to 85,000 entries.
 
 | Commit | Seed | Result |
 |---|--:|---|
@@ -46,13 +50,14 @@ One group must do each entry once, another is also moved between regions and tol
 | | 3 | The script was wrong: it took the refusal of a raise that a rival had overtaken for a fault. It now accepts that only if the count asked for is no multiple of the present one. |
 | `ff20fdc6`, `a7ebbb50` | 3 | **Broken:** a guard got a fatal error for a conflict, three times ([BUG-2360](bug-2360-a-guard-in-a-raise-was-called-a-mistake.md)) |
 | `a7ebbb50`, with the client's fix | 3, 4 | Passed |
+| `c239a16a` | 3 | Passed |
 
 We spoiled seed 3's record in nine ways, and the checks caught each. Its 250,000 old idempotency keys made nodes fetch a state before joining, but none was written to a file until we added tags. Then 62 were.
 Members took over a leaver's feed 27 times in one run.
 
 ## Why heals were late
 
-Links are back 0.3 to 0.45 s after a heal, or 0.5 to 0.65 s with TLS. Even the runs that passed took 0.79 to 0.96 s at worst, so any one delay misses the second.
+Links are back 0.3 to 0.45 s after a heal, or 0.5 to 0.65 s with TLS. Even the runs that passed took 0.76 to 0.96 s at worst, so any one delay misses the second.
 
 - Seed 1: a restarted node got its links 0.35 s after the others ([BUG-2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md)). That does not look like the machine.
 - `retention`: east had moved nine lanes in the split, and far was still changing sources 1.1 s after the heal.
