@@ -22,7 +22,7 @@ Settings were the defaults, with 1 GiB retained. Runs measured 12 s. No run that
 
 ## The first series
 
-The code was 01a0e1d6, on the branch `tries/byte-path-switches`. Rows are in the order of their runs. Times are p50/p99 in ms, and the control's are the range over its three sites. Cores are those of the nine whole machines.
+The code was 01a0e1d6. Rows are in the order of their runs. Times are p50/p99 in ms, and the control's are the range over its three sites. Cores are those of the nine whole machines.
 
 | 300,000 a second | Cores | Append | Remote delivery | Longest local wait |
 |---|--:|--:|--:|--:|
@@ -67,3 +67,17 @@ In the first three of those, the tails fell 6 to 13 s behind and were stopped, s
 - **Copies always went one way round their ring,** so one pair carried all of them and its neighbour none.
 - **The balancer moved the hot lane itself,** within 3 s of its becoming hot, and its appends then got slower.
 - **Single atomic appends waited for seconds** when no plain one waited over 0.8 s.
+
+## The second series: is the pacer the limit?
+
+We guessed that the pacer took these machines' noise for a queue. Twelve new machines ran a split of 20 s at 150,000 a second, which leaves 2 million. The host of far's readers withheld about 2 of their 6 cores.
+
+| Code | Catch-up | Far's worst second of append p99 |
+|---|--:|--:|
+| The pacer of [290](290-a-backlog-starts-at-full-speed.md) | 16 s | 0.9 s |
+| Three runs that were meant to vary it, but had a build with no switches | Far's tails were still behind after 26 s | 2.4 s and more |
+| The pacer of [380](380-what-limits-a-catch-up.md) | 11.5 s | 2.5 s |
+| No pacer, and longer writes of copies | About 19 s to copy | 4.8 s |
+
+**The guess was wrong.** With no pacer it was no faster, and appends waited for seconds. Each server stores every byte when a site has three, and these stored 30 to 100 MB/s. The third question needs more servers.
+In the last run, some atomic appends waited 18 s. By reading, the SDK waits three times its last latency before it repeats a request, and then doubles that.

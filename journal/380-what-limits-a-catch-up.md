@@ -1,6 +1,6 @@
 # What limits a catch-up
 
-2027-01-08. Status: not adopted. Code: commit f9a90f58, which still has its switches and tracing.
+2027-01-08. Status: [the reader's part](#a-tail-that-is-behind) is in use, and the pacer is not. That is commit 1b44c1b0, which still has its switches and tracing.
 
 ## The problem
 
@@ -20,7 +20,7 @@ These are single runs of that commit on a quiet 32-core machine. None had a viol
 | `catch-up-narrow` | 6.3 s | 6.9 s | 0.2 s |
 
 **The stall is a reader that has fallen behind.** Each then gets about 100 MB/s while the processors are idle, so faster copying made it worse. A reader that is held up for 6 s shows the same on one busy machine, at a steady 300,000 entries a second.
-The likely cause is that a tail gets one page of 512 KiB for each of its connection's turns, however far behind it is. That is from reading `await_page`. No fix has been measured.
+The likely cause is that a tail gets one page of 512 KiB for each of its connection's turns, however far behind it is. That is from reading `await_page`.
 
 The pacer was not the limit there. A node stored 600 to 750 MB/s at most, while records waited in memory.
 
@@ -46,3 +46,16 @@ BUG-2042's two model tests passed with the sixth row. With that commit, append p
 - Without the rule for thin links, BUG-395's stalls were 335 to 645 ms. So that rule cannot simply go.
 - Probing after the first window, and sizing the new session by the probe, took BUG-1122 from 1.9 s to 1.1 to 1.3.
 - To raise a window whenever its feeds seem level, for BUG-2182, broke two scripts of thin links. Records can probably come before their source's status.
+
+## A tail that is behind
+
+Such a tail now gets its next page at once. Each row ran on a quiet 32-core machine of its own, so they cannot be compared closely. None had a violation.
+
+| Code | `catch-up`: seconds, and longest local wait | `hot-shard`: local delivery p99, and server cores |
+|---|--:|--:|
+| Before | 9.2, 5.7 s | 338 ms, 10.0 |
+| Any tail that is behind, with [390](390-readers-share-work-and-drop-out-by-shard.md)'s changes (a6b81532) | 4.0, 0.07 s | 30 ms, 9.8 |
+| **Only one whose page filled a write of 128 KiB, without those** | 7.9, 4.7 s; 7.4, 3.3 s; 7.9, 4.8 s | 53 ms, 12.9 |
+
+The last is in use, since 390's changes fail two scripts. Its `catch-up-long` took 3.5 s, with a wait of 0.48 s. So the hot shard's readers are mended, and `catch-up` is not.
+Three things differ between the last two rows: the threshold, 390's changes, and a machine that was about 30% slower. Which one matters is not known.

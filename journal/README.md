@@ -72,6 +72,8 @@ Older entries use earlier words:
 | 134 | [A slightly late node gets less work, and moves are made together](134-fewer-and-cheaper-moves.md) | Succeeded by [281](281-one-rule-ejects-a-slow-node.md) |
 | 135 | [The first runs at full scale were limited by packets and by moves](135-first-runs-at-full-scale.md) | Open |
 | 281 | [One rule ejects a very slow node, and only bytes move load](281-one-rule-ejects-a-slow-node.md) | In use |
+| 370 | [Timeouts stretch while most nodes wait for a core](370-timeouts-stretch-in-a-starved-region.md) | In use |
+| 372 | [A hot lane stays, and the others make room](372-a-hot-lane-stays.md) | In use |
 
 ## Shipping between regions
 
@@ -82,6 +84,7 @@ Older entries use earlier words:
 | 66 | [Retransmissions filled a slow link during a catch-up](66-full-links.md) | In part: see [88](88-one-scheduler.md) |
 | 291 | [One shipping window for each pair of nodes](291-one-window-for-each-pair.md) | In use |
 | 292 | [One table of paths](292-one-table-of-paths.md) | In use |
+| 371 | [A lane's old feeds overlap its new ones](371-old-feeds-overlap-new-ones.md) | In use |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) | In use |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) | In use |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) | In use |
@@ -96,6 +99,7 @@ Older entries use earlier words:
 | 62 | [A client keeps a congestion window for each lane](62-the-front-door.md) | In use |
 | 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) | Corrected by [131](131-shipping-on-noisy-machines.md) |
 | 290 | [A backlog starts at full speed](290-a-backlog-starts-at-full-speed.md) | In use |
+| 380 | [What limits a catch-up](380-what-limits-a-catch-up.md) | In part |
 | 74 | [Tokens get max-min fair shares of a node, not quotas](74-fair-shares-not-quotas.md) | In use |
 | 11 | [Thread wake-ups cost more than the appends did](11-rounds.md) | Succeeded by [91](91-batch-once-at-the-head.md), [92](92-the-engine-sends-until-it-is-busy.md) |
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) | In part: see [270](270-one-interval-for-all-lanes.md) |
@@ -109,9 +113,12 @@ Older entries use earlier words:
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) | In use |
 | 242 | [Clients find moved nodes, and name a lasting rejection](242-clients-find-moved-nodes-and-name-rejections.md) | In use |
 | 243 | [A stalled log, and a shortage of files](243-a-stalled-log-and-a-shortage-of-files.md) | In use |
-| 264 | [Threads are chosen at start-up](264-threads-are-chosen-at-start-up.md) | In use |
+| 264 | [Threads are chosen at start-up](264-threads-are-chosen-at-start-up.md) | In part: see [353](353-a-busy-engine-has-its-own-thread.md) |
 | 270 | [One interval for all lanes](270-one-interval-for-all-lanes.md) | In use |
 | 271 | [Fewer empty records at a trickle](271-fewer-epochs-at-a-trickle.md) | In use |
+| 353 | [A busy engine has its own thread](353-a-busy-engine-has-its-own-thread.md) | In use |
+| 360 | [When replication overruns the turn](360-when-replication-overruns-the-turn.md) | Not adopted |
+| 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
 | 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
 
 ## Reading
@@ -127,6 +134,7 @@ Older entries use earlier words:
 | 235 | [Offsets come from a running total in each chunk](235-totals-and-offsets.md) | In use |
 | 300 | [A short read takes one page of each stream](300-a-short-read-takes-one-page.md) | In use |
 | 301 | [One subscription for each client and node](301-one-subscription-for-each-client-and-node.md) | In use |
+| 390 | [Readers share their work by token, and drop out by shard](390-readers-share-work-and-drop-out-by-shard.md) | Not adopted |
 
 ## Storage, history and repair
 
@@ -166,6 +174,9 @@ Older entries use earlier words:
 | 331 | [A restore resumes by making the same objects again](331-resuming-a-restore.md) | In use |
 | 332 | [A checkpoint's large states are written beside the log](332-states-beside-the-log.md) | In use |
 | 340 | [The bucket's scrub goes round within a week](340-a-scrub-that-ends.md) | In use |
+| 420 | [A new member fetches a large state before it joins](420-a-new-member-fetches-first.md) | In use |
+| 421 | [Another region's trimmed copy is kept beside a loss](421-partial-copies.md) | In use |
+| 422 | [One request for the region finds a rollback](422-one-request-finds-a-rollback.md) | In use |
 
 ## Topics, groups and snapshots
 
@@ -190,6 +201,9 @@ Older entries use earlier words:
 | 311 | [Kafka's consumers share a window of encoded batches](311-consumers-share-a-window.md) | In use |
 | 312 | [One barrier for each interval, and one request for each node](312-one-barrier-for-each-interval.md) | In use |
 | 313 | [A Kafka group that has moved can be spared what it consumed](313-a-fetch-filter-after-a-move.md) | In use |
+| 400 | [A Kafka consumer's replay comes in large pages](400-a-kafka-replay-in-large-pages.md) | In use |
+| 401 | [A producer at its limit in flight does not make a node batch](401-a-producer-at-its-limit-does-not-make-a-node-batch.md) | In use |
+| 402 | [Kafka's connections move between threads](402-kafka-connections-move-between-threads.md) | In use |
 | 320 | [320: A group reads several topics, in classes of shards](320-a-group-reads-several-topics.md) | In use |
 | 321 | [321: A reset begins a generation, and a skip is a record of its own](321-steering-a-group.md) | In use |
 | 322 | [322: A batch's idempotency key becomes a key for each lane](322-a-batch-has-a-key-for-each-lane.md) | In use |
@@ -197,6 +211,8 @@ Older entries use earlier words:
 | 324 | [324: A state machine's updates share their reads](324-updates-share-their-reads.md) | In use |
 | 325 | [325: A large group has a leader, whose digests spare the others its log](325-a-large-group-has-a-leader.md) | In use |
 | 326 | [326: A name or key that is used again carries nothing over by mistake](326-what-a-name-or-key-carries-over.md) | In use |
+| 410 | [A raise is a fence at an epoch, which every record names](410-raising-a-count.md) | In use |
+| 411 | [HTTP, groups and updates, measured in release builds](411-the-speed-of-http-and-groups.md) | Measurements |
 
 ## Security
 
@@ -256,6 +272,8 @@ Older entries use earlier words:
 | 263 | [The audit of 0.5](263-the-audit-of-0.5.md) | A review |
 | 351 | [351: A review of the rewrites since 38cc8214, and of the fault tests that changed with them](351-a-review-of-the-rewrites-and-their-tests.md) | A review |
 | 350 | [350: The audit after the rebuild](350-the-audit-after-the-rebuild.md) | A review |
+| 352 | [Three servers a site](352-three-servers-a-site.md) | Measurements |
+| 430 | [A parcel tracker, and raises, tried from outside](430-parcel-tracking-and-raises-from-outside.md) | A review |
 
 ## Baselines
 

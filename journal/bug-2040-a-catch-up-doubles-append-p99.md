@@ -13,4 +13,4 @@ Most seeds drain at 75 to 95% of the spare bandwidth, but some at 60 to 70%, whe
 
 **The cause** was not traced. A backlog [starts at full speed](290-a-backlog-starts-at-full-speed.md), and a distant sender obeys a cut a round trip late. That is over 1% of so short a catch-up.
 
-**The tests** are the `open_bug_` scripts in `testing/sim/tests/sim/pacing.rs`.
+**The test** is the `open_bug_` script in `testing/sim/tests/sim/pacing.rs`. The one with 5 ms of jitter now passes, but by a change of timing and not by a fix.

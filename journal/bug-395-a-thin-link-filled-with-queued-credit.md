@@ -68,3 +68,4 @@ of the open bug's. The test above is weaker, and guards only what was fixed.
 **Review.** An independent review kept a region's links full with bursts of local appends through a heal. The pause slowed the catch-up, and did not stop it (`a_catch_up_ends_though_local_appends_keep_the_links_full`).
 
 **The rest, 2027-01-08.** On a thin link, a window now holds little more than a round trip, and all 32 seeds stayed under 300 ms ([290](290-a-backlog-starts-at-full-speed.md#thin-links)). After later changes of timing, seed 11 took over 300 ms, so it is rarer, and not gone.
+Since then all 32 pass again, with no fix, so that script is an ordinary test.

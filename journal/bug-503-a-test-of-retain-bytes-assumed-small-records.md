@@ -12,3 +12,5 @@ That record usually had 15 entries, and once, with 0.3.0, 16. A record may have 
 Its appends and its other checks are unchanged. It makes one more read.
 
 **The cost.** None.
+
+**Again, 2027-01-08.** It failed once under load with 527 left, which fits a record of 45. The test counted 32 at most. But a record ends only with the batch that fills it, so it can have 46, and that is now the most that is counted.

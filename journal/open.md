@@ -9,15 +9,28 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 |---|---|---|
 | Losses and wrong answers | All that 0.4.0 listed, and BUG-1601 to 1610. Each had an independent attempt to break it ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)). | That attempt was only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that those attempts led to (BUG-1820 to 1886) have had none. |
 | Formats | One version on the wire, stores of formats 4 to 6, recordings of both releases, and an upgrade from the real 0.4.0 | Record format 6 when it is released. No test raises the peer version alone. |
-| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md) | `NodeContext` has over 20 fields, and should have 12. The client has an import cycle of 12 files. The pure part of groups is still in `client/src/machine`. |
-| Data path | One interval, one message and one fsync for all lanes, fixed threads, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`, and the regression BUG-2000. The engine's cost for each request and record, which a progress table and one request for all lanes were to cut. Touching copies once. Fair queues by shard. The idle mode. TLS, real disks, other sizes and a run of ten minutes are untimed. |
-| Links and placement | A meter for each link, resets, fixed connections between nodes, noise in the seeds, one rule of ejection, and balance by the minute | Starting feeds before a planned move. Frames have no priorities, so the parts of catch-ups and pages remain, as does widening for clients. A head's complaint is still a second rule. |
-| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, and the regressions BUG-2041, 2042, 2181 and 2182. The pacer does not count the foreground's bytes, and `ship/` is no shorter. docs/FLOW_CONTROL.md is not yet one list of twelve mechanisms. |
-| Readers | Bounded reads, one subscription for each client and node, and both in the benchmark and the seeds | BUG-384, pages off the engine, and the targets. Five minutes of polls, and their pause, have not run. |
-| Kafka | Everything but speed and CreatePartitions. The checker judges its histories, and its tests have run against a real Kafka. | The speed targets with large batches, one partition and replays. A node has one Kafka thread. |
-| Groups and topics | Several topics, steering, large groups, concurrent updates, batches, and deleting a topic | Raising a topic's count, the console's pages, BUG-1084, deletions in the seeds, the speed targets, and a new user's trial |
-| Operations | BUG-1611 to 1616, a bucket's cost, resumed restores, states beside the log, the chart and renewals | BUG-361 for a joining member, and BUG-1480. Turning TLS on or off cannot roll. |
-| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new or mended ones were run in batches by hand, or not at all. Ejection, subscriptions, deletion and renewals have few or none. |
+| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md). `NodeContext` has 12 fields, but only because three of them are groups. | The client's import cycle. The pure part of groups is still in `client/src/machine`. |
+| Data path | One interval, one message and one fsync for all lanes, a thread for a busy engine, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`, and the regression BUG-2000. One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. No run of ten minutes. |
+| Links and placement | A meter for each link, noise in the seeds, one rule of ejection, timeouts that stretch, feeds that overlap in a move, and the list of twelve mechanisms | BUG-2041 on busy links, BUG-1020 and `kill-at-peak`. Frames have no priorities, by decision. |
+| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, BUG-395, 1121, 1122 and 2040, and the regressions BUG-2042 and 2182. The ring of copies runs only one way, and `ship/` is no shorter. |
+| Readers | Bounded reads, one subscription for each client and node, and both in the benchmark and the seeds | BUG-384, pages off the engine, and the targets. Five minutes of polls, 32 replays, a stopped reader and the sweeps have not run. |
+| Kafka | Everything but speed | CPU with large batches, one partition, one waiting producer and replays. p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
+| Groups and topics | Everything but speed, and [a new user's trial](430-parcel-tracking-and-raises-from-outside.md) | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
+| Operations | All of it, with the limits below | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
+| Separate machines | [Three servers a site](352-three-servers-a-site.md), beside the control | The full load, faults, a catch-up on more servers, and scaling. Whether the relay pays. |
+| The manual | The architecture, and the pages on testing and benchmarks, are short | The other pages. PERFORMANCE.md and SCALE.md are still 0.2's. |
+| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new or mended ones were run in batches by hand, and 82 and 592 not at all. Subscriptions have none, and 91 has no test that passes. |
+
+These are built and not in use. Each commit is in the history, and its changes are not in the tree.
+
+| Commit | What it has | Why not |
+|---|---|---|
+| a6b81532 | Cheaper polls (22 and 32 ms), fair subscriptions, the readers' scenes, and a `catch-up` of 4.0 s ([390](390-readers-share-work-and-drop-out-by-shard.md), [380](380-what-limits-a-catch-up.md#a-tail-that-is-behind)). **Take this first.** | It fails `a_catch_up_delays_no_local_delivery_unless_the_links_are_full` and `so_do_moves_for_balance`. |
+| 8e7c5318 | The client with no large import cycle | Untested |
+| 3c2ba72b | A fix of BUG-2000. Also unbatched synchronous clients, ticks on the turn, and a larger least window for atomic appends. | It fails four long tests, and those three were never compiled. |
+| a2cf513a | A second fix of BUG-2182 | Untested. The first broke two scripts. |
+| 1b44c1b0 | A pacer that subtracts the foreground | It fails four scripts. |
+| 54eeebd3 | A fix of BUG-1020 | It breaks two tests. |
 
 A redesign must keep these:
 
@@ -65,14 +78,21 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
-- When every node is short of CPU, heads' complaints set nodes aside again and again, at 3 to 20 moves a second. They can set aside more than a quarter of a region.
+- In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` fails under salt 1, and BUG-1020's script under salts 1 and 2.
+- Balancing by bytes underweighs a head's CPU, so a node that returns at the peak may not relieve the busiest. On separate machines, sources turned to a third region and back every 10 s.
+- After seconds of congestion, single atomic appends have waited 5 to 18 s, far longer than plain ones ([352](352-three-servers-a-site.md)).
+- Compacting entries that compress takes up to twice the CPU of appending them, from 20 s on. Short scenes and random payloads leave that out.
+- A stale `waiting_since` can keep a subscribed reader reading admissions for itself.
+- A raise cannot be undone, and does not warn that tags other than keys are in use. It then refuses sound ones too, such as `account-17` with the key `17`. Raises that a region has not heard of can take a group past 2,048 shards, and nobody can then join it.
+- After a raise, a Kafka producer's batches that were already placed fail while later ones succeed. Kafka's consumers keep no order between a key's old and new partition.
+- A broker that wakes from a pause takes its groups back for 100 ms. The console does not list Kafka's groups.
 - A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
 - Five or more clients of one node that each wait for every answer get one append in each interval. Up to 16 appends in an interval used to go at once.
-- With a bucket, retention by age leaves an idle stream's last records untrimmed. That was seen in the simulator, for 20 s with an age of 1 s.
+- An object from before BUG-2320's fix keeps an idle stream's last entries until the next append. A restore does not use a partial copy ([421](421-partial-copies.md)). A bucket that lags by over 3 s still lets a catch-up fill a disk.
 - An entry that overruns a subscription's window drops all of that client's readers of the stream to their own reads, for 50 ms to 3 s. Subscriptions' work is in no token's allowance.
 - A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
 - Until a client hears of a deletion, entries that share a batch with that topic's get a retryable refusal, and later ones can pass them.
-- For the 200 s until a rollback of an S3 bucket is noticed, a lane that the old copy accounts for goes on writing to it. A lost oldest object, or a damaged manifest, takes 40 minutes to notice. Those were 5 s and a minute.
+- In S3, the loss of one stream's newest object alone takes 200 s to notice, and that of its oldest 40 minutes. Those were 5 s and a minute. Scripts show that nothing is evicted on their word meanwhile.
 - By arithmetic, the scrub takes a region past $10 a month idle at about 400,000 objects, and past $100 under a light load at 4 million. Each move of a lane costs a few dozen requests. The cost with retention is unmeasured.
 - What 0.4.0 stored cannot be mended. A writer's name has no owner until 0.5 opens it, and the gaps that 0.4.0 left in its numbers read as committed. A result of `commit_with` stays in its group's log until that is trimmed.
 - A result of `commit_with` on another lane is also in its coordinator's record. No client can read that copy, but it stays on disk with the group's log.
@@ -94,19 +114,23 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Missed targets
 
-These are short runs on a quiet machine, of code that was still changing. Only `main` was compared with 0.4.0 ([264](264-threads-are-chosen-at-start-up.md#the-data-path-as-a-whole)).
+These are short runs on quiet machines, most of them single. The same code differs by up to 30% between machines. [353](353-a-busy-engine-has-its-own-thread.md) compares with 0.4.0.
 
 | Scene | Now | Target |
 |---|---|---|
-| `main` | 107,000 a core, p99 13 to 14 ms, delivery 31 and 160 ms | 150,000, 10, 25 and 150 |
-| `full-load` | Holds 2 million, at a p99 of 51 ms | 3 million |
+| `main` | 100,000 to 107,000 a core, p99 13 to 14 ms, delivery 31 and 160 ms | 150,000, 10, 25 and 150 |
+| `full-load` | Usually holds 2 million, at a p99 of 57 ms | 3 million |
 | `trickle`, `light`, `many-nodes`, `many-clients` | 1.4, 3.5, 5.8 and about 4 cores | 0.8, 3, 5 and 3 |
 | `many-lanes` | 73,000 a core, p99 44 ms | 110,000 and 12 |
-| `catch-up` | 6.2 s, and a stall of 2.4 s that is not traced | 3.5 and 0.5 |
-| `tails`, `polls` | 5.3 cores and 41 ms; 27 ms | 5 and 40; 25 |
+| `hot-shard` | p99 13 to 18 ms. Remote delivery takes 0.5 s for two seconds, and then under 0.2. | 12; 0.2 |
+| `overload` | No lane moves, but its backlog outlasts the scene | |
+| `kill-at-peak` | Three survivors fall behind, and waits grow to 14 s. That was before the engine could move. | 0.3 s |
+| TLS; a real disk | 1.6 and 1.5 times 0.4.0's rate for each core | 2 |
+| One region flat out; 20,000 shards; 10 KB; a lone append | 2.7 million; p99 16, 12 and 4.9 ms | 0.4.0's 3 million; 9.5, 5.5 and 1.9 |
+| `catch-up`; `catch-up-long` | 7.4 to 7.9 s, with a stall of 3 to 5 s while its tails lag; 3.5 s | 3.5 and 0.5; 2.5 |
+| `tails`, `polls` | 5.3 cores and 41 ms; 27 ms, and 73 on a slow machine | 5 and 40; 25 |
 | 15,000 narrow tails; 5,000 polls a second; one replay | 122 ms; 91 ms; 2.7 million a second | 40; 25; 4 million |
-| `hot-shard`, `overload`, `kill-at-peak`, `catch-up-long` | Not run on a quiet machine. The first three failed on a starved one, with no violation. | |
-| HTTP's batches; Python's updates | 130,000 to 214,000 and 2,200 a second, on a busy machine | 300,000 and 5,000 |
+| Large HTTP reads; updates from Python's threads; forming 256 processes | On a busy machine: 25 to 60% of Rust's speed; 1,800 to 3,000 a second; 6.8 s | 50%; 5,000; 3 |
 
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.
@@ -129,7 +153,7 @@ These are short runs on a quiet machine, of code that was still changing. Only `
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
-- A restored region can begin its oldest reads after entries that the backup still has, if they had expired in that region but not yet in the one that made the backup.
+- A restored region can begin its oldest reads after entries that the backup still has. The simulator allows that if they had expired in that region, and otherwise it is BUG-2400.
 - A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
 - In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
@@ -146,9 +170,12 @@ These are short runs on a quiet machine, of code that was still changing. Only `
 - [The audit of the rebuilt code](350-the-audit-after-the-rebuild.md) found no loss or wrong answer, but missed its times for splits and heals, at load averages of 34 to 248. It needs free cores.
   `bucket` reached 3 of its 17 faults. Steering groups, retention, TLS, the drills and the last commits were left out.
 - Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
-- No seed deletes a topic, sends a keyed batch, has a large group, takes a barrier, or has `upload_after` over 1 s. Only scripts do. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
-- The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. A planted bug in `RunReceipt::known_offset` survives the test of Kafka's histories.
-- `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. Its catch-up filled disks of 32 MiB, and their lanes then moved again and again.
+- No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
+- The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. The fixes of BUG-2380 to 2382 have had only a reading, and those of 2340, 2341 and 2360 none.
+- `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. It has passed since the fix of BUG-2321.
+- Three checks were loosened. `full_region.rs` counts only the parts of states. The reproduction of BUG-1480 accepts a `status` that names the loss. That of a group after a restore waits 39 s for the first upload, and not 14.
+- `testing/open_bugs/bug_384.py` offers a version that nodes refuse, so it floods them only with handshakes. A real flood leaves others 6 to 8% of their appends on two loaded cores.
+- Twelve real nodes on one core missed the benchmark's deadline, before and after the timeouts stretched. So did one run at 2.5 million a second on a full machine. Their violations were probably only those deadlines, and were not read.
 - No test shows that a source on a thin link leaves the shared credit to a fast one. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
 - Object Lock and a bucket's redirect to its region have run only against mocks.

@@ -131,11 +131,11 @@ async fn a_small_topic_that_is_kept_forever_does_not_keep_its_lane_on_disk() {
     assert_eq!(data(&rig, "--topic ledger").await, "x".repeat(60));
     rig.shell.run("read --shard 1").await.fails(1, "retention");
     let left = rig.shell.run("read --shard 1 --topic ledger --from oldest --json").await.json().len();
-    // An entry may go once 8 MiB follow it, counting its own record. That has 32 of these at most. One more
-    // entry allows for the rest of the log.
+    // An entry may go once 8 MiB follow it, counting its own record. That has 46 of these at most: 31, and
+    // the batch that fills it. One more entry allows for the rest of the log.
     let newest_gone = (60 + 10 * 64usize).saturating_sub(left + 1);
     let own_record = times.iter().take(newest_gone + 1).filter(|it| Some(*it) == times.get(newest_gone));
-    let own_record = own_record.count().min(32);
+    let own_record = own_record.count().min(46);
     assert!(
         (60 + 8 * 64 - 1 - own_record..60 + 14 * 64).contains(&left),
         "{left} entries are left, after a record of {own_record}"
