@@ -274,6 +274,7 @@ Older entries use earlier words:
 | 350 | [350: The audit after the rebuild](350-the-audit-after-the-rebuild.md) | A review |
 | 352 | [Three servers a site](352-three-servers-a-site.md) | Measurements |
 | 430 | [A parcel tracker, and raises, tried from outside](430-parcel-tracking-and-raises-from-outside.md) | A review |
+| 435 | [The audit of raises, buckets, and what the last one left out](435-the-audit-of-raises-and-buckets.md) | A review |
 
 ## Baselines
 

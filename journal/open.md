@@ -73,6 +73,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
 | [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
+| [2400](bug-2400-a-restored-region-skips-its-oldest-admission.md) | medium | A restored region can skip the entries of its oldest admission |
 
 <!-- end -->
 
@@ -139,7 +140,7 @@ These are short runs on quiet machines, most of them single. The same code diffe
 
 ## Doubts
 
-- Of 1,005 new seeds on the rebuilt code, one failed (BUG-2190, fixed). More are needed.
+- About one seed in 1,500 has found a new bug in the rebuilt code (BUG-2190, 2400). Any change of timing gives CI's seeds new schedules.
 - Seed 82000921 has a late heal that has not been traced. In one audit on a saturated machine, local appends waited 4 s in a one-way split (journal 263).
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
@@ -167,8 +168,8 @@ These are short runs on quiet machines, most of them single. The same code diffe
 
 ## Not checked
 
-- [The audit of the rebuilt code](350-the-audit-after-the-rebuild.md) found no loss or wrong answer, but missed its times for splits and heals, at load averages of 34 to 248. It needs free cores.
-  `bucket` reached 3 of its 17 faults. Steering groups, retention, TLS, the drills and the last commits were left out.
+- [The last audit](435-the-audit-of-raises-and-buckets.md) found nothing lost, doubled or misordered, at a low rate. Its one timed run with enough cores kept every limit, and 13 on a full machine missed one.
+  It left out syncs, the full load, upgrades, S3, Kafka, forced moves of groups, and raises with a bucket. BUG-2361 and 2362 have no test.
 - Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. The fixes of BUG-2380 to 2382 have had only a reading, and those of 2340, 2341 and 2360 none.
