@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 
 use super::{Capacity, Disk};
-use crate::format::names::{LOG_SUFFIX, SPARE};
+use crate::format::names::{LOG_SUFFIX, SPARES};
 
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
@@ -54,6 +54,10 @@ impl FileDisk {
         })?;
         let (readers, log_writers, other_writers) = Default::default();
         Ok(Self { read_errors: ReadErrors::default(), path, folder, readers, log_writers, other_writers })
+    }
+
+    fn spares(&self) -> impl Iterator<Item = PathBuf> {
+        SPARES.iter().map(|name| self.path.join(name))
     }
 
     fn close(&self, name: &str) {
@@ -162,15 +166,20 @@ impl Disk for FileDisk {
     }
 
     fn create_or_reuse(&self, name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(SPARE), self.path.join(name)).or_else(|_| self.create(name))?;
+        let spare = self.spares().find(|spare| spare.exists());
+        let reused = spare.map(|spare| fs::rename(spare, self.path.join(name)));
+        if !matches!(reused, Some(Ok(()))) {
+            self.create(name)?;
+        }
         // After a write that found no room, there are handles to the file that the rename has just replaced.
         self.close(name);
         Ok(())
     }
 
     fn recycle(&self, name: &str) -> io::Result<()> {
-        if self.path.join(SPARE).exists() || fs::rename(self.path.join(name), self.path.join(SPARE)).is_err()
-        {
+        let vacancy = self.spares().find(|spare| !spare.exists());
+        let kept = vacancy.map(|spare| fs::rename(self.path.join(name), spare));
+        if !matches!(kept, Some(Ok(()))) {
             return self.remove(name);
         }
         self.close(name);

@@ -31,7 +31,7 @@ pub trait Disk: Send + Sync {
     /// Overwriting is much cheaper than growing a file, whose length a sync must then save too.
     fn create_or_reuse(&self, name: &str) -> io::Result<()>;
 
-    /// Like [`Self::remove`], but it may keep the blocks of one file for reuse.
+    /// Like [`Self::remove`], but it may keep the blocks of a few files for reuse.
     fn recycle(&self, name: &str) -> io::Result<()>;
 
     /// Makes a file that takes up space, without writing to it.

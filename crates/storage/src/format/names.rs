@@ -8,7 +8,7 @@
 //! NUMBER-SALT.pack    compacted records, with their index; packs and segments are numbered together
 //! NUMBER.trims        what retention has dropped
 //! LANE-NAME.part      an attachment: a large part of a lane's state
-//! spare               a deleted segment, kept to be overwritten by the next
+//! spare, spare-N      deleted segments, kept to be overwritten by the next
 //! *.ballast           space set aside for getting out of a full disk
 //! ```
 
@@ -17,7 +17,8 @@ use sennit_wire::Lane;
 use super::MAX_NUMBER;
 
 pub const IDENTITY: &str = "identity";
-pub const SPARE: &str = "spare";
+/// Retention frees segments in bursts, so one spare would leave half of a busy log to be written to new files.
+pub const SPARES: [&str; 3] = ["spare", "spare-1", "spare-2"];
 pub const LOG_BALLAST: &str = "log.ballast";
 pub const TRIMS_BALLAST: &str = "trims.ballast";
 pub const LOG_SUFFIX: &str = ".log";

@@ -237,7 +237,7 @@ impl Deletion {
             disk.recycle(&self.id.file_name())?;
         } else {
             disk.remove(&self.id.file_name())?;
-            disk.remove(names::SPARE)?;
+            names::SPARES.iter().try_for_each(|spare| disk.remove(spare))?;
         }
         disk.remove(&self.id.index_name())?;
         let mut unused = self.old_trims_files.iter().filter(|number| **number != whole_trims.file);
