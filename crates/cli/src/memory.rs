@@ -32,7 +32,7 @@ pub fn keep_a_warm_reserve(bytes: usize) {
         loop {
             let before = cpu_time();
             thread::sleep(WARM_EVERY);
-            if cpu_time().saturating_sub(before) > WARM_EVERY / 4 {
+            if cpu_time().saturating_sub(before) > WARM_EVERY / 4 && sennit_wire::trial!("WARM", 1) == 1 {
                 let mut reserve = Vec::<u8>::with_capacity(bytes);
                 reserve
                     .spare_capacity_mut()

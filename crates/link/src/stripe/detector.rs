@@ -48,7 +48,7 @@ impl CongestionDetector {
         sample.waited += now - since;
         let elapsed = now - sample.began;
         let sample = self.sample.take_if(|sample| sample.waits >= MIN_WAITS && elapsed >= MIN_SAMPLE)?;
-        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed;
+        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && sennit_wire::trial!("STRIPE", 1) == 1;
         is_congested.then(|| (sample.bytes as f64 / elapsed.as_secs_f64()) as u64)
     }
 }

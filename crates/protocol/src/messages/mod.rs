@@ -93,7 +93,7 @@ impl Channel {
     pub fn connections(self, is_between_regions: bool) -> usize {
         match (self, is_between_regions) {
             (Self::Control, _) | (Self::Data, true) => 1,
-            (Self::Data, false) | (Self::Bulk, _) => sennit_link::stripe::MAX_CONNECTIONS,
+            (Self::Data, false) | (Self::Bulk, _) => 1 + 7 * sennit_wire::trial!("STRIPE", 1),
         }
     }
 }

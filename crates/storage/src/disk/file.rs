@@ -57,7 +57,7 @@ impl FileDisk {
     }
 
     fn spares(&self) -> impl Iterator<Item = PathBuf> {
-        SPARES.iter().map(|name| self.path.join(name))
+        SPARES.iter().take(sennit_wire::trial!("SPARES", 3)).map(|name| self.path.join(name))
     }
 
     fn close(&self, name: &str) {
