@@ -33,6 +33,7 @@ type LinkLabels = [(&'static str, String); 2];
 /// What the network threads count for themselves.
 pub struct Metrics {
     pub clients: Gauge,
+    pub engine_has_own_thread: Gauge,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -163,6 +164,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             clients: Gauge::default(),
+            engine_has_own_thread: Gauge::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -215,6 +217,11 @@ impl Metrics {
             "rejected_connections",
             "Connections refused in their handshake",
             self.rejected.clone(),
+        );
+        registry.register(
+            "engine_has_own_thread",
+            "1 while the protocol is too busy to share a thread with sockets",
+            self.engine_has_own_thread.clone(),
         );
         registry.register(
             "forbidden_requests",

@@ -10,14 +10,14 @@ use sennit_protocol::{Config, Input, Server, SigningKey};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, OpenError, Options, Recovered, Store};
 use sennit_wire::BootId;
 use tokio::runtime::{Builder, LocalOptions};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use crate::clock;
 use crate::config::{Settings, file_settings};
 use crate::dispatch::serve;
-use crate::engine::Engine;
 use crate::engine::disks::{BucketThreads, Disks};
+use crate::engine::{Engine, threads};
 use crate::error::NodeError;
 use crate::files::folder_id;
 use crate::metrics::Metrics;
@@ -90,7 +90,8 @@ impl Node {
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
         let kafka_listener = kafka_address.map(listen).transpose()?;
 
-        let (io_threads, specs) = IoThreads::new(config.threads.unwrap_or_else(usual_threads));
+        let thread_count = config.threads.unwrap_or_else(usual_threads);
+        let (io_threads, specs) = IoThreads::new(thread_count);
         let metrics = Metrics::default();
         let shared = Arc::new(Shared {
             directory: NodeDirectory::new(&cluster, config.dial),
@@ -125,12 +126,23 @@ impl Node {
             node.spawn(name, move |shared| jobs.run(&*disk, &shared.inbox))?;
         }
         let bucket = BucketThreads::spawn(&node.shared).map_err(NodeError::System)?;
-        let mut engine = Some((Engine::new(node.shared.clone(), server, started, disks, bucket), end));
+        let (own_thread, loans) = mpsc::channel(1);
+        if thread_count > 1 {
+            node.spawn_async("engine", None, |_| threads::serve_loans(loans))?;
+        } else {
+            drop(loans);
+        }
+        let mut engine =
+            Some((Engine::new(node.shared.clone(), server, started, disks, bucket), own_thread, end));
         for ThreadSpec { name, coalesces, commands } in specs {
             let engine = engine.take();
             node.spawn_async(name, coalesces.then_some(interval), move |shared| async move {
-                if let Some((engine, end)) = engine {
-                    tokio::task::spawn_local(async { end.send(engine.run().await) });
+                if let Some((engine, own_thread, end)) = engine {
+                    tokio::task::spawn_local(async {
+                        if let Some(ending) = threads::run(engine, own_thread).await {
+                            end.send(ending).ok();
+                        }
+                    });
                 }
                 serve(shared, commands).await;
             })?;

@@ -19,6 +19,8 @@ pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
 /// How long a process that is ending waits for stderr to take its last lines.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the engine asks whether it should change threads.
+pub const THREAD_LOAD_INTERVAL: Duration = Duration::from_millis(250);
 /// A round takes no more of clients' requests once they have had this long, whatever they were charged.
 pub const ROUND_REQUESTS_TIMEOUT: Duration = Duration::from_millis(10);
 

@@ -1,14 +1,15 @@
 //! The task that runs the protocol. In each round it gives the server a burst of inputs, advances it once, and sends
 //! each thread its share of the outputs in one message.
 //!
-//! It shares a thread with the links that carry replication, so that their messages reach it without a wake-up. It
-//! sleeps until the server's next deadline, or until an input comes that cannot wait for that.
+//! It usually shares a [thread](threads) with the links that carry replication, so that their messages reach it without a
+//! wake-up. It sleeps until the server's next deadline, or until an input comes that cannot wait for that.
 
 pub mod disks;
+pub mod threads;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use sennit_protocol::{Input, Now, Output, QueueSize, Server};
 use sennit_storage::Failure;
@@ -45,16 +46,18 @@ impl Engine {
         Self { shared, server, disks, bucket, bucket_jobs: 0, round, started }
     }
 
-    /// Runs the server until it has left or halted.
-    pub async fn run(mut self) -> Result<(), Failure> {
-        let (mut burst, mut alarm) =
-            (Burst::default(), Alarm::new().expect("a starting node has a file to spare"));
+    /// Runs the server for about so long. Returns how it ended, if it has left or halted.
+    async fn run_for(&mut self, length: Duration, alarm: &mut Alarm) -> Option<Result<(), Failure>> {
+        let (mut burst, until) = (Burst::default(), now(self.started).time + length);
         loop {
             let round_began = now(self.started);
+            if round_began.time >= until {
+                return None;
+            }
             self.server.advance(round_began);
             self.shared.version.store(self.server.version(), Ordering::Relaxed);
             if let Some(ending) = self.send_outputs().await {
-                return ending;
+                return Some(ending);
             }
             tokio::select! {
                 biased;
