@@ -36,7 +36,7 @@ pub async fn run(mut engine: Engine, own_thread: mpsc::Sender<Loan>) -> Option<R
         if let Some(ending) = engine.run_for(THREAD_LOAD_INTERVAL, &mut alarm).await {
             return Some(ending);
         }
-        if load.take() <= MAX_SHARED_CORES {
+        if load.take() <= sennit_wire::trial!("SHARE", 80) as f64 / 80.0 * MAX_SHARED_CORES {
             continue;
         }
         let Ok(permit) = own_thread.try_reserve() else { continue };
@@ -65,7 +65,7 @@ pub async fn serve_loans(mut loans: mpsc::Receiver<Loan>) {
         let ending = loop {
             let ending = engine.run_for(THREAD_LOAD_INTERVAL, &mut alarm).await;
             let both = load.take() + *network_load.borrow();
-            if ending.is_some() || both < MAX_SHARED_CORES {
+            if ending.is_some() || both < sennit_wire::trial!("SHARE", 80) as f64 / 80.0 * MAX_SHARED_CORES {
                 break ending;
             }
         };
