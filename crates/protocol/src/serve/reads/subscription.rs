@@ -98,6 +98,8 @@ pub(super) struct Subscription {
     is_untried: bool,
     /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
     is_replay: bool,
+    /// Its last page stopped short of all that it may read.
+    is_behind: bool,
     pace: Pace,
     /// It is a replay that the scheduler has kept below its pace, and counts as a tail until it has made that up.
     is_hurried: bool,
@@ -130,6 +132,7 @@ impl Subscription {
             is_warned: false,
             is_untried: true,
             is_replay: false,
+            is_behind: false,
             is_hurried: false,
             stay: Stay { class: ReadClass::Tail, reminded: now, served: 0 },
             checked: now,
@@ -262,7 +265,7 @@ impl Subscription {
     pub fn await_page(&mut self, ctx: &mut NodeContext, slots: &mut ReadSlots, turns: &mut Turns) {
         if self.is_replay {
             self.await_slot(ctx, slots);
-        } else if self.has_end() {
+        } else if self.has_end() || self.is_behind {
             // Its pages will not grow by waiting.
             self.enqueue(ctx, slots, ReadClass::Memory);
         } else {
@@ -464,6 +467,7 @@ impl Subscription {
             self.closed = self.closed.max(page.through.closed);
             self.pace.record(page);
             self.is_hurried &= self.pace.is_too_slow(&ctx.store, stream);
+            self.is_behind = !page.at_end;
             self.is_replay = !page.at_end && !self.is_tail(ctx, page.next_after(self.read.seek.from));
         }
         let last_word = match found {
