@@ -44,7 +44,7 @@ struct AdmissionChunks {
 }
 
 fn cost(record: &Record) -> u64 {
-    record.bytes().len() as u64 + OVERHEAD_BYTES
+    (record.bytes().len() + size_of_val(record.outline())) as u64 + OVERHEAD_BYTES
 }
 
 impl Cache {
