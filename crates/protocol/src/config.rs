@@ -93,7 +93,7 @@ impl Default for Tuning {
         Self {
             replicas: 3,
             min_replicas: 2,
-            relay_above_bytes_per_s: 8 << 20,
+            relay_above_bytes_per_s: (sennit_wire::trial!("RELAY", 8) as u64) << 20,
             epoch: Duration::from_millis(10),
             round: Duration::from_millis(4),
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,

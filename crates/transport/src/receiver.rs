@@ -26,6 +26,7 @@ thread_local! {
 }
 
 pub struct FrameReceiver {
+    large: u8,
     max_frame_bytes: usize,
     prefix: SmallVec<[u8; PREFIX_BYTES]>,
     unfinished: Option<(Prefix, Vec<u8>)>,
@@ -35,7 +36,7 @@ pub struct FrameReceiver {
 
 impl FrameReceiver {
     pub fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, prefix: SmallVec::new(), unfinished: None, failure: None }
+        Self { large: 0, max_frame_bytes, prefix: SmallVec::new(), unfinished: None, failure: None }
     }
 
     /// The whole length of the message that has partly arrived, if one has.
@@ -79,14 +80,15 @@ impl FrameReceiver {
         deliver: &mut impl FnMut(Bytes) -> Result<(), Malformed>,
     ) -> Poll<Result<usize, ConnectionError>> {
         if let Some((prefix, message)) = &mut self.unfinished
-            && let missing @ IN_PLACE_BYTES.. = prefix.length - message.len()
+            && let missing = prefix.length - message.len()
+            && missing >= if self.large > 0 { IN_PLACE_BYTES.min(sennit_wire::trial!("PEEK", 128) << 10) } else { IN_PLACE_BYTES }
         {
             let bytes = ready!(pin!(source.read_buf(&mut message.limit(missing))).poll(cx))?;
             self.deliver_if_whole(deliver)?;
             return Poll::Ready(Ok(bytes));
         }
         SHARED_BUFFER.with_borrow_mut(|buffer| {
-            let mut buffer = ReadBuf::new(&mut buffer[..limit_bytes.min(SHARED_BUFFER_BYTES)]);
+            let mut buffer = ReadBuf::new(&mut buffer[..limit_bytes.min(if self.large > 0 { sennit_wire::trial!("PEEK", 128) << 10 } else { SHARED_BUFFER_BYTES })]);
             ready!(Pin::new(source).poll_read(cx, &mut buffer))?;
             self.absorb(buffer.filled(), deliver)?;
             Poll::Ready(Ok(buffer.filled().len()))
@@ -107,6 +109,7 @@ impl FrameReceiver {
                     let prefix = Prefix::parse(whole, self.max_frame_bytes)?;
                     self.unfinished = Some((prefix, Vec::with_capacity(prefix.length)));
                     self.prefix.clear();
+                    self.large = if prefix.length >= IN_PLACE_BYTES { 8 } else { self.large.saturating_sub(1) };
                 }
             }
             self.deliver_if_whole(deliver)?;

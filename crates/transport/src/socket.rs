@@ -170,7 +170,7 @@ impl Socket {
 fn configure(tcp: &TcpStream) -> io::Result<()> {
     // Some sandboxes lack the option, and a stream works without it.
     #[cfg(target_os = "linux")]
-    SockRef::from(tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+    SockRef::from(tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES * sennit_wire::trial!("UNSENT", 1) as u32).ok();
     tcp.set_nodelay(true)
 }
 

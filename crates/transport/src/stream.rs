@@ -69,6 +69,7 @@ pub struct StripedStream {
 struct Stripe {
     socket: Socket,
     detector: CongestionDetector,
+    wait_began: Option<(std::thread::ThreadId, Duration)>,
     state: StripeState,
     /// Whether TLS may still hold bytes that it has taken.
     needs_flush: bool,
@@ -92,6 +93,7 @@ impl Stripe {
             socket,
             detector: CongestionDetector::default(),
             state,
+            wait_began: None,
             needs_flush: false,
             was_used: true,
             _permit,
@@ -312,11 +314,19 @@ impl StripedStream {
         if Pin::new(&mut connection.socket).poll_read(cx, into)?.is_pending() {
             if self.reassembler.is_mid_item(index) || connection.socket.is_mid_record() {
                 connection.detector.handle_wait(now());
+                connection.wait_began.get_or_insert_with(thread_time);
             }
             return Poll::Pending;
         }
         let bytes = into.filled().len() - before;
         connection.was_used = true;
+        if let Some((thread, before)) = connection.wait_began.take()
+            && let (this_thread, after) = thread_time()
+            && thread == this_thread
+            && sennit_wire::trial!("EXCUSE", 0) == 1
+        {
+            connection.detector.excuse(after.saturating_sub(before));
+        }
         if let Some(bytes_per_s) = connection.detector.handle_bytes(bytes, now) {
             self.striper.send_signal(Signal::Congested { bytes_per_s });
             self.is_congested = true;
@@ -391,6 +401,11 @@ async fn back_off(dial: impl Future<Output = Option<Socket>>) -> Option<Socket> 
         sleep(REDIAL_INTERVAL).await;
     }
     socket
+}
+
+fn thread_time() -> (std::thread::ThreadId, Duration) {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    (std::thread::current().id(), time.try_into().unwrap_or_default())
 }
 
 fn now() -> Time {

@@ -78,3 +78,13 @@ pub use time::*;
 pub use token::*;
 pub use topic::*;
 pub use version::*;
+
+/// A number from the environment, for trials.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *VALUE
+    }};
+}

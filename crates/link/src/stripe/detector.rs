@@ -38,6 +38,11 @@ impl CongestionDetector {
         self.sample.get_or_insert(WaitSample { began: now, bytes: 0, waits: 0, waited: Duration::ZERO });
     }
 
+    /// The receiver spent so much of its present wait on other work, while the bytes may have been there.
+    pub fn excuse(&mut self, busy: Duration) {
+        self.waiting_since = self.waiting_since.map(|since| since + busy);
+    }
+
     /// Returns the connection's rate in bytes a second, if this ends a sample that shows congestion.
     /// It reads the clock only after a wait.
     pub fn handle_bytes(&mut self, bytes: usize, now: impl FnOnce() -> Time) -> Option<u64> {
@@ -45,10 +50,10 @@ impl CongestionDetector {
         sample.bytes += bytes as u64;
         let (since, now) = (self.waiting_since.take()?, now());
         sample.waits += 1;
-        sample.waited += now - since;
+        sample.waited += now - since.min(now);
         let elapsed = now - sample.began;
         let sample = self.sample.take_if(|sample| sample.waits >= MIN_WAITS && elapsed >= MIN_SAMPLE)?;
-        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed;
+        let is_congested = sample.waited * CONGESTED_ONE_IN >= elapsed && sennit_wire::trial!("STRIPE", 1) == 1;
         is_congested.then(|| (sample.bytes as f64 / elapsed.as_secs_f64()) as u64)
     }
 }

@@ -109,7 +109,7 @@ impl IoThreads {
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
+        let in_use = open.saturating_sub(sennit_wire::trial!("CLIENTS", ENGINE_CLIENTS)).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
         let thread = (serial as usize).checked_rem(in_use).map_or(DATA, |place| self.clients.start + place);
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
