@@ -5,20 +5,23 @@
 //! nothing may depend on the table's order.
 
 use std::collections::HashMap;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::ops::{Deref, DerefMut};
 
 #[derive(Clone, Debug)]
-pub struct SeededMap<K, V>(HashMap<K, V>);
+pub struct SeededMap<K, V>(HashMap<K, V, ahash::RandomState>);
 
 impl<K, V> Default for SeededMap<K, V> {
     fn default() -> Self {
-        Self(HashMap::new())
+        // The standard library's hash has random keys, but takes several times as long.
+        let random = RandomState::new();
+        let [a, b, c, d] = [0, 1, 2, 3].map(|number: u8| random.hash_one(number));
+        Self(HashMap::with_hasher(ahash::RandomState::with_seeds(a, b, c, d)))
     }
 }
 
 impl<K, V> Deref for SeededMap<K, V> {
-    type Target = HashMap<K, V>;
+    type Target = HashMap<K, V, ahash::RandomState>;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -33,6 +36,8 @@ impl<K, V> DerefMut for SeededMap<K, V> {
 
 impl<K: Eq + Hash, V> FromIterator<(K, V)> for SeededMap<K, V> {
     fn from_iter<I: IntoIterator<Item = (K, V)>>(rows: I) -> Self {
-        Self(HashMap::from_iter(rows))
+        let mut map = Self::default();
+        map.extend(rows);
+        map
     }
 }
