@@ -10,10 +10,11 @@
 
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::{
     ChunkParts, ChunksBuilder, Decoder, Encoder, Epoch, EpochVector, Generation, Index, MAX_BUNDLED_RECORDS,
@@ -209,9 +210,37 @@ struct Parsed {
     changes_at: usize,
     chunks_at: usize,
     topics_at: usize,
-    /// Each chunk's shard and offset. It is made for the first reader of only some shards, and serves the rest.
-    directory: OnceLock<Box<[(Shard, u32)]>>,
+    /// It is made as the bytes are checked or written. Later they are cold, and each chunk's header is a cache miss.
+    outline: Box<[ChunkOutline]>,
     is_original: AtomicBool,
+}
+
+/// What a chunk's header says, and where the chunk is in its record.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkOutline {
+    pub shard: Shard,
+    pub newest: Stamp,
+    total: u64,
+    has_total: bool,
+    at: u32,
+}
+
+impl ChunkOutline {
+    /// See [`ShardChunk::total`].
+    pub fn total(&self) -> Option<u64> {
+        self.has_total.then_some(self.total)
+    }
+
+    fn of_all(record: &[u8], mut at: usize) -> Result<Box<[Self]>, Malformed> {
+        let mut outline = SmallVec::<[Self; 32]>::new();
+        for chunk in chunks(&record[at..]) {
+            let ShardChunk { shard, newest, total, bytes, .. } = chunk?;
+            let (total, has_total) = (total.unwrap_or(0), total.is_some());
+            outline.push(Self { shard, newest, total, has_total, at: at as u32 });
+            at += bytes.len();
+        }
+        Ok(outline[..].into())
+    }
 }
 
 impl PartialEq for Parsed {
@@ -297,13 +326,14 @@ impl Record {
             bytes.extend_from_slice(part);
         }
         let topics_at = put_chunks(&mut bytes);
+        let outline = ChunkOutline::of_all(&bytes, chunks_at).expect("the chunks have just been written");
         Self(Arc::new(Parsed {
             header,
             bytes: bytes.into(),
             changes_at,
             chunks_at,
             topics_at,
-            directory: OnceLock::new(),
+            outline,
             is_original: AtomicBool::new(false),
         }))
     }
@@ -315,18 +345,17 @@ impl Record {
         let length = take_u32(&mut input)? as usize;
         take_slice(&mut input, length)?;
         let chunks_at = bytes.len() - input.len();
-        let mut topics_at = chunks_at;
-        for chunk in chunks(input) {
-            let chunk = chunk?;
-            topics_at += if chunk.shard <= Shard::ADMISSIONS { chunk.bytes.len() } else { 0 };
-        }
+        let outline = ChunkOutline::of_all(&bytes, chunks_at)?;
+        let first_topic = outline.iter().find(|chunk| chunk.shard > Shard::ADMISSIONS);
+        let (changes_at, topics_at) =
+            (chunks_at - length, first_topic.map_or(bytes.len(), |it| it.at as usize));
         Ok(Self(Arc::new(Parsed {
             header,
             bytes,
-            changes_at: chunks_at - length,
+            changes_at,
             chunks_at,
             topics_at,
-            directory: OnceLock::new(),
+            outline,
             is_original: AtomicBool::new(false),
         })))
     }
@@ -337,7 +366,7 @@ impl Record {
     }
 
     pub fn mark_original(&self) {
-        debug_assert!(self.tombstones().next().is_none(), "{self:?} has been trimmed");
+        debug_assert!(self.tombstones().next().is_none(), "T5: {self:?} has been trimmed");
         self.0.is_original.store(true, Ordering::Relaxed);
     }
 
@@ -398,42 +427,38 @@ impl Record {
     /// Where the chunks of [`Selection::All`](crate::Selection::All) are, and any admissions beside them.
     pub fn numbered_chunks(&self) -> Range<usize> {
         // Numbered shards sort first, so the first chunk tells whether there are any.
-        let has_any = self.chunks().next().is_some_and(|chunk| chunk.shard.is_numbered());
+        let has_any = self.outline().first().is_some_and(|chunk| chunk.shard.is_numbered());
         self.chunks_at()..if has_any { self.topics_at() } else { self.chunks_at() }
     }
 
     /// Each chunk's shard, and where the chunk is in [`Self::bytes`].
     pub fn chunk_ranges(&self) -> impl Iterator<Item = (Shard, Range<usize>)> {
-        let ends = self.directory().iter().skip(1).map(|(_, at)| *at as usize).chain([self.0.bytes.len()]);
-        self.directory().iter().zip(ends).map(|((shard, at), end)| (*shard, *at as usize..end))
+        self.shards().enumerate().map(|(place, shard)| (shard, self.chunk_range(place)))
+    }
+
+    fn chunk_range(&self, place: usize) -> Range<usize> {
+        let start = |place: usize| self.outline().get(place).map_or(self.0.bytes.len(), |it| it.at as usize);
+        start(place)..start(place + 1)
     }
 
     /// The shards that it has chunks of.
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
-        self.directory().iter().map(|(shard, _)| *shard)
+        self.outline().iter().map(|chunk| chunk.shard)
     }
 
     /// Where the chunks of these ascending shards are in [`Self::bytes`]. It searches the longer list.
     pub fn find_chunks(&self, shards: &[Shard]) -> impl Iterator<Item = Range<usize>> {
-        let directory = self.directory();
-        let reservation = move |step: usize| match shards.len() <= directory.len() {
-            true => directory.binary_search_by_key(&shards[step], |(shard, _)| *shard).ok(),
-            false => shards.binary_search(&directory[step].0).ok().map(|_| step),
+        let outline = self.outline();
+        let place = move |step: usize| match shards.len() <= outline.len() {
+            true => outline.binary_search_by_key(&shards[step], |chunk| chunk.shard).ok(),
+            false => shards.binary_search(&outline[step].shard).ok().map(|_| step),
         };
-        let start = |reservation: usize| {
-            directory.get(reservation).map_or(self.0.bytes.len(), |(_, at)| *at as usize)
-        };
-        (0..shards.len().min(directory.len()))
-            .filter_map(reservation)
-            .map(move |reservation| start(reservation)..start(reservation + 1))
+        (0..shards.len().min(outline.len())).filter_map(place).map(|place| self.chunk_range(place))
     }
 
-    fn directory(&self) -> &[(Shard, u32)] {
-        self.0.directory.get_or_init(|| {
-            let offset =
-                |chunk: &ShardChunk| (chunk.bytes.as_ptr().addr() - self.0.bytes.as_ptr().addr()) as u32;
-            self.chunks().map(|chunk| (chunk.shard, offset(&chunk))).collect()
-        })
+    /// Its chunks' headers, in shard order. This is far cheaper than [`Self::chunks`].
+    pub fn outline(&self) -> &[ChunkOutline] {
+        &self.0.outline
     }
 }
 

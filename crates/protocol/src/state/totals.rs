@@ -65,8 +65,8 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn add(&mut self, record: &Record) {
         let mut uncounted = Stamp::ZERO;
-        for chunk in record.chunks().filter(|chunk| !chunk.shard.is_reserved()) {
-            match chunk.total {
+        for chunk in record.outline().iter().filter(|chunk| !chunk.shard.is_reserved()) {
+            match chunk.total() {
                 Some(total) => self.raise(chunk.shard, ShardTotal::new(total, chunk.newest)),
                 None => uncounted = uncounted.max(chunk.newest),
             }
@@ -145,8 +145,8 @@ impl Totals {
     /// Does what [`Self::count`] did at the head that wrote this record.
     pub fn follow(&mut self, record: &Record) {
         let Some(stream) = self.0.get_mut(&record.header().stream.origin) else { return };
-        for chunk in record.chunks() {
-            let Some(total) = chunk.total else { continue };
+        for chunk in record.outline() {
+            let Some(total) = chunk.total() else { continue };
             stream.update(chunk.shard, |row| {
                 assert!(total > row.entries, "N1: the total of shard {} did not rise", chunk.shard);
                 row.raise(ShardTotal::new(total, chunk.newest));
