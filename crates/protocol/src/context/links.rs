@@ -274,7 +274,7 @@ impl NodeContext {
 
     pub fn respond(&mut self, to: ConnectionId, response: Response) {
         if matches!(response, Response::Receipt { .. }) {
-            self.flow.interval.record_receipt(to);
+            self.flow.interval.record_receipt(self.now, to);
         }
         self.outputs.push_back(Output::Response { to, response });
     }

@@ -42,7 +42,10 @@ const BACKGROUND_LINGER: u32 = 1;
 const OVERRUN_INTERVALS: u32 = 16;
 
 /// So many clients that wait for each answer cost little, and would each be held to one append in an interval.
-const SYNCHRONOUS_CLIENTS: usize = 4;
+const SYNCHRONOUS_CLIENTS: usize = 32;
+
+/// Beyond so many, a client counts as waiting only if it appends again within an interval of its answer.
+const UNHURRIED_CLIENTS: usize = 4;
 
 pub(crate) struct Interval {
     /// Turns fall on multiples of the length by the wall clock, as it was at this moment. So do ticks, whose work then
@@ -63,7 +66,7 @@ pub(crate) struct Interval {
 
 struct RecentClient {
     connection: ConnectionId,
-    is_answered: bool,
+    answered_at: Option<Time>,
 }
 
 /// What the present round is.
@@ -126,16 +129,18 @@ impl Interval {
         self.forget_if_quiet(now);
         let place = self.clients.iter().position(|client| client.connection == from);
         let known = place.and_then(|place| self.clients.remove(place));
-        if !known.is_some_and(|client| client.is_answered) {
+        let is_one_of_few = place.is_some_and(|place| place < UNHURRIED_CLIENTS);
+        let answered_at = known.and_then(|client| client.answered_at);
+        if !answered_at.is_some_and(|at| is_one_of_few || now - at < self.length) {
             self.appends.add();
         }
         self.clients.truncate(SYNCHRONOUS_CLIENTS - 1);
-        self.clients.push_front(RecentClient { connection: from, is_answered: false });
+        self.clients.push_front(RecentClient { connection: from, answered_at: None });
     }
 
-    pub fn record_receipt(&mut self, to: ConnectionId) {
+    pub fn record_receipt(&mut self, now: Time, to: ConnectionId) {
         if let Some(client) = self.clients.iter_mut().find(|client| client.connection == to) {
-            client.is_answered = true;
+            client.answered_at = Some(now);
         }
     }
 
@@ -332,7 +337,7 @@ mod tests {
     fn a_lone_client_that_waits_for_each_answer_is_never_held_up() {
         let from_one = |interval: &mut Interval, now, _| {
             interval.record_request(now, ConnectionId(1));
-            interval.record_receipt(ConnectionId(1));
+            interval.record_receipt(now, ConnectionId(1));
         };
         assert_eq!(offer(5000, from_one), (5000, 5000));
     }

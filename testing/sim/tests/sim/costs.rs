@@ -100,7 +100,7 @@ fn a_large_region_costs_no_more_than_it_did() {
 
 #[test]
 fn a_few_clients_that_wait_for_each_answer_are_not_held_to_the_interval() {
-    for clients in [1, 3] {
+    for clients in [1, 3, 8, 24] {
         let shape = Shape { disk_job: Duration::from_micros(300), ..Shape::of(&[3, 3], LANES, SHARDS) };
         let mut world = World::healthy(shape);
         let began = world.now();
