@@ -13,13 +13,16 @@
 
 use std::time::Duration;
 
-use sennit_wire::{RateWindow, Time};
+use sennit_wire::{RateWindow, Sequence, Time};
 
 /// Enough for one client to keep a lane busy, even if commits take 50 ms.
 const MAX_BYTES: usize = 12 << 20;
 
 /// The lowest limit, and the least by which it grows in a round trip.
 const STEP_BYTES: usize = 16 << 10;
+
+/// An atomic append is in flight for so many commits. Its steps are larger by as much, or batches would starve it.
+const ATOMIC_COMMITS: usize = 3;
 
 /// What may be in flight is what was acknowledged in this long, and this much more.
 const VALIDATION_PERIOD: Duration = Duration::from_millis(250);
@@ -28,17 +31,22 @@ const MIN_VALIDATED_BYTES: usize = 128 << 10;
 pub struct CongestionWindow {
     acknowledged: RateWindow,
     limit_bytes: usize,
+    step_bytes: usize,
     /// Earlier serials were sent before the last cut, so they say nothing new.
     heeded_from: u64,
 }
 
-impl Default for CongestionWindow {
-    fn default() -> Self {
-        Self { acknowledged: RateWindow::new(VALIDATION_PERIOD), limit_bytes: MAX_BYTES, heeded_from: 0 }
-    }
-}
-
 impl CongestionWindow {
+    pub fn new(sequence: Sequence) -> Self {
+        let step_bytes = if sequence == Sequence::Atomics { ATOMIC_COMMITS * STEP_BYTES } else { STEP_BYTES };
+        Self {
+            acknowledged: RateWindow::new(VALIDATION_PERIOD),
+            limit_bytes: MAX_BYTES,
+            step_bytes,
+            heeded_from: 0,
+        }
+    }
+
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes.min(self.validated_bytes())
     }
@@ -54,7 +62,8 @@ impl CongestionWindow {
     /// `cost` is that of what is in flight. Cutting a limit that is far above it would slow nothing.
     pub fn handle_crowded(&mut self, serial: u64, next_serial: u64, cost: usize) {
         if serial >= self.heeded_from {
-            self.limit_bytes = (self.limit_bytes.min(cost + MIN_VALIDATED_BYTES) / 3 * 2).max(STEP_BYTES);
+            self.limit_bytes =
+                (self.limit_bytes.min(cost + MIN_VALIDATED_BYTES) / 3 * 2).max(self.step_bytes);
             self.heeded_from = next_serial;
         }
     }
@@ -62,7 +71,7 @@ impl CongestionWindow {
     pub fn handle_acknowledged(&mut self, now: Time, serial: u64, cost: usize, bytes: usize) {
         self.acknowledged.record(now, bytes as u64);
         if serial >= self.heeded_from && self.limit_bytes < MAX_BYTES {
-            let step_bytes = STEP_BYTES.max(self.limit_bytes / 16);
+            let step_bytes = self.step_bytes.max(self.limit_bytes / 16);
             let growth = (step_bytes * cost.min(self.limit_bytes)).div_ceil(self.limit_bytes);
             self.limit_bytes = MAX_BYTES.min(self.limit_bytes + growth);
         }

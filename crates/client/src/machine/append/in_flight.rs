@@ -100,7 +100,7 @@ impl InFlight {
             sent: VecDeque::new(),
             in_flight: 0,
             in_flight_bytes: 0,
-            congestion_window: CongestionWindow::default(),
+            congestion_window: CongestionWindow::new(sequence),
             waiting: VecDeque::new(),
             stuck_at: None,
             resend_at: Time::NEVER,
