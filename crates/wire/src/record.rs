@@ -366,7 +366,7 @@ impl Record {
     }
 
     pub fn mark_original(&self) {
-        debug_assert!(self.tombstones().next().is_none(), "T5: {self:?} has been trimmed");
+        debug_assert!(self.tombstones().next().is_none(), "{self:?} has been trimmed");
         self.0.is_original.store(true, Ordering::Relaxed);
     }
 
