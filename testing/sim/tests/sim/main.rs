@@ -48,6 +48,7 @@ mod operations;
 mod overrule;
 mod overruled_keys;
 mod pacing;
+mod reader_costs;
 mod restored_regions;
 mod restores;
 mod retention_changes;
