@@ -57,6 +57,8 @@ pub(super) struct Demand {
     pub feeds: u64,
     /// Whether any of them was over a second behind, or idle.
     pub is_old: bool,
+    /// Whether the source has said of each that it has nothing more.
+    pub is_level: bool,
     /// The longest that any has waited for a record that its source has.
     pub lateness: Duration,
 }
@@ -76,10 +78,6 @@ pub(super) struct Inflow {
     /// None while the window is fixed.
     window_bytes: Option<u64>,
     max_bytes: u64,
-    /// The least window. It is larger for an idle source, whose next load must not wait a round trip for credit.
-    floor_bytes: u64,
-    /// Since when it has had all that its source has.
-    level_since: Time,
     flight: Flight,
     /// The speed of the fastest burst that used up its credit, or zero if there has been none.
     pub link_bytes_per_s: f64,
@@ -87,6 +85,8 @@ pub(super) struct Inflow {
     backlog_bytes: u64,
     granted_bytes_per_s: u64,
     heard: Time,
+    /// The source has answered pulls since the last tick, so [`Demand::is_level`] is news.
+    is_answered: bool,
     /// The rate of useful records, and their bytes since it was last computed.
     pub bytes_per_s: f64,
     unmeasured: (u64, Time),
@@ -165,13 +165,13 @@ impl Inflow {
             held_bytes: 0,
             window_bytes: (region != ctx.setup.origin && !key.is_backfill).then_some(first_bytes),
             max_bytes: OWN_BYTES,
-            floor_bytes: MIN_WINDOW_BYTES,
-            level_since: ctx.now,
+
             flight: Flight::new(ctx.now, first_bytes),
             link_bytes_per_s: 0.0,
             backlog_bytes: 0,
             granted_bytes_per_s: 0,
             heard: ctx.now,
+            is_answered: false,
             bytes_per_s: 0.0,
             unmeasured: (0, ctx.now),
         }
@@ -193,7 +193,7 @@ impl Inflow {
     }
 
     pub fn window_bytes(&self) -> u64 {
-        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes, self.max_bytes))
+        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.min(self.max_bytes))
     }
 
     pub fn claim(&self) -> Claim {
@@ -213,7 +213,7 @@ impl Inflow {
     }
 
     pub fn record_answer(&mut self, now: Time) {
-        self.heard = now;
+        (self.heard, self.is_answered) = (now, true);
     }
 
     pub fn record_useful(&mut self, bytes: u64) {
@@ -286,16 +286,14 @@ impl Inflow {
         self.bytes_per_s =
             (self.bytes_per_s * memory + bytes as f64) / (memory + (ctx.now - since).as_secs_f64());
         self.max_bytes = max_bytes;
-        let is_level = self.backlog_bytes == 0 && self.demand.lateness.is_zero() && !self.is_silent(ctx.now);
-        if !is_level || !ctx.known.regions.is_stable(ctx.now, self.region) {
-            self.level_since = ctx.now;
+        // An idle source's next load must not wait a round trip for credit.
+        let is_answered = std::mem::take(&mut self.is_answered);
+        let idle_credit =
+            self.received.saturating_add(share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES));
+        if is_answered && self.demand.is_level && idle_credit > self.allowed.max(self.credit()) {
+            self.allowed = idle_credit;
+            return self.grant(ctx, key);
         }
-        let is_settled = ctx.now - self.level_since >= SOURCE_SILENCE_TIMEOUT;
-        self.floor_bytes = if is_settled {
-            share_of(ctx, LIVE_BYTES, self.demand).min(MAX_IDLE_BYTES)
-        } else {
-            MIN_WINDOW_BYTES
-        };
         let has_new_rate =
             self.rate(ctx, key).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 32;
         if is_due || self.allowed == 0 || (self.backlog_bytes() > 0 && has_new_rate) {

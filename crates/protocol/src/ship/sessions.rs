@@ -103,6 +103,7 @@ fn demand_of(ctx: &NodeContext, feeds: &[&mut MirrorReceiver]) -> Demand {
     Demand {
         feeds: feeds.len() as u64,
         is_old: feeds.iter().any(|it| is_old(ctx, it.feed.stream)),
+        is_level: feeds.iter().all(|it| it.is_up_to_date(ctx.now)),
         lateness: feeds.iter().map(|it| it.lateness(ctx.now)).max().unwrap_or_default(),
     }
 }
