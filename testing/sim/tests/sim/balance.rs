@@ -175,3 +175,20 @@ fn mend_a_node_and_give_it_a_hiccup(seed: u64) -> bool {
     world.finish();
     was_set_aside
 }
+
+#[test]
+fn a_hot_lane_stays_where_it_is_and_others_make_room() {
+    for nodes in [3, 5] {
+        Transcript::begin(false);
+        let mut world = World::healthy(Shape::of(&[nodes], 8, 8));
+        let (session, before) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+        for step in 0..600 {
+            world.append_sized(session, &[0], 60_000);
+            world.append_sized(session, &[[3, 5, 6, 1 + step % 7][step as usize % 4]], 30_000);
+            world.run_for(Duration::from_millis(20));
+            assert_eq!(world.replicas(EAST, Lane(0)), before, "{nodes} nodes");
+        }
+        assert!(Transcript::times_reached("a lane was moved for balance") > 0, "{nodes} nodes");
+        world.finish();
+    }
+}

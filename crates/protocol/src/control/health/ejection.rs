@@ -48,7 +48,10 @@ impl<'a> Outliers<'a> {
         let mut found = Vec::new();
         found.extend(self.by_sync().into_iter().map(|node| (node, "its syncs are slow")));
         found.extend(self.by_round_trip().into_iter().map(|node| (node, "its round trips are long")));
-        found.extend(self.by_rate().into_iter().map(|node| (node, "its link is slow")));
+        // With no node to take its lanes, it would keep them, and have probes on its link as well.
+        if self.view.alive.len() > usize::from(self.view.ctx.setup.tuning.replicas) {
+            found.extend(self.by_rate().into_iter().map(|node| (node, "its link is slow")));
+        }
         found
     }
 

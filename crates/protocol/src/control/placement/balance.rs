@@ -19,6 +19,9 @@ const MIN_GAIN: f64 = 0.04;
 /// A node is overloaded above this many times the mean, and underused as far below it.
 const MAX_IMBALANCE: f64 = 1.1;
 
+/// A lane is hot if it takes this many times the bytes of an average one.
+const HOT_FACTOR: f64 = 4.0;
+
 pub(crate) struct Balance {
     pub loads: Loads,
     pub candidates: Candidates,
@@ -210,6 +213,7 @@ pub(crate) struct MoveSearch<'a> {
     utilisation: Utilisation,
     mean: f64,
     gain_to_beat: f64,
+    hot_lanes: Vec<Lane>,
     /// A lane, and its new replica set.
     pub best: Option<(Lane, Vec<NodeId>)>,
 }
@@ -220,7 +224,11 @@ impl<'a> MoveSearch<'a> {
         let mean = utilisation.mean(view);
         let following: f64 = map.placements().map(|(lane, _)| loads.work(lane, 1).size()).sum();
         let gain_to_beat = (MIN_GAIN * mean).min(following / map.lanes.len() as f64 / 2.0);
-        Self { view, map, loads, utilisation, mean, gain_to_beat, best: None }
+        let mean_received = map.placements().map(|(lane, _)| loads.work(lane, 0).received()).sum::<f64>()
+            / map.lanes.len() as f64;
+        let is_hot = |lane: &Lane| loads.work(*lane, 0).received() > HOT_FACTOR * mean_received;
+        let hot_lanes = map.placements().map(|(lane, _)| lane).filter(is_hot).collect();
+        Self { view, map, loads, utilisation, mean, gain_to_beat, hot_lanes, best: None }
     }
 
     /// Tries each swap of two seats, and each member's replacement by the least busy outsider. A new member is never
@@ -228,6 +236,9 @@ impl<'a> MoveSearch<'a> {
     pub fn try_lane(&mut self, lane: Lane, placement: &Placement) {
         let present: Vec<_> = placement.nodes().collect();
         for (place, &node) in present.iter().enumerate() {
+            if self.is_only_hot_lane(lane, node) {
+                continue;
+            }
             let taker = self.taker(placement, node);
             for other in (0..present.len()).filter(|other| *other != place) {
                 let mut nodes = present.clone();
@@ -244,6 +255,13 @@ impl<'a> MoveSearch<'a> {
                 self.consider(lane, &present, node, nodes);
             }
         }
+    }
+
+    /// Such a lane would overload whichever node took it, and has the least room to make up for a move's pause. The
+    /// node's other lanes go instead.
+    fn is_only_hot_lane(&self, lane: Lane, node: NodeId) -> bool {
+        let is_here = |lane: &&Lane| self.map.placement(**lane).is_some_and(|it| it.has_node(node));
+        self.hot_lanes.iter().filter(is_here).eq([&lane])
     }
 
     fn taker(&self, placement: &Placement, from: NodeId) -> Option<NodeId> {

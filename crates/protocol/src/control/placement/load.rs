@@ -43,6 +43,10 @@ impl Traffic {
         Self { received: self.received + times * other.received, sent: self.sent + times * other.sent }
     }
 
+    pub fn received(self) -> f64 {
+        self.received
+    }
+
     pub fn size(self) -> f64 {
         (self.received * self.received + self.sent * self.sent).sqrt()
     }
