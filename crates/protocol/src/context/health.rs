@@ -32,6 +32,8 @@ pub(crate) struct HealthMonitor {
     /// All the work that it had done at each recent heartbeat.
     work: VecDeque<(Time, Work)>,
     pub state_writes: StateWrites,
+    /// A disk that has regained room counts as full until then, since it may hover.
+    pub full_until: Time,
     /// When the disk was given the write that it has yet to finish.
     writing_since: Option<Time>,
     /// For each lane, how much live traffic this node has sent. The controller balances by it.
@@ -47,6 +49,7 @@ impl HealthMonitor {
             quickest_sync: Duration::ZERO,
             work: VecDeque::new(),
             state_writes: StateWrites::default(),
+            full_until: Time(0),
             writing_since: None,
             sent_bytes: layout.all_lanes().map(|_| 0).collect(),
         }
@@ -92,6 +95,11 @@ impl HealthMonitor {
 }
 
 impl NodeContext {
+    /// Whether the controller gives it no lanes, because its disk is full or just was.
+    pub fn was_lately_full(&self) -> bool {
+        self.is_disk_full() || self.now < self.health.full_until
+    }
+
     /// For a heartbeat. Its work covers the same time as its syncs do, so that a burst does not look like a sickness.
     pub fn measure_vitals(&mut self, lanes: &[ReplicaStatus]) -> Vitals {
         let (now, links, health) = (self.now, &self.flow.links, &mut self.health);

@@ -238,7 +238,9 @@ impl RangeMap {
     pub fn spare_nodes(ctx: &NodeContext, lane: Lane) -> impl Iterator<Item = NodeId> {
         let is_outside =
             move |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
-        let with_room = Self::live(ctx).filter(|(_, holder)| holder.room_bytes > 0).map(|(node, _)| node);
+        let with_room = Self::live(ctx)
+            .filter(|(_, holder)| holder.room_bytes > 0 && !holder.inventory.was_lately_full)
+            .map(|(node, _)| node);
         with_room.filter(move |node| ctx.map.is_serving(*node) && is_outside(*node))
     }
 

@@ -78,8 +78,6 @@ pub struct Server {
     /// Until then, appends wait for the other regions to be verified.
     verify_until: Time,
     was_disk_full: bool,
-    /// Until then it is reported as full, since a disk that hovers there will refuse appends again.
-    full_until: Time,
     /// When the disk last had nothing to spare, until it has regained enough room for lanes.
     cramped_since: Option<Time>,
     lifecycle: Lifecycle,
@@ -199,7 +197,7 @@ impl Server {
             announced_outage: None,
             verify_until: now.time,
             was_disk_full: false,
-            full_until: Time(0),
+
             cramped_since: None,
             lifecycle: Lifecycle::Serving,
             stalls: StallLog::default(),

@@ -123,7 +123,7 @@ impl Server {
             controller: self.controller.report(ctx),
             disk: DiskReport {
                 busy_ms: ctx.health.disk_busy_ms(ctx.now),
-                full: ctx.is_disk_full() || ctx.now < self.full_until,
+                full: ctx.was_lately_full(),
                 is_cramped: self.cramped_since.is_some(),
                 ..ctx.store.report()
             },
