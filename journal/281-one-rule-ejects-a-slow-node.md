@@ -39,6 +39,6 @@ A head's complaint remains only for a lane that commits nothing, as when two mem
 - **Probing a node as soon as it is set aside.** The probes took 40% of a thin link while a lane waited for that node to join.
 - **Letting the best move always go next.** One lane moved four times in a second. Each now moves once for each imbalance.
 
-## Left
+## Later
 
-A planned move does not start the new member's feeds first.
+See [370](370-timeouts-stretch-in-a-starved-region.md), [371](371-old-feeds-overlap-new-ones.md) and [372](372-a-hot-lane-stays.md).
