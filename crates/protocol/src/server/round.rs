@@ -102,7 +102,6 @@ impl Server {
         if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
             self.controller.send_heartbeat_by(self.ctx.now);
             self.ctx.health.full_until = self.ctx.now + FULL_DISK_HOLD_DOWN;
-            self.ctx.known.ranges.is_stale = true;
         }
         if self.controller.is_heartbeat_due(self.ctx.now) {
             self.send_heartbeat();

@@ -15,8 +15,6 @@ pub(crate) struct Inventory {
     /// O11: the pause that it has been keeping since before it took this inventory, or zero.
     pub eviction_pause: u64,
     pub settings_revision: u64,
-    /// So no head waits for it to take a full member's place.
-    pub was_lately_full: bool,
 }
 
 /// O8: which lanes' logs account for a bucket.

@@ -24,7 +24,6 @@ impl Inventory {
             }
         }
         Self {
-            was_lately_full: ctx.was_lately_full(),
             streams,
             marker: ctx.store.marker(),
             verdicts: ctx.known.ranges.own_verdicts.clone(),

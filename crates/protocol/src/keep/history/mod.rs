@@ -148,7 +148,8 @@ impl HistoryKeeper {
     }
 
     fn handle_inventory(&mut self, ctx: &mut NodeContext, from: NodeId, update: InventoryUpdate) {
-        let InventoryUpdate { version, room_bytes, acknowledged, inventory, wall_ms } = update;
+        let InventoryUpdate { version, room_bytes, was_lately_full, acknowledged, inventory, wall_ms } =
+            update;
         ctx.clocks.others.extend(wall_ms.map(|wall_ms| (from, Now { time: ctx.now, wall_ms })));
         match acknowledged {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
@@ -159,6 +160,7 @@ impl HistoryKeeper {
             (Some(known), _) if known.version == version => {
                 self.is_plan_stale |= ctx.now >= known.down_at;
                 (known.room_bytes, known.down_at) = (room_bytes, down_at);
+                known.was_lately_full = was_lately_full;
             }
             (Some(known), _) if known.version > version => {}
             (known, Some(inventory)) => {
@@ -167,7 +169,7 @@ impl HistoryKeeper {
                 ctx.known
                     .ranges
                     .nodes
-                    .insert(from, NodeInventory { version, inventory, room_bytes, down_at });
+                    .insert(from, NodeInventory { version, inventory, room_bytes, was_lately_full, down_at });
             }
             (_, None) => {}
         }
@@ -238,6 +240,11 @@ impl HistoryKeeper {
         if self.releaser.pending(ctx.now).is_none() {
             self.begin_release(ctx);
         }
+        let was_lately_full = ctx.was_lately_full();
+        if let Some(own) = ctx.known.ranges.nodes.get_mut(&ctx.setup.me.node) {
+            self.is_send_due |= own.was_lately_full != was_lately_full;
+            own.was_lately_full = was_lately_full;
+        }
         if std::mem::take(&mut self.is_send_due) {
             self.send_inventory(ctx);
         }
@@ -252,11 +259,12 @@ impl HistoryKeeper {
             range.is_some_and(|(_, state)| *state == RangeState::Leaving)
         });
         let own = ctx.known.ranges.nodes.get(&ctx.setup.me.node);
+        let was_lately_full = own.is_some_and(|own| own.was_lately_full);
         let has_changed = own.is_none_or(|own| own.inventory != inventory);
         let version = (ctx.setup.me.boot_id, own.map_or(0, |own| own.version.1) + u64::from(has_changed));
         ctx.known.ranges.nodes.insert(
             ctx.setup.me.node,
-            NodeInventory { version, inventory, room_bytes, down_at: Time::NEVER },
+            NodeInventory { version, inventory, room_bytes, was_lately_full, down_at: Time::NEVER },
         );
         has_changed
     }
@@ -272,6 +280,7 @@ impl HistoryKeeper {
                 room_bytes,
                 acknowledged,
                 inventory,
+                was_lately_full: ctx.was_lately_full(),
                 wall_ms: Some(ctx.clocks.wall_ms),
             };
             ctx.send(node, Message::History(HistoryMessage::Inventory(Box::new(update))));
