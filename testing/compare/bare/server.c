@@ -9,7 +9,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-enum { MAX_UNCOMMITTED = 4096, BLOCK_BYTES = 4096, LOG_BUFFER_BYTES = 256 << 20 };
+enum { MAX_UNCOMMITTED = 4096, BLOCK_BYTES = 4096, LOG_BUFFER_BYTES = 256 << 20, LOG_FILE_BYTES = 1 << 30 };
 
 // What to send once something is durable. With no link, it is the head's own ack.
 typedef struct {
@@ -77,6 +77,8 @@ static void *write_log(void *spare) {
     pthread_mutex_unlock(&disk.lock);
 
     if (write(disk.file, full, size) != (ssize_t)size) fail("cannot write the log");
+    // The log is a ring, so that a long run fits the disk.
+    if (lseek(disk.file, 0, SEEK_CUR) > LOG_FILE_BYTES) lseek(disk.file, 0, SEEK_SET);
     spare = full;
 
     pthread_mutex_lock(&disk.lock);
