@@ -1,4 +1,4 @@
-//! docs/PROTOCOL.md lists exactly the messages that the code has, and the invariants that it asserts.
+//! The documents list exactly the messages that the code has, and the invariants that it asserts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,6 +7,7 @@ use syn::{Item, ItemEnum};
 use crate::terminal::{files_under, read};
 
 const PAGE: &str = "docs/PROTOCOL.md";
+const MESSAGES: &str = "docs/reference/messages.md";
 
 #[test]
 fn every_message_is_specified() {
@@ -21,9 +22,9 @@ fn every_message_is_specified() {
     let in_code: BTreeMap<_, BTreeSet<_>> =
         enums.iter().map(|it| (it.ident.to_string(), variants(it))).collect();
 
-    let on_page = message_tables(&read(PAGE));
+    let on_page = message_tables(&read(MESSAGES));
     for name in in_code.keys().chain(on_page.keys()) {
-        assert_eq!(on_page.get(name), in_code.get(name), "{PAGE} (left) and the code differ on `{name}`");
+        assert_eq!(on_page.get(name), in_code.get(name), "{MESSAGES} (left) and the code differ on `{name}`");
     }
 }
 
