@@ -9,7 +9,7 @@ did the same. So did a copy of an old data folder, which also deleted the live r
 
 **The fix.** That deletion is gone. A manifest as of a record that the log lacks now stops every upload, deletion and eviction in the region ([O8](../docs/PROTOCOL.md#object-storage)), and `status` says so.
 All lanes stop, since a restore needs them all, and an intact lane's retention could otherwise empty the backup. BUG-209 stays fixed: such a bucket is never said to have everything.
-[The runbook](../docs/OPERATIONS.md#a-bucket-that-the-log-does-not-account-for) has the two ways on.
+[The runbook](../docs/BUCKET.md#a-bucket-that-the-log-does-not-account-for) has the two ways on.
 
 **The tests.** `an_overruled_lane_stops_every_lane_from_changing_the_backup`, `a_region_on_old_disks_leaves_the_backup_alone_and_goes_on_with_a_new_bucket`, and mutants 314, 315 and 531.
 The simulator checks every manifest that is written, and seeds start restored clusters on old disks. `a_restore_gives_the_history_that_went_on` demanded the deletion. It now demands that the old backup stays, and

@@ -1,6 +1,6 @@
 //! What a server tells an operator: the changes and stalls in its log, and its queues. None of it affects what it does.
 //!
-//! docs/OPERATIONS.md lists the lines and the queues, and journal/158 has the reasons.
+//! docs/OPERATIONS.md lists the lines, docs/reference/metrics.md the queues, and journal/158 has the reasons.
 
 use sennit_wire::Lane;
 

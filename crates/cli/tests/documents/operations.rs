@@ -1,4 +1,4 @@
-//! Every recipe in `docs/OPERATIONS.md`, in order, on one cluster that suffers what each is for.
+//! Every recipe in `docs/OPERATIONS.md` and `docs/BUCKET.md`, on a cluster that suffers what each is for.
 //!
 //! A recipe runs as it is written, but that its addresses become loopback's and its sizes and waits are
 //! made smaller. [`ssh`](./ssh) stands in for the machines and for their systemd.
@@ -79,24 +79,22 @@ impl Drop for Operator {
 #[ignore = "needs Linux, and runs up to 13 nodes for a minute"]
 fn every_recipe_works_as_it_is_written() {
     let [
-        deploy,
-        add,
-        drain,
-        restart,
-        renew,
-        finalize,
-        replace,
-        relocate,
-        free,
         exclude,
         forget,
         overrule,
+        free,
         retire,
         recreate,
         introduce,
         abandon,
-        _,
-        _,
+        deploy,
+        add,
+        drain,
+        replace,
+        relocate,
+        restart,
+        renew,
+        finalize,
     ] = snippets("docs/OPERATIONS.md", "sh");
     let mut operator = Operator::new();
     operator
@@ -156,7 +154,7 @@ fn every_recipe_works_as_it_is_written() {
 #[test]
 #[ignore = "needs Linux, and runs six nodes twice"]
 fn a_cluster_that_is_lost_is_restored_from_one_regions_bucket() {
-    let [.., deploy, restore]: [_; 18] = snippets("docs/OPERATIONS.md", "sh");
+    let [deploy, restore] = snippets("docs/BUCKET.md", "sh");
     let mut operator = Operator::new();
     operator.terminal.run("mkdir -p acme-{east,far}/{prod,restored}");
     let [deploy, restore] = [deploy, restore].map(|recipe| recipe.replace("s3://", "$PWD/"));

@@ -18,7 +18,7 @@ use crate::machine::region_name;
 /// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
 
-const UNACCOUNTED: &str = "see \"A bucket that the log does not account for\" in docs/OPERATIONS.md";
+const UNACCOUNTED: &str = "see \"A bucket that the log does not account for\" in docs/BUCKET.md";
 
 const TWO_HISTORIES: &str = "see \"Two histories in one region\" in docs/OPERATIONS.md";
 

@@ -61,7 +61,7 @@ impl Server {
         self.replicas[usize::from(lane.0)].is_verified(&self.ctx)
     }
 
-    /// Every queue in the server. docs/OPERATIONS.md says what each waits for.
+    /// Every queue in the server. docs/reference/metrics.md says what each waits for.
     pub fn queues(&self) -> Vec<QueueSize> {
         let ctx = &self.ctx;
         let mut queues = vec![

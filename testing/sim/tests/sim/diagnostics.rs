@@ -99,7 +99,7 @@ fn records_that_cannot_commit_show_in_their_lanes_queue_and_in_the_log() {
     };
     assert!(uncommitted(0) > Some(0) && uncommitted(1) == Some(0), "{queues:#?}");
 
-    let page = include_str!("../../../../docs/OPERATIONS.md");
+    let page = include_str!("../../../../docs/reference/metrics.md");
     queues
         .iter()
         .for_each(|it| assert!(page.contains(&format!("`{}`", it.name)), "{} is not documented", it.name));
