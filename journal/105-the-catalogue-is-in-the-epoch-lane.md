@@ -49,3 +49,7 @@ That is also why a topic cannot be resized: its readers would need the marker, a
   A record now knows where its topics' runs begin.
 - The head counted an epoch as read once it had seen its start, which is enough for admissions. Definitions come in mid-epoch.
 - `status` called regions caught up while a topic had yet to arrive. The simulator found that on its first seed.
+
+## A retired region
+
+After a region is retired, topics settle once the others have agreed for three seconds on which of its entries they have. If a topic that it created turns up later, that can still raise the count.

@@ -24,7 +24,7 @@ My first guess was the third, because I expected a trim to reach every region. I
 
 ## The design
 
-- **Before it trims, a region logs its floor,** which is the newest's bookmark. A guard makes its floors a chain. Its newest is then chosen only among snapshots that cover the floor.
+- **Before it trims, a region logs its floor,** which is the newest's bookmark. A guard makes its floors a chain. Its newest is then chosen only among snapshots that cover the floor, and that no other goes beyond. If that leaves several, it is the region's own, or else the one that was begun last.
 - **One always does,** because each region's own snapshots are a chain too. The floor came from some region's snapshot, and that region's last covers it.
 - **A manifest is guarded from before its first chunk.** So of writers that overlap, the first to finish wins, and the rest can never finish. That makes it safe to trim every chunk before the
   winner's first, with no timeout to decide that a writer is dead. If the last to begin won instead, a stream of writers could starve each other.
@@ -38,6 +38,7 @@ My first guess was the third, because I expected a trim to reach every region. I
 - The index is never trimmed. A record from a split can point at any earlier place in it.
 - Chunks that follow the last finished snapshot cannot be trimmed, so a writer that always dies halfway fills the disk. Two shards for each region, used in turn, would cure that.
 - A region with no client never trims.
+- A state machine's trim can run for two of the client's timeouts, since a new replica finishes one whose replica died. A group that is created meanwhile does not hold it, and nor does one whose plans have all expired.
 - A full disk refuses a new floor, so a trim then stops at the old one.
 
 Patches 180 to 182, 186, 187 and 189 break these rules, and the scripts catch each.

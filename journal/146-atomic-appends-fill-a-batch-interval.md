@@ -46,3 +46,7 @@ The same session ran `cost-1m` on commit c26ff721, the last before conditional a
 | Append p99 (ms) | 11.9, 10.0, 8.7 | 68.6, 10.8, 10.4 |
 
 Batching came in between, and halved the CPU, so this does not isolate the features. In the run with 68.6 ms, the VM waited for its host's CPUs twenty times as long as in the other two.
+
+## Conditional appends afterwards
+
+Six nodes on a 32-core VM, with logs in memory, took 100,000 a second with a p99 of 24 to 25 ms. With 100 clients on one tag, about 75 won each second, and at most 30 ms apart.

@@ -29,3 +29,5 @@ A member reads back a heartbeat twice a second, so it is refused only after a st
 - **A stored plan's term is its epoch.** An epoch exceeds all that it admits, so every region finds the same home: where the group last ran.
 - **Creation waits for no other region,** as promise 8 asks. Two regions that create a group within one delivery of each other both work for that long, and it is reported as after a split. That was wrong: see [journal 262](262-an-independent-check-of-groups.md).
 - **What was done twice is a range:** from the winner's places when it took the group, to the loser's last. The exact set would need both regions' commits, which retention may have dropped.
+  After more than four forced moves since the regions parted, the range begins at the topic's beginning.
+- **If the sides of a split give a group different topics,** the list of names that sorts first wins, and the other's members end with `OtherTopic`.
