@@ -15,7 +15,7 @@ One connection with five small requests in flight, on three nodes that shared fo
 
 Pacing alone made that case worse. Tokio's timer can be 2 ms late, so about half of the barriers missed their group commit. Beginning earlier would leave out the requests that follow the last receipts.
 
-`testing/compare/brokers.py --warm-up 4 --seconds 4`, on a quiet 32-core machine with ext4, gave these records a second for each core, with the p99 in ms. [The guide](../docs/KAFKA.md#speed) has the other scenes, and Kafka's figures.
+`testing/compare/brokers.py --warm-up 4 --seconds 4`, on a quiet 32-core machine with ext4, gave these records a second for each core, with the p99 in ms. [Entry 400](400-a-kafka-replay-in-large-pages.md#every-scene-beside-kafka) has the other scenes, and Kafka's figures.
 
 | Scene | 38cc8214 | 70d35e46 |
 |---|--:|--:|
