@@ -60,3 +60,7 @@ virtual machine that was busy with other work, so the times are rough.
   now ignored if replay cannot reach that tip and has a tail to lose.
 - It also found that a read which went to disk only for the tip's holds could come back after the tip had moved, as
   a page that was neither at the end nor past its seek. Such a read is now planned again.
+
+## Read errors and released ranges
+
+A read error makes a gap, as a bad checksum does. But it may pass, so no file is deleted for one. Checkpoints list the ranges that a node has released, so that a restart does not find them again.

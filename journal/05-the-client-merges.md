@@ -52,3 +52,7 @@ the lanes it reads have yet to adopt. A read to the end waits for them, so a ses
 `tests/merge` grows random histories, with holds, aborts, epochs, cuts and retention, serves them through a network that
 loses and reorders, with buffers down to one byte, and compares each reader with the order worked out by brute force. Of
 seven bugs planted in the reader, six were caught at once. The seventh, overlooking a trimmed admission, got a test.
+
+## Memory
+
+If a reservation stays open until a cursor's buffer fills, the cursor looks ahead for just the entry that closes it. So a reader's memory stays bounded.

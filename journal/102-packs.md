@@ -77,3 +77,13 @@ Start-up also replays the open segment, which here was empty. Memory grows with 
 - A filter that subtracted the byte one admission earlier. It lost its place as soon as an epoch needed a longer varint. The filter now works on numbers.
 - That a segment of full size had been busy. One whose checkpoint alone filled it was sealed again for ever (seed 924).
 - That a pack which cannot be read at start-up was never finished. A read error may pass, so such a pack is now kept.
+
+## The layout in 0.5
+
+```text
+pack      extent…  directory (twice)       an extent is up to 8 MiB of one stream
+extent    block…  shard index  table       a block is up to 256 KiB of it
+block     headers  frame…                  sorted by shard; each frame is about 16 KiB, compressed with zstd
+```
+
+On a full disk, a large file is compacted from its end, with a hole punched behind each step.

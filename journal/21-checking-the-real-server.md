@@ -27,4 +27,4 @@ delay is one.
 Twelve of fourteen broken rules were caught at once. A seal that is not obeyed was not, because any two pairs of three
 nodes share a member, who fences the old generation by accident; it takes four nodes. An abort without a record needed a
 retry, a repeat and a deposed decider together. Small bounds say less than their state counts suggest.
-[TESTING.md](../docs/TESTING.md) has the figures.
+[test-runs.md](test-runs.md#broken-rules) has the figures.

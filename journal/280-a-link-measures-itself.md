@@ -35,3 +35,8 @@ connection directly until congestion is reported.
 - **Frames of bounded size with priorities, on one connection.** Each channel already has its own connections, and a receiver hears of each 16 KiB of an unfinished message.
   Heartbeats wait at the network card, which the order of frames does not reach.
 - **Deleting the parts of catch-ups and pages.** A lane's state can be larger than any message, and pages are shared fairly among one client's readers.
+
+## The thresholds in 0.5
+
+Striping begins once the receiver spends a quarter of its time waiting in the middle of a message. Bulk links keep eight connections while in use, and so do data links inside a region.
+A client adds connections only when its one is too slow, and closes them after 10 to 20 idle seconds.

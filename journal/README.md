@@ -1,10 +1,28 @@
 # Journal
 
-Each entry records one design decision: the problem and how we knew, what we tried with its figures, our wrong guesses, and what we chose. It opens with its date,
-its status or successor, the code that it concerns, and how to repeat its measurement. The code links back with `See journal/N`.
+Each entry records one design decision: the problem and how we knew, what we tried with its figures, our wrong guesses, and what we chose.
 
-An entry describes the code of its day, and its figures are not updated. [PROTOCOL.md](../docs/PROTOCOL.md) and [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describe the present.
-The numbers have gaps, and entries from 70 on belong to version 0.3, those from 201 on to 0.4, and those from 205 on to 0.5. [bugs.md](bugs.md) lists every bug that was found, and [test-runs.md](test-runs.md) the long runs of 0.2.
+## Start here: ten decisions
+
+Read [the architecture](../docs/ARCHITECTURE.md) first, for the picture and the words. These ten entries then explain most of today's design.
+
+1. **[Shards share lanes, and there is no sequencer.](00-the-first-design.md)** A lane commits once all of its replicas have fsynced, and servers, not clients, finish atomic appends.
+2. **[Regions admit each other's epochs, whose numbers are Lamport clocks.](02-one-order-without-lists.md)** So causal order across all shards costs one number for each region, however large the backlog.
+3. **[No disk is trusted to remember a promise.](01-members-are-runs.md)** A node that restarts is a new member, so an old or empty disk cannot lose an acknowledged entry.
+4. **[All of a node's streams share one log.](04-one-log-per-node.md)** One write and one fsync serve every lane.
+5. **[A busy node works in one fixed interval.](270-one-interval-for-all-lanes.md)** Messages and wake-ups cost more than entries do, so a few milliseconds of waiting save much of the CPU.
+6. **[The client merges a read.](05-the-client-merges.md)** Servers hand over bytes without decoding them.
+7. **[Each pair of nodes has one shipping window.](291-one-window-for-each-pair.md)** It replaced six controls on each stream, and sends a backlog oldest epoch first.
+8. **[Old records stay where they were written.](98-the-range-map-is-what-disks-report.md)** A failover copies no history, and only deletion needs agreement.
+9. **[Guards give compare-and-set.](93-guards-lock-lanes-in-order.md)** On that one feature, [consumer groups](109-one-tag-fences-a-group.md) and [state machines](118-an-update-settles-its-own-outcome.md) are libraries in the client.
+10. **[The tests run the real server, and not a model of it.](21-checking-the-real-server.md)** The server is a pure state machine, so the model checker and [the simulator](24-what-the-simulator-may-break.md) can both drive it.
+
+## Reading the rest
+
+An entry opens with its date, its status or successor, the code that it concerns, and how to repeat its measurement. The code links back with `See journal/N`.
+An entry describes the code of its day, and its figures are not updated. [The protocol](../docs/PROTOCOL.md) describes the present.
+
+The numbers have gaps. Entries from 70 on belong to version 0.3, those from 201 on to 0.4, and those from 205 on to 0.5. [bugs.md](bugs.md) lists every bug that was found, [open.md](open.md) what is still open, and [test-runs.md](test-runs.md) the long runs of 0.2.
 
 Older entries use earlier words:
 
@@ -15,12 +33,6 @@ Older entries use earlier words:
 | links | epoch vector | witness | intact member |
 | incarnation of the controller | controller epoch | hail | ping between regions |
 | nudge | ack probe | planted bug | mutant |
-
-## Start here
-
-| | Entry | Status |
-|---|---|---|
-| 00 | [The first design](00-the-first-design.md) | History |
 
 ## Order, atomic appends and retries
 

@@ -4,6 +4,11 @@
 //! [`Truth`](crate::tests::truth::Truth) is checked after each event. Whenever a schedule comes to rest,
 //! the region is healed, and must then finish all that was begun.
 //!
+//! The searches leave out the controller, epochs, shipping, the filling of gaps, the client, retries over another
+//! connection, named writers, the expiry of keys, overruled lanes, forgotten nodes, torn writes and damage. Nor do they
+//! reach a generation whose members have all lost a disk, or two generations of a replicated lane with messages in any
+//! order. States are compared by 64-bit fingerprints that leave out the disk's layout.
+//!
 //! See journal/21.
 
 mod memo;
