@@ -17,9 +17,9 @@ from pathlib import Path
 
 import pytest
 
+from wire import PATIENCE_S
+
 INSTALLED = Path(os.environ["KAFKA_CLIENTS"])
-# Nothing should take nearly this long. It only ends a test that hangs.
-PATIENCE_S = 90
 JAVA = ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
 JAVA += ["-cp", f"{INSTALLED}/java:{INSTALLED}/java/lib/*"]
 

@@ -1,12 +1,15 @@
-"""Just enough of Kafka's protocol to send what no real client would, or to choose the broker that gets it."""
+"""Just enough of Kafka's protocol to send what no real client would, or to choose the broker that gets it.
+
+It needs only the standard library, since testing/stored uses it too.
+"""
 
 import socket
 import struct
 from dataclasses import dataclass
 from io import BytesIO
 
-from clients import PATIENCE_S
-
+# Nothing should take nearly this long. It only ends a test that hangs.
+PATIENCE_S = 90
 PRODUCE, FETCH, LIST_OFFSETS, METADATA, OFFSET_FETCH, API_VERSIONS, INIT_PRODUCER_ID = 0, 1, 2, 3, 9, 18, 22
 LATEST, EARLIEST = -1, -2
 GZIP = 1
@@ -28,8 +31,15 @@ def varint(number):
     return out + bytes([bits])
 
 
-def batch(values, producer=-1, sequence=-1, codec=0, compress=bytes):
-    records = [b"\0\0" + varint(index) + varint(-1) + varint(len(it)) + it + b"\0" for index, it in enumerate(values)]
+def record_fields(value, key=None, headers=()):
+    def sized(data):
+        return varint(-1) if data is None else varint(len(data)) + data
+
+    return sized(key) + sized(value) + varint(len(headers)) + b"".join(sized(name) + sized(data) for name, data in headers)
+
+
+def batch(values, producer=-1, sequence=-1, codec=0, compress=bytes, **fields):
+    records = [b"\0\0" + varint(index) + record_fields(it, **fields) for index, it in enumerate(values)]
     body = compress(b"".join(varint(len(record)) + record for record in records))
     summed = struct.pack(">hiqqqhii", codec, len(values) - 1, 1, 1, producer, 0, sequence, len(values)) + body
     return struct.pack(">qiibI", 0, len(summed) + 9, -1, 2, crc32c(summed)) + summed

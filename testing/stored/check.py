@@ -186,10 +186,8 @@ class Checker:
             )
         return now
 
-    def restore(self, top, bucket, source, orders):
-        """Every region gets the source's entries and trims, in its own order."""
-        self.begin(f"restoring {bucket}")
-        name, trimmed = f"from-{bucket}", self.told["trimmed"][source]
+    def run_restore(self, top, bucket, name):
+        """Makes the cluster `name`, and returns whether that worked."""
         for region in REGIONS:
             (top / f"{name}-{region}").mkdir()
         sites = [f"{region}=127.0.0.1:{PORT + 20 + n}" for n, region in enumerate(REGIONS)]
@@ -210,7 +208,13 @@ class Checker:
             timeout=300,
         )
         self.same("restore", made.stderr[-290:] if made.returncode else "success", "success")
-        if made.returncode:
+        return made.returncode == 0
+
+    def restore(self, top, bucket, source, orders):
+        """Every region gets the source's entries and trims, in its own order."""
+        self.begin(f"restoring {bucket}")
+        name, trimmed = f"from-{bucket}", self.told["trimmed"][source]
+        if not self.run_restore(top, bucket, name):
             return
         with Cluster(self.program, top, name) as c:
             c.start()

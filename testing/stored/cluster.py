@@ -112,7 +112,9 @@ class Cluster:
         first = len(self.processes)
         for node in self.nodes(region):
             config = self.dir / node["name"] / "node.toml"
-            rest = re.sub(r"(?m)^(\[dial]|(http_listen|listen|dev_socket|\w+-\d) = .*)\n", "", config.read_text())
+            rest = re.sub(r"(?m)^(\[dial]|(http_listen|kafka_listen|listen|dev_socket|\w+-\d) = .*)\n", "", config.read_text())
+            if "kafka" in node:
+                rest = f'kafka_listen = "{node["kafka"]}"\n{rest}'
             dial = [f'{it["name"]} = "127.0.0.1:{DEAD_PORT}"\n' for it in self.nodes(OTHER[region])] if apart else []
             config.write_text(f'listen = "{node["address"]}"\nhttp_listen = "{node["http"]}"\n{rest}\n[dial]\n' + "".join(dial))
             self.spawn(region, "node", "--config", config)
@@ -195,11 +197,14 @@ class Cluster:
     def regions(self):
         return {it["name"]: it["nodes"] for it in tomllib.loads((self.dir / "cluster.toml").read_text())["regions"]}
 
-    def http(self, region, method, path, data=None, headers=None, token=None, node=0, **query):
+    def tls(self):
         tls = ssl.create_default_context(cafile=self.dir / "authority.pem")
         tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        return tls
+
+    def http(self, region, method, path, data=None, headers=None, token=None, node=0, **query):
         with contextlib.closing(
-            http.client.HTTPSConnection(self.nodes(region)[node]["http"], context=tls, timeout=60)
+            http.client.HTTPSConnection(self.nodes(region)[node]["http"], context=self.tls(), timeout=60)
         ) as connection:
             connection.request(
                 method,

@@ -3,6 +3,7 @@
 import json
 
 from cluster import NUMBERED
+from wire import crc32c
 
 TOPICS = {"orders": 4, "rival": 6, "ledger": 2, "scratch": 2, "results": 1}
 RIVAL_COUNTS = {"east": 4, "far": 6}
@@ -23,18 +24,26 @@ def on(shards, entries):
     return [it for it in entries if set(it["shards"]) & set(shards)]
 
 
-def home_of(key, count):
-    """CRC-32C, as TOPICS.md gives it."""
-    crc = 0xFFFFFFFF
-    for byte in key.encode():
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return (crc ^ 0xFFFFFFFF) % count
+def murmur2(data):
+    """MurmurHash2 with Kafka's seed, and the top bit cleared."""
+
+    def mix(word):
+        return word * 0x5BD1E995 & 0xFFFFFFFF
+
+    state, whole = 0x9747B28C ^ len(data), len(data) // 4 * 4
+    for start in range(0, whole, 4):
+        word = mix(int.from_bytes(data[start : start + 4], "little"))
+        state = mix(state) ^ mix(word ^ word >> 24)
+    if data[whole:]:
+        state = mix(state ^ int.from_bytes(data[whole:], "little"))
+    state = mix(state ^ state >> 13)
+    return (state ^ state >> 15) & 0x7FFFFFFF
 
 
 def shard_for(told, region, topic, key):
-    return f"{topic}/{home_of(key, told['rival_counts'][region] if topic == 'rival' else TOPICS[topic])}"
+    key_hash = murmur2 if min(told["formats"]) >= 6 else crc32c
+    count = told["rival_counts"][region] if topic == "rival" else TOPICS[topic]
+    return f"{topic}/{key_hash(key.encode()) % count}"
 
 
 def list_topics(c, region):

@@ -9,6 +9,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import brokers
 import evicted
 import record
 import reservation
@@ -25,6 +26,8 @@ def make_recording(top, archive, first, second):
         "evicted": evicted.record(top / "evicted", first, second),
         "main": record.record(top / "main", first, second),
     }
+    if min(told["main"]["formats"]) >= 6:
+        told["brokers"] = brokers.record(top / "brokers", first, second)
     (top / "told.json").write_text(json.dumps(told) + "\n")
     with lzma.open(archive, "w", preset=9 | lzma.PRESET_EXTREME) as file, tarfile.open(fileobj=file, mode="w") as tar:
         for path in sorted(top.rglob("*")):
@@ -40,6 +43,8 @@ def check_recording(top, archive, program):
     checker = Checker(program, told["main"])
     evicted.check(checker, top / "evicted", told["evicted"])
     reservation.check(checker, top / "reservation", told["reservation"])
+    if "brokers" in told:
+        brokers.check(checker, top / "brokers", told["brokers"])
     checker.check(top / "main")
     print(f"{archive.name}: {checker.count} checks, {checker.failures} broken")
     sys.exit(checker.failures > 0)

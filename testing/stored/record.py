@@ -162,6 +162,10 @@ def is_0_3(c):
     return c.out(None, "--version").startswith("sennit 0.3")
 
 
+def formats(c):
+    return sorted({node["version"] for node in c.status()["nodes"]})
+
+
 def configure(c, compact_after, key_window):
     c.configure(f'[storage]\ncompact_after = "{compact_after}"\n[tuning]\nupload_after = "2s"\nkey_window = "{key_window}"\n')
 
@@ -178,6 +182,7 @@ def record(top, first, second):
         configure(c, "2s", "10m")
         told.update(
             made=time.time(),
+            formats=formats(c),
             revoked=c.out(None, "token", "add", "gone", "--read", "all"),
             token=c.out(None, "token", "add", "billing", "--append", "5-6", "--read", "orders"),
         )
@@ -253,6 +258,6 @@ def record(top, first, second):
                 need(it == {**it, **maker.sent[it["stamp"]]}, f"{it} was sent as {maker.sent[it['stamp']]}")
         time.sleep(3)
         c.uploaded()
-        told["formats"] = sorted({node["version"] for node in c.status()["nodes"]})
+        need(formats(c) == told["formats"], "the format has changed, though the upgrade was not finalized")
         c.kill_nodes()
     return told
