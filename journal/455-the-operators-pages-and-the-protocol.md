@@ -1,6 +1,6 @@
 # The operator's pages and the protocol were rewritten
 
-2027-01-08. Status: done. Code: `docs/`, `crates/cli/tests/documents`.
+2027-01-08. Status: in use. Code: `docs/`, `crates/cli/tests/documents`.
 
 **The problem.** Six pages had 30,000 words. Operations began with deployment, though its first reader has been paged. The protocol's page repeated its modules' comments, and some invariants had grown into procedures: C10 had seven sentences.
 

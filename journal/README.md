@@ -254,6 +254,7 @@ Older entries use earlier words:
 | 210 | [One version on the wire, and every format on disk](210-one-version-on-the-wire.md) | In use |
 | 241 | [Every setting rolls, or is refused](241-every-setting-rolls-or-is-refused.md) | In use |
 | 333 | [Renewals, and a chart whose pods have their nodes' names](333-renewals-and-the-chart.md) | In use |
+| 455 | [The operator's pages and the protocol were rewritten](455-the-operators-pages-and-the-protocol.md) | In use |
 
 ## Testing
 
