@@ -46,12 +46,18 @@ impl ClientCore {
     }
 }
 
-/// Takes a call's topics and the clock that they are as of, and remembers them. `asked` is the client's news when it
-/// asked, or older.
-fn take_topics(
+/// Takes a call's topics and the clock that they are as of, and remembers them.
+fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
+    take_topics_since(ctx, call, TopicNews::default(), Stamp::ZERO)
+}
+
+/// The same for a lookup. `asked` was the client's news before the lane's head gave its clock as `end`. An answer from
+/// before that clock may know nothing of the news, and so is not remembered (K4).
+fn take_topics_since(
     ctx: &mut OpContext,
     call: CallId,
     asked: TopicNews,
+    end: Stamp,
 ) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
     match ctx.calls.take(call) {
         None => Ok(None),
@@ -62,7 +68,9 @@ fn take_topics(
                 .into_iter()
                 .map(|it| Topic::new(it, ctx.view.origin))
                 .collect::<Result<Vec<_>, _>>()?;
-            topics.iter().for_each(|topic| ctx.view.topics.remember(topic, fence, asked));
+            if clock >= end {
+                topics.iter().for_each(|topic| ctx.view.topics.remember(topic, fence, asked));
+            }
             Ok(Some((clock, topics)))
         }
         Some(Response::Refused { refusal, .. }) => Err(TopicError::Refused(refusal)),
@@ -161,7 +169,7 @@ impl FindTopics {
                     self.ask(ctx, end.clock);
                 }
             }
-            LookupStage::Listing(call, end) => match take_topics(ctx, call, self.asked)? {
+            LookupStage::Listing(call, end) => match take_topics_since(ctx, call, self.asked, end)? {
                 None => {}
                 Some((clock, _)) if clock < end => self.ask_end(ctx),
                 Some((_, mut topics)) => {
@@ -263,7 +271,7 @@ impl CreateTopic {
         }
         let request = |id| Request::CreateTopic { id, topic: wanted.clone() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-        let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else { return Ok(None) };
+        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
         if name != wanted.name {
@@ -318,7 +326,7 @@ impl Operation for DeleteTopic {
         }
         let (topic, head) = (self.topic, Target::Head(ctx.view.layout.epoch_lane()));
         let call = *self.call.get_or_insert_with(|| ctx.ask(head, |id| Request::DeleteTopic { id, topic }));
-        take_topics(ctx, call, TopicNews::default()).map(|answer| answer.map(drop)).transpose()
+        take_topics(ctx, call).map(|answer| answer.map(drop)).transpose()
     }
 
     fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
@@ -347,7 +355,7 @@ impl ResizeTopic {
         while ctx.has_come(self.ask_at) {
             let request = |id| Request::ResizeTopic { id, topic, shards };
             let call = *self.call.get_or_insert_with(|| ctx.ask(head, request));
-            let Some((_, topics)) = take_topics(ctx, call, TopicNews::default())? else { break };
+            let Some((_, topics)) = take_topics(ctx, call)? else { break };
             let found = topics.into_iter().find(|it| it.id == topic && !it.is_deleted());
             let found = found.ok_or_else(|| TopicError::Unknown(self.topic.name().into()))?;
             found.check_resize(shards)?;
@@ -398,7 +406,7 @@ impl SetRetention {
             let request =
                 |id| Request::SetRetention { id, topic, revision: self.revision, retain: self.retain };
             let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
-            let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else {
+            let Some((_, mut topics)) = take_topics(ctx, call)? else {
                 return Ok(None);
             };
             let found = topics.pop().filter(|found| {
@@ -449,7 +457,7 @@ impl AlterConfigs {
         // Revision 0 only asks what they are.
         let question = |id| Request::SetConfigs { id, topic, revision: 0, configs: Configs::new() };
         let call = *self.call.get_or_insert_with(|| ctx.ask(head, question));
-        let Some((_, mut topics)) = take_topics(ctx, call, TopicNews::default())? else { return Ok(None) };
+        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
         let found = topics.pop().filter(|found| {
             found.name() == self.name && !found.is_deleted() && self.topic.is_none_or(|id| id == found.id)
         });

@@ -10,7 +10,7 @@ use sennit::{
     NewEntry, Refusal, Refused, Run, ShardSet, Start, Topic, TopicError, Until,
 };
 use sennit_protocol::messages::HeadMessage;
-use sennit_sim::{Output, Process, Restores, Shape, World};
+use sennit_sim::{Fate, Message, Output, Party, Process, Restores, Shape, World};
 use sennit_wire::{AdminCommand, Lane, Origin, Request, Response};
 
 const EAST: Origin = Origin(0);
@@ -523,6 +523,54 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     assert!(!raised.is_ready());
     shop.world.clear_filter();
     let error = shop.wait(&appended).unwrap_err();
+    assert!(error.conflict().is_some(), "{error}");
+}
+
+/// BUG-2500. The client has heard of the fence, and its lookups get the answer of a head that was deposed before that.
+#[test]
+fn a_guard_misses_no_entry_though_a_deposed_head_answers_a_lookup_after_a_raise() {
+    let mut shop = Shop::open(0);
+    let last_answer = Rc::new(RefCell::new(None));
+    let recorded = last_answer.clone();
+    shop.world.watch(move |it| {
+        if let Some(Response::Topics { clock, topics, .. }) = it.response() {
+            recorded.replace(Some((*clock, topics.clone())));
+        }
+    });
+    let (process, bookmark) = shop.start(EAST, async |client, topic| {
+        client.session().read([&topic], Start::Beginning, Until::End).await.unwrap().bookmark()
+    });
+    let bookmark = shop.wait(&bookmark);
+    let (old_answer, guarder) = (last_answer.take().unwrap(), Party::Client(process.id));
+    shop.world.filter(move |it| match it.response() {
+        Some(Response::Topics { .. }) if it.to == guarder => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let moved = shop.run(EAST, async |client, before| {
+        let after = client.resize_topic("orders", 8).await.unwrap();
+        let moved = (0..KEYS).find(|it| after.locate(key(*it)).here != before.locate(key(*it)).here).unwrap();
+        let tag = Conditions::new().tag(key(moved));
+        client.session().append_if([&after], entry(moved), &tag).await.unwrap();
+        moved
+    });
+
+    let (session, topic) = (process.client().session(), shop.topic.clone());
+    let appended = shop.world.spawn(&process, async move {
+        let guard = Conditions::new().tag(key(moved)).unless_changed(&bookmark);
+        session.append_if([&topic], entry(moved), &guard).await
+    });
+    for _ in 0..20 {
+        shop.world.run_for(Duration::from_millis(20));
+        for mut held in shop.world.take_held() {
+            if let Message::Response(_, Response::Topics { clock, topics, .. }) = &mut held.message {
+                (*clock, *topics) = old_answer.clone();
+            }
+            shop.world.deliver(held);
+        }
+    }
+    assert!(shop.world.filtered() > 0);
+    shop.world.clear_filter();
+    let error = shop.wait(&appended).expect_err("the guard missed an entry of its key");
     assert!(error.conflict().is_some(), "{error}");
 }
 
