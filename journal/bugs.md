@@ -268,7 +268,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2380](bug-2380-a-raise-parted-the-entries-of-a-tag.md) | high | fixed | A raise parted the entries of a tag, and guards passed wrongly |
 | [2381](bug-2381-an-old-topic-counted-and-trimmed-its-old-shards.md) | medium | fixed | A `Topic` from before a raise counted and trimmed only its old shards |
 | [2382](bug-2382-a-raise-could-shut-a-group.md) | medium | fixed | A raise could shut a group for good |
-| [2400](bug-2400-a-restored-region-skips-its-oldest-admission.md) | medium | **open** | A restored region can skip the entries of its oldest admission |
+| [2400](bug-2400-a-restored-region-skips-its-oldest-admission.md) | medium | fixed | A restored region could skip the entries of its oldest admission |
+| [2500](bug-2500-a-deposed-heads-answer-hid-a-raise.md) | high | fixed | A deposed head's answer hid a raise, and a guard missed an entry |
 
 <!-- end -->
 

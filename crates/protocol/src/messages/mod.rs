@@ -39,7 +39,7 @@ pub(crate) use self::replication::{
 pub use self::replication::{ReplicaMessage, ReplicationMessage};
 pub use self::retention::RetentionMessage;
 pub(crate) use self::retention::{
-    HeadTime, Horizons, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
+    EmptyEpochs, HeadTime, Horizons, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
 };
 pub use self::settings::SettingsMessage;
 pub(crate) use self::shipping::{Advert, FeedStatus, Offer, Referral, RegionPong, SessionKey, Tally};

@@ -76,6 +76,26 @@ pub(crate) struct Horizons {
     pub asked: HeadTime,
     /// Later epochs must stay: some region has yet to admit them, or may have changed a topic's retention meanwhile.
     pub shipped: EpochVector,
+    pub empty: EmptyEpochs,
+}
+
+/// No lane has an entry of an origin after its epoch in `newest_entries`, up to its epoch in `copied`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct EmptyEpochs {
+    pub newest_entries: EpochVector,
+    pub copied: EpochVector,
+}
+
+impl EmptyEpochs {
+    /// The most that can be admitted with no entry beyond `deps`.
+    pub fn extend(&self, mut deps: EpochVector) -> EpochVector {
+        for (origin, copied) in self.copied.iter() {
+            if self.newest_entries[origin] <= deps[origin] {
+                deps[origin] = deps[origin].max(copied);
+            }
+        }
+        deps
+    }
 }
 
 /// How large one lane's streams are.

@@ -538,6 +538,13 @@ impl ArchiveReader {
                 directory.newest.0.iter().for_each(|(shard, stamp)| trim.account_for(shard, stamp));
                 continue;
             }
+            // A trim may wait long before an admission, and no entry is gained by downloading that for each scan.
+            if admits_more(&end)
+                && trim.through.entries == end.entries
+                && trim.through.newest_entry == end.newest_entry
+            {
+                break;
+            }
             // An idle stream's last object ends in records that no other region has admitted.
             if trim.through.closed < end.newest_entry.min(epoch) {
                 for record in self.records_from(bucket, from)? {

@@ -18,7 +18,7 @@ pub struct TrimScan {
     pub closing: Option<Epoch>,
     /// How many of the spans a trim would take that did not end inside one.
     pub whole_spans: usize,
-    /// The trim stays where it is if its last record would admit more than this.
+    /// No record of the span that has `closing` is dropped if it admits more than this. The other spans have none.
     pub deps: Option<EpochVector>,
 }
 
@@ -34,7 +34,8 @@ impl TrimScan {
             }
             (true, Some(epoch)) => return self.end_inside_pack(epoch, disk),
         };
-        if self.may_be_past_closing(&end) {
+        let admits_more = self.deps.is_some_and(|deps| !deps.covers(&end.stream_state.deps));
+        if self.may_be_past_closing(&end) || (admits_more && self.closing.is_some()) {
             return self.end_before_last_span(disk);
         }
         let spans = self.spans.len();
@@ -62,9 +63,6 @@ impl TrimScan {
 
     /// Accounts for the entries of the first `indexed_spans` by their indexes.
     fn trim_through(mut self, end: Header, indexed_spans: usize, disk: &dyn Disk) -> Result<Trim, ReadFault> {
-        if self.deps.is_some_and(|deps| !deps.covers(&end.stream_state.deps)) {
-            return Ok(self.trim);
-        }
         let has_gap = (0..self.spans.len()).any(|span| self.follows_gap(span));
         (self.trim.through, self.trim.open_reservations) = (end.stream_state, Some(end.open_reservations));
         for span in &self.spans[..indexed_spans] {

@@ -8,11 +8,12 @@ use sennit::{
     StateOptions, Topic, Until,
 };
 use sennit_protocol::messages::{ArchiveMessage, Message};
-use sennit_sim::{Death, Restores, Shape};
-use sennit_wire::{AdminCommand, Lane, Origin};
+use sennit_sim::{Death, Party, Restores, Shape};
+use sennit_wire::{AdminCommand, Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
+const FAR: Origin = Origin(2);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// It has `regions`, and room for one more.
@@ -279,4 +280,78 @@ fn no_region_is_given_the_retention_of_another() {
     let left = [EAST, WEST]
         .map(|region| it.run_in(region, async |it| read_on(&it, 0, Start::Oldest).await.unwrap().0));
     assert_eq!(left, [0, 1]);
+}
+
+/// Three regions, of which only the east has a retention. Epochs are long, so that a script can say what shares one.
+fn start_with_retention(is_compacted: bool, is_evicted: bool) -> Restores {
+    let mut shape = Shape::of(&[3; 3], 2, 2);
+    (shape.tuning.upload_after, shape.tuning.epoch) = (SECOND / 10, SECOND / 4);
+    shape.storage.compact_after = is_compacted.then_some(SECOND / 5);
+    shape.storage.local_bytes = is_evicted.then_some(0);
+    let mut it = Restores::new(shape, 3, 1);
+    it.world.change_settings(EAST, false, |settings| settings.set_retain_age(Some(6 * SECOND))).unwrap();
+    it.world.run_for(SECOND);
+    it
+}
+
+/// Keeps these regions' records from the east, by whatever path.
+fn withhold_from_east(it: &mut Restores, origins: &'static [Origin]) {
+    let east = Vec::from_iter(it.world.nodes_of(EAST).into_iter().map(Party::Node));
+    it.world.drop_messages(move |it| {
+        it.shipment().is_some_and(|it| origins.contains(&it.stream.origin)) && east.contains(&it.to)
+    });
+}
+
+fn append(it: &mut Restores, region: Origin, shard: u32) {
+    it.run_in(region, async move |session| session.append(shard, "entry").await.unwrap());
+    it.world.run_for(SECOND / 50);
+}
+
+/// The origin of each entry that the region still has in shard 0.
+fn origins_left(it: &mut Restores, region: Origin) -> Vec<Origin> {
+    it.run_in(region, async |session| {
+        let (mut reader, mut origins) =
+            (session.read([0], Start::Oldest, Until::End).await.unwrap(), Vec::new());
+        while let Some(entry) = reader.next().await {
+            origins.push(entry.unwrap().stamp.origin());
+        }
+        origins
+    })
+}
+
+/// BUG-2400. The record in which the west admits the far entry closes an epoch that expires in the east 4 s before that entry.
+#[test]
+fn every_restored_region_reads_an_entry_that_the_source_admitted_later_than_it_did() {
+    let has_far_entry = [(false, false), (true, false), (true, true)].map(|(is_compacted, is_evicted)| {
+        let mut it = start_with_retention(is_compacted, is_evicted);
+        withhold_from_east(&mut it, &[WEST, FAR]);
+        [WEST, WEST, FAR].into_iter().for_each(|region| append(&mut it, region, 0));
+        it.world.run_for(SECOND);
+        withhold_from_east(&mut it, &[FAR]);
+        it.world.run_for(4 * SECOND);
+        it.world.clear_filter();
+        it.world.run_for(4 * SECOND);
+
+        it.restore(EAST);
+        [EAST, WEST, FAR].map(|region| origins_left(&mut it, region).contains(&FAR))
+    });
+    assert_eq!(has_far_entry, [[true; 3]; 3]);
+}
+
+/// The record that closes the western entry's epoch admits far epochs that have no entries, which the east never admits.
+#[test]
+fn an_admission_of_empty_epochs_keeps_no_entry_from_expiring() {
+    for (is_compacted, is_evicted) in [(false, false), (true, false), (true, true)] {
+        let mut it = start_with_retention(is_compacted, is_evicted);
+        withhold_from_east(&mut it, &[FAR]);
+        for region in [EAST, WEST] {
+            append(&mut it, region, 0);
+            it.world.run_for(SECOND);
+        }
+        it.world.clear_filter();
+        assert_eq!(origins_left(&mut it, EAST), [EAST, WEST]);
+        it.world.run_for(8 * SECOND);
+        let store = it.world.server(it.world.replicas(EAST, Lane(0))[0]).unwrap().store();
+        assert_eq!(store.trim(Stream { lane: Lane(0), origin: WEST }).through.entries, 1);
+    }
 }

@@ -39,11 +39,3 @@ fn one_seed_gives_one_output() {
         assert_eq!(run_seed(seed, false).tally, here.tally, "tracing changed seed {seed}");
     }
 }
-
-/// `.ci/run` leaves this seed out of its others.
-#[test]
-#[ignore = "open bug: BUG-2400"]
-#[should_panic(expected = "a restore lost an entry inside its cut")]
-fn open_bug_every_restored_region_reads_all_that_had_not_expired() {
-    expect_clean([1365].into_iter());
-}

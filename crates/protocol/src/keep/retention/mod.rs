@@ -35,7 +35,7 @@ use self::size::{SizeHorizon, SizesElsewhere, deps_before, measure, place_at};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder, has_uncommitted_trim};
 use crate::messages::{
-    HeadMessage, HeadTime, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
+    EmptyEpochs, HeadMessage, HeadTime, Horizons, ReplicationMessage, RetentionMessage, Sizes, TopicHorizons,
     TrimScanRequest, Usage,
 };
 use crate::region::epoch::EpochAdvancer;
@@ -78,6 +78,8 @@ pub(crate) struct Trimmer {
     /// At the epoch lane: how far the lanes may go, and how far it last told them.
     shipped: Option<EpochVector>,
     sent_shipped: EpochVector,
+    /// At the epoch lane: the ends of the copies that have no entries.
+    empty: EmptyEpochs,
     /// At the epoch lane: the ages that topics are kept for.
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
@@ -96,6 +98,7 @@ impl Trimmer {
             policy: Policy::default(),
             shipped: None,
             sent_shipped: EpochVector::default(),
+            empty: EmptyEpochs::default(),
             revision: ctx.store.settings().revision,
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
@@ -136,6 +139,7 @@ impl Trimmer {
         }
         if let Some(advancer) = advancer {
             self.shipped = advancer.shipped_with_topics_known(ctx, log, builder);
+            self.empty = advancer.empty_epochs();
             self.count_ages(ctx, builder);
             self.send_horizons_if_due(ctx, log);
         }
@@ -175,7 +179,7 @@ impl Trimmer {
         }
     }
 
-    /// How far a stream may be trimmed now: to a stamp, and in the local stream only to admissions within a vector.
+    /// How far a stream may be trimmed now: to a stamp, and to admissions within a vector.
     fn trim_limit(
         &self,
         ctx: &NodeContext,
@@ -191,7 +195,18 @@ impl Trimmer {
             horizon.merge(&expired.lowest());
             stamp = stamp.max(expired.lowest()[origin].min(Stamp::end_of(expired.shipped[origin])));
         }
-        (stamp, (origin == ctx.setup.origin).then(|| deps_before(origin, &horizon)))
+        let mut deps = deps_before(ctx.setup.origin, &horizon);
+        if origin == ctx.setup.origin {
+            return (stamp, Some(deps));
+        }
+        // T10: a restore makes this copy its origin's own stream, whose readers skip what a trimmed record admitted.
+        // Such a record closes an epoch that has expired here, and so the local entries that it admits are older still.
+        deps[ctx.setup.origin] = Epoch(u64::MAX);
+        let deps = expired.map_or(deps, |expired| expired.empty.extend(deps));
+        // Lost records have no admissions to keep.
+        let stream = Stream { lane: self.lane, origin };
+        let is_lost = ctx.known.ranges.is_sought(stream, ctx.store.trim(stream).index() + 1);
+        (stamp, (!is_lost).then_some(deps))
     }
 
     fn request_trim_scans(&self, ctx: &mut NodeContext, log: &Log) {
@@ -412,7 +427,8 @@ impl Trimmer {
         let (age, size) = (log.state.retention.ages.expired, self.size_horizon.place);
         (self.sent, self.sent_shipped) = ((age, size), shipped);
         let (revision, as_of) = (log.state.settings.revision, ctx.tip(self.lane).position);
-        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped };
+        let empty = self.empty;
+        let horizons = |asked, topics| Horizons { revision, age, size, topics, as_of, asked, shipped, empty };
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
         self.handle_horizons(ctx, horizons(ctx.head_time(self.generation), None));
         let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);

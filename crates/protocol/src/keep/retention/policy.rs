@@ -13,7 +13,7 @@ use sennit_wire::{EpochVector, Generation, Time};
 
 use super::size::place_at;
 use crate::context::{NodeContext, RemoteRegions};
-use crate::messages::{Horizons, TopicHorizons};
+use crate::messages::{EmptyEpochs, Horizons, TopicHorizons};
 use crate::state::{LaneState, OrderPlace};
 use crate::timeouts::HORIZONS_LEASE;
 
@@ -39,6 +39,7 @@ pub(super) struct Expired<'a> {
     pub topics: Option<&'a TopicHorizons>,
     /// No later epoch may go, whatever those say.
     pub shipped: EpochVector,
+    pub empty: &'a EmptyEpochs,
 }
 
 impl Expired<'_> {
@@ -77,7 +78,7 @@ impl Policy {
             let mut default = place_at(ctx.setup.origin, horizons.age.stamp, &horizons.age.deps);
             default.merge(&horizons.size);
             let shipped = horizons.shipped.lowest(&RemoteRegions::shipped(ctx));
-            Expired { default, topics: horizons.topics.as_ref(), shipped }
+            Expired { default, topics: horizons.topics.as_ref(), shipped, empty: &horizons.empty }
         })
     }
 }

@@ -15,7 +15,7 @@ use super::remote_topics::RemoteTopics;
 use super::timing::EpochTiming;
 use crate::context::{NodeContext, RemoteRegions};
 use crate::lane::log::{Log, RecordBuilder};
-use crate::messages::{HeadTime, LaneProgress};
+use crate::messages::{EmptyEpochs, HeadTime, LaneProgress};
 use crate::state::{Admission, KEPT_ADMISSIONS, Sources};
 use crate::timeouts::EMPTY_ADMISSION_INTERVAL;
 
@@ -98,6 +98,13 @@ impl EpochAdvancer {
         builder: &mut RecordBuilder,
     ) -> Option<EpochVector> {
         self.remote_topics.shipped(ctx, log, builder, &self.remotes)
+    }
+
+    pub fn empty_epochs(&self) -> EmptyEpochs {
+        let mut newest_entries = EpochVector::default();
+        self.lanes.iter().for_each(|it| newest_entries.merge(&it.newest_entries));
+        let copied = self.lanes.iter().map(|it| it.copied).reduce(|all, copied| all.lowest(&copied));
+        EmptyEpochs { newest_entries, copied: copied.unwrap_or_default() }
     }
 
     /// A retired region places no more keys, so groups need not wait for it to hear of a raise.
