@@ -57,5 +57,5 @@ Such a tail now gets its next page at once. Each row ran on a quiet 32-core mach
 | Any tail that is behind, with [390](390-readers-share-work-and-drop-out-by-shard.md)'s changes (a6b81532) | 4.0, 0.07 s | 30 ms, 9.8 |
 | **Only one whose page filled a write of 128 KiB, without those** | 7.9, 4.7 s; 7.4, 3.3 s; 7.9, 4.8 s | 53 ms, 12.9 |
 
-The last is in use, since 390's changes fail two scripts. Its `catch-up-long` took 3.5 s, with a wait of 0.48 s. So the hot shard's readers are mended, and `catch-up` is not.
-Three things differ between the last two rows: the threshold, 390's changes, and a machine that was about 30% slower. Which one matters is not known.
+The last was chosen, since 390's changes failed two scripts. Its `catch-up-long` took 3.5 s, with a wait of 0.48 s. So the hot shard's readers are mended, and `catch-up` is not.
+Three things differ between the last two rows: the threshold, 390's changes, and a machine that was about 30% slower. [445](445-why-the-readers-changes-failed-two-scripts.md) traced the failures, and the second is now in use.

@@ -1,8 +1,8 @@
 # Readers share their work by token, and drop out by shard
 
-2027-01-08. Status: **built in 271d439e, and not in use**. Code there: `protocol/src/serve/`, `client/src/machine/subscriptions/`, `node/src/shared/read_pace.rs`, `storage/src/cache.rs`.
+2027-01-08. Status: in use, but for three changes that [445](445-why-the-readers-changes-failed-two-scripts.md) took out. Code: `protocol/src/serve/`, `client/src/machine/subscriptions/`, `node/src/shared/read_pace.rs`, `storage/src/cache.rs`.
 
-**Four scripts failed with it, and none has been traced:** `a_catch_up_delays_no_local_delivery_…`, `so_do_moves_for_balance`, and two of `large_entries`, which were not checked without it.
+**Four scripts failed with it at first:** `a_catch_up_delays_no_local_delivery_…`, `so_do_moves_for_balance`, and two of `large_entries`, which were not checked without it.
 
 | With all of it, on a quiet 32-core machine | p99, ms | Earlier, on older code | Target |
 |---|--:|--:|--:|
@@ -15,7 +15,7 @@ The narrow tails open after the warm-up, so their start is in that figure. The f
 
 ## A flood of small reads (BUG-384)
 
-The bug's script still offered version 4 of the client's protocol. Nodes refused it, so it had become a flood of TLS handshakes. It is now `testing/scenes/read_flood.py`, which demands that the flood is answered.
+The bug's script still offered version 4 of the client's protocol. Nodes refused it, so it had become a flood of TLS handshakes. It now demands that the flood is answered.
 
 - A flood was free on a node that had seen no other token's append for 100 ms, so it became free by slowing its victim. That is now 10 s, and it is never free.
 - Subscriptions have an allowance, and tokens share a node's updates by max-min fairness.
@@ -40,7 +40,7 @@ The script now floods from a third core, and has not been run that way. A node s
 | A heap of timers for a client's calls | The scan that it replaces was 44% of the SDK's time among overloaded polls. Not timed since. |
 | `needs_disk` no longer builds a page; each block's admissions are kept side by side; a feed outlasts a change of route | Not measured |
 
-Two guesses at the extra wake-ups were wrong, and both changes are still in. An idle reader no longer follows admissions, which left the count at 160. A node sends a remote record only once its own lane has logged
+Two guesses at the extra wake-ups were wrong, and both changes were left in. An idle reader no longer follows admissions, which left the count at 160. A node sends a remote record only once its own lane has logged
 the admission, and the count was 170 with that. The cause was that the record which closes an admitted epoch has the entries of the next.
 
 In the simulator a poll makes 8.3 requests, and takes 2.3 ms at the median and 15 ms at p99. So the 91 ms of [5,000 a second](300-a-short-read-takes-one-page.md) is not in its round trips.

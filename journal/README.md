@@ -146,7 +146,8 @@ Older entries use earlier words:
 | 235 | [Offsets come from a running total in each chunk](235-totals-and-offsets.md) | In use |
 | 300 | [A short read takes one page of each stream](300-a-short-read-takes-one-page.md) | In use |
 | 301 | [One subscription for each client and node](301-one-subscription-for-each-client-and-node.md) | In use |
-| 390 | [Readers share their work by token, and drop out by shard](390-readers-share-work-and-drop-out-by-shard.md) | Not adopted |
+| 390 | [Readers share their work by token, and drop out by shard](390-readers-share-work-and-drop-out-by-shard.md) | In part |
+| 445 | [Why the readers' changes failed two scripts](445-why-the-readers-changes-failed-two-scripts.md) | In use |
 
 ## Storage, history and repair
 
