@@ -6,7 +6,7 @@ import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
-from clients import CONFLUENT, java_tool
+from clients import CONFLUENT, PATIENCE_S, java_tool
 from conftest import BINARY
 from members import ask_coordinator, committed, new_name, poll_until, send
 from wire import Connection, batch
@@ -80,6 +80,21 @@ def test_no_offset_or_sequence_carries_over_to_a_new_topic_of_the_same_name(clus
     send(cluster.bootstrap(), topic, range(5))
     assert broker.produce(topic, first) == (0, SECOND_BASE + 5)
     assert broker.fetch(topic, {0: 3})[0].error == KafkaError.OFFSET_OUT_OF_RANGE
+
+
+def test_a_running_producer_goes_on_in_a_new_topic_of_the_same_name(cluster, admin, topic):
+    producer, errors = Producer({"bootstrap.servers": cluster.bootstrap(), "enable.idempotence": True}), []
+
+    def produce(value):
+        producer.produce(topic, value, partition=0, on_delivery=lambda error, _: errors.append(error))
+        producer.flush(PATIENCE_S)
+
+    produce(b"1")
+    outcome(admin.delete_topics([topic]))
+    poll_until(lambda: not admin.create_topics([NewTopic(topic, 1)])[topic].exception())
+    produce(b"2")
+    assert errors == [None, None]
+    assert [int(it.value) for it in CONFLUENT.consume(cluster.bootstrap(), topic, 1, group=new_name())] == [2]
 
 
 def test_a_consumer_that_missed_the_deletion_skips_nothing(cluster, admin, topic):

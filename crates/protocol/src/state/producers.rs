@@ -5,7 +5,9 @@
 //!
 //! A producer is forgotten only when the table is full, and only once it has been idle for [`PRODUCER_MEMORY`].
 
-use sennit_wire::{Principal, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, Wire};
+use std::time::{Duration, UNIX_EPOCH};
+
+use sennit_wire::{Principal, ProducerId, RecordSequence, Refusal, RunHeader, Shard, Stamp, TopicId, Wire};
 
 use super::paged_map::{MAX_OPEN_WEIGHT, PagedMap, Row, SOUND};
 use crate::timeouts::{PRODUCER_MEMORY, PRODUCER_SWEEP_INTERVAL};
@@ -77,12 +79,20 @@ impl ProducedRun {
 }
 
 impl Producers {
+    /// The table after a restore, which has forgotten every producer that was born by then.
+    pub fn restored(wall_ms: u64) -> Self {
+        let newest = ProducerId::new(UNIX_EPOCH + Duration::from_millis(wall_ms), u32::MAX);
+        Self { forgotten: Some(newest), ..Self::default() }
+    }
+
     /// Whether the run is its producer's next.
     pub fn check(&self, run: &ProducedRun, capacity: usize) -> Result<(), Refusal> {
         let RecordSequence { producer, epoch, first } = run.sequence;
+        // Kafka's producers know a topic by its name, and so go on with the numbers that they had in a deleted one.
+        let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
         let expected = match self.rows.get(&run.key()) {
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
-            None if Some(producer) <= self.forgotten => first % RecordSequence::MODULUS,
+            None if is_recreated || Some(producer) <= self.forgotten => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
             Some(row) if epoch == row.epoch && row.has(run) => {
                 return Err(Refusal::Repeated(row.stamp_of(run)));
@@ -187,6 +197,20 @@ mod tests {
         assert_eq!([offer(0, 55), offer(0, 70)], [Err(Refusal::OutOfSequence { expected: 60 }); 2]);
         assert_eq!(offer(1, 60), Err(Refusal::OutOfSequence { expected: 0 }));
         assert_eq!([offer(1, 0), offer(0, 60)], [Ok(()), Err(Refusal::StaleProducer)]);
+    }
+
+    /// BUG-2600.
+    #[test]
+    fn a_producer_goes_on_in_a_new_topic_of_the_same_name_and_after_a_restore() {
+        let successor = TopicId::of("orders").unwrap().incarnation(1).shard(0);
+        let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
+        for (mut table, shard) in [(Producers::default(), successor), (Producers::restored(9000), Shard(0))] {
+            let mut offer = |first| offer(&mut table, ProducedRun { shard, ..run(born(9), 0, first) }, 0);
+            assert_eq!([offer(30), offer(30)], [Ok(()), Err(Refusal::Repeated(Some(stamp(30))))]);
+            assert_eq!([offer(20), offer(50)], [Err(Refusal::OutOfSequence { expected: 40 }); 2]);
+        }
+        let later = offer(&mut Producers::restored(9000), run(born(10), 0, 30), 0);
+        assert_eq!(later, Err(Refusal::OutOfSequence { expected: 0 }));
     }
 
     #[test]

@@ -37,7 +37,7 @@ use super::restored_totals::RestoredTotals;
 use crate::lane::log::record_time;
 use crate::state::{
     Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
-    NameOwners, RegionUuids, RestorePoint, Sources, TagLog, Tally,
+    NameOwners, Producers, RegionUuids, RestorePoint, Sources, TagLog, Tally,
 };
 
 /// What one region has uploaded.
@@ -571,6 +571,7 @@ impl Restore {
             keys: KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin])),
             retention,
             tags: TagLog::having_forgotten(newest),
+            producers: Producers::restored(self.wall_ms),
             name_owners: NameOwners::restored(manifest.name_owners.as_ref()),
             catalogue: manifest.catalogue.as_logged_by_all(local.origin, self.backup.regions().len() as u8),
             archives: in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect(),
