@@ -289,6 +289,8 @@ Older entries use earlier words:
 | 352 | [Three servers a site](352-three-servers-a-site.md) | Measurements |
 | 430 | [A parcel tracker, and raises, tried from outside](430-parcel-tracking-and-raises-from-outside.md) | A review |
 | 435 | [The audit of raises, buckets, and what the last one left out](435-the-audit-of-raises-and-buckets.md) | A review |
+| 465 | [How the audit grew](465-how-the-audit-grew.md) | A review |
+| 466 | [The audit of Kafka's clients, power cuts and S3](466-the-audit-of-kafka-and-power-cuts.md) | A review |
 
 ## Baselines
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 import sennit
 from applications import KEEPER, TOPICS, apply, contents, fold, names_by_shard
 from clients import EVERY_SHARD
-from cluster import BINARY, REGIONS, Cluster, Stuck
+from cluster import BINARY, PORT, REGIONS, Cluster, Stuck
 from adapters import ClientState, Python
 from record import Delivery
 from safety import sessions
@@ -20,10 +20,11 @@ def restore(recorder, folder, source, is_complete, has_applications):
     """Makes a cluster of one node a region from the bucket in `folder`, and writes down all that each region gives."""
     cluster = Cluster(folder / f"restored-{time.monotonic_ns()}")
     (bucket := cluster.folder.with_suffix(".bucket")).mkdir()
-    hosts = [f"{region}=127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{1 + number}" for number, region in enumerate(REGIONS)]
+    hosts = [f"{region}=127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{1 + number}:{PORT}" for number, region in enumerate(REGIONS)]
     command = [BINARY, "restore", "--dir", cluster.folder, "--from", folder / "bucket", "--source", source, "--bucket", bucket, *hosts]
     if (done := subprocess.run(command, capture_output=True)).returncode != 0:
         raise Stuck(f"restore from {source}: {done.stderr.decode()}")
+    cluster.use_adjacent_ports()
     with open(cluster.folder / "nodes.log", "w") as log:
         nodes = [subprocess.Popen([BINARY, "node", "--config", cluster.folder / f"{region}-1" / "node.toml"], stderr=log) for region in REGIONS]
     try:

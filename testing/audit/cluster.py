@@ -5,10 +5,14 @@ import os
 import signal
 import subprocess
 import time
+import tomllib
+from contextlib import nullcontext
 from pathlib import Path
 
 BINARY = os.environ.get("SENNIT_BINARY", "sennit")
 OLD_BINARY = os.environ.get("SENNIT_OLD_BINARY")
+# With PORT set, a run keeps to the 200 ports from there. `sennit dev` otherwise takes any that are free.
+PORT = int(os.environ.get("PORT", 22400))
 REGIONS = ["east", "central", "far"]
 
 
@@ -23,6 +27,7 @@ class Unhealthy(Stuck):
 class Cluster:
     """The cluster whose files are in `folder`. Any process may use it; `with` runs it."""
 
+    running = 0
     excuses_slow_nodes = False
     # Whether the last release founds it, after which all of its nodes restart with this one.
     is_upgraded = False
@@ -39,8 +44,10 @@ class Cluster:
 
     def launch(self, binary):
         self.folder.mkdir(parents=True, exist_ok=True)
+        port = PORT + 10 + 120 * Cluster.running if "PORT" in os.environ else 0
+        Cluster.running += 1
         with open(self.folder / "dev.log", "a") as log:
-            command = [binary, "dev", "--dir", self.folder, "--port", "0", *self.options]
+            command = [binary, "dev", "--dir", self.folder, "--port", str(port), *self.options]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
         deadline = time.monotonic() + 60
         while self.run("status").returncode != 0:
@@ -51,6 +58,7 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
+        Cluster.running -= 1
         self.dev.send_signal(signal.SIGINT)
         self.dev.wait(60)
 
@@ -59,6 +67,13 @@ class Cluster:
         """The token that grants everything, if the cluster has TLS."""
         path = self.folder / "admin.token"
         return path.read_text().strip() if path.exists() else None
+
+    def use_adjacent_ports(self):
+        self.file.write_text(self.file.read_text().replace(f':{PORT + 1000}"', f':{PORT + 1}"').replace(f':{PORT + 2000}"', f':{PORT + 2}"'))
+
+    def brokers(self, region):
+        regions = tomllib.loads(self.file.read_text())["regions"]
+        return ",".join(node["kafka"] for each in regions if each["name"] == region for node in each["nodes"])
 
     def command(self, *arguments):
         token = ["--token", self.token] if self.token and "--token" not in arguments else []
@@ -71,6 +86,14 @@ class Cluster:
         done = self.run("fault", *arguments)
         if done.returncode != 0:
             raise Stuck(f"fault {arguments}: {done.stderr.decode()}")
+
+    def kill(self, nodes):
+        for node in nodes:
+            self.fault("kill", node)
+
+    def troubled(self):
+        """A context for one fault, to which a subclass may add another."""
+        return nullcontext()
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout)

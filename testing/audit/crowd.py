@@ -1,8 +1,10 @@
 """Many readers on one client, keyed HTTP batches, groups of two topics and deleted topics, among faults.
 
-Usage: SENNIT_BINARY=... python crowd.py [SEED]
+Usage: SENNIT_BINARY=... python crowd.py [SEED] [--outages]
 """
 
+import argparse
+import faulthandler
 import http.client
 import json
 import shutil
@@ -22,6 +24,7 @@ from typing import Any
 
 import sennit
 from cluster import Cluster, Unhealthy
+from outages import Outages
 
 SHARDS = list(range(24))
 HOME, OTHER = "east", "far"
@@ -60,19 +63,23 @@ def suffer(cluster: Cluster, victims: list[str], random: Random) -> None:
     faults = [("kill", 1, 2), ("kill", 2, 2), ("kill", len(victims), 2), ("pause", 1, 3), ("pause", 2, 12),
               ("wipe", 1, 1), ("wipe", 2, 0), ("isolate", 1, 4), ("split", 0, 5), ("stop", 1, 1)]
     for fault, many, seconds in random.sample(faults, len(faults)):
-        time.sleep(2)
-        nodes = random.sample(victims, many)
-        print(" ", fault, *nodes, flush=True)
-        for node in nodes:
-            cluster.fault("kill" if fault == "wipe" else fault, node)
-        for region in ("central", OTHER) if fault == "split" else ():
-            cluster.fault("split", HOME, region)
-        time.sleep(seconds)
-        if fault in ("split", "isolate"):
-            cluster.fault("heal")
-        else:
-            for node in nodes:
-                cluster.fault("resume" if fault == "pause" else "restart", node, *["--wipe"] * (fault == "wipe"))
+        with cluster.troubled():
+            time.sleep(2)
+            nodes = random.sample(victims, many)
+            print(" ", fault, *nodes, "at", time.strftime("%T"), flush=True)
+            if fault in ("kill", "wipe"):
+                cluster.kill(nodes)
+            else:
+                for node in nodes:
+                    cluster.fault(fault, node)
+            for region in ("central", OTHER) if fault == "split" else ():
+                cluster.fault("split", HOME, region)
+            time.sleep(seconds)
+            if fault in ("split", "isolate"):
+                cluster.fault("heal")
+            else:
+                for node in nodes:
+                    cluster.fault("resume" if fault == "pause" else "restart", node, *["--wipe"] * (fault == "wipe"))
         cluster.await_health()
 
 
@@ -301,19 +308,27 @@ class Crowd:
                         last[key] = places[got]
 
 
-def main() -> bool:
+def main(description: str | None, run: Callable[[Cluster, int], list[str]], *dev_options: str) -> int:
+    """Runs a script on a new cluster, prints its problems, and gives the exit status."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("seed", type=int, nargs="?", default=1)
+    parser.add_argument("--outages", action="store_true", help="make kills power cuts, and keep history in an S3 bucket that fails")
+    options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="sennit-audit-"))
+    # A run takes under five minutes, so this shows where one has hung.
+    faulthandler.dump_traceback_later(500)
     # Nothing here is timed.
     Cluster.excuses_slow_nodes = True
-    with Cluster(folder) as cluster:
-        problems = Crowd(cluster, int(sys.argv[1]) if sys.argv[1:] else 1).run()
+    with Outages(folder, options.seed, *dev_options) if options.outages else Cluster(folder, *dev_options) as cluster:
+        problems = run(cluster, options.seed)
+    problems += [f"{log.parent.name} panicked" for log in folder.glob("*/node.log") if b"panicked" in log.read_bytes()]
     for problem in problems[:30]:
-        print("  BROKEN", problem[:600])
+        print("  BROKEN", problem[:3000])
     if not problems:
         shutil.rmtree(folder)
     print(f"{len(problems)} problems. The cluster is in {folder}" if problems else "Every check passed.")
-    return not problems
+    return 1 if problems else 0
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    sys.exit(main(__doc__, lambda cluster, seed: Crowd(cluster, seed).run()))

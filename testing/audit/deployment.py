@@ -8,9 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import BINARY, OLD_BINARY, Cluster, Stuck
-
-PORT = 22400
+from cluster import BINARY, OLD_BINARY, PORT, Cluster, Stuck
 
 
 def region_of(node):
@@ -51,6 +49,7 @@ class Deployment(Cluster):
         if (done := subprocess.run(list(map(str, command)), capture_output=True)).returncode != 0:
             raise Stuck(f"{command[1:]}: {done.stderr.decode()}")
         try:
+            self.use_adjacent_ports()
             self.configure(self.config)
             if self.dials:
                 self.lay_links()
@@ -92,6 +91,7 @@ class Deployment(Cluster):
         self.hosts[node] = self.new_host()
         if (done := self.run("add-node", region, f"{self.hosts[node]}:{PORT}")).returncode != 0:
             raise Stuck(f"add-node: {done.stderr.decode()}")
+        self.use_adjacent_ports()
         return node
 
     def start(self, node, binary=None):

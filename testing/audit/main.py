@@ -4,6 +4,7 @@ import argparse
 import gc
 import multiprocessing
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections import Counter
@@ -23,6 +24,9 @@ from cluster import Cluster, Stuck
 from drills import DRILLS, Drill
 from record import Record
 from trial import FAULTS, SCENARIOS, Trial
+
+# Each has its own load and checks, and can be run by itself.
+SCRIPTS = {"crowd": ["--outages"], "raises": ["--outages"], "kafka_clients": ["--outages"], "walk": []}
 
 
 def checks_of(record):
@@ -125,7 +129,7 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3], help="one run for each")
     parser.add_argument("--rate", type=int, default=1000, help="pipelined appends a second in each region")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
-    parser.add_argument("--scenarios", "--ordeals", nargs="*", choices=[*SCENARIOS, *DRILLS], default=[*SCENARIOS, *DRILLS], help="further runs")
+    parser.add_argument("--scenarios", "--ordeals", nargs="*", choices=[*SCENARIOS, *DRILLS, *SCRIPTS], default=[*SCENARIOS, *DRILLS, *SCRIPTS], help="further runs")
     parser.add_argument("--scenario-seed", "--ordeal-seed", type=int, default=4, metavar="SEED")
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
@@ -146,6 +150,11 @@ def main():
             return report(folder, forge=seed == options.seeds[0] and options.faults == FAULTS)
         results.append(in_a_folder(f"Seed {seed}", trial))
     for name in options.scenarios:
+        if name in SCRIPTS:
+            print(f"The script {name}")
+            command = [sys.executable, Path(__file__).with_name(f"{name}.py"), str(options.scenario_seed), *SCRIPTS[name]]
+            results.append(subprocess.run(command).returncode == 0)
+            continue
 
         def scenario(folder):
             if name in DRILLS:

@@ -1,26 +1,24 @@
 """Two regions keep raising topics' counts of shards among faults, under every use of a key, while groups are steered.
 
-Usage: SENNIT_BINARY=... python raises.py [SEED]
+Usage: SENNIT_BINARY=... python raises.py [SEED] [--outages]
 """
 
-import shutil
 import sys
-import tempfile
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import cache
 from itertools import count
 from operator import itemgetter
-from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
 
 import sennit
 from cluster import REGIONS, Cluster, Unhealthy
-from crowd import HOME, OTHER, passing_trouble, suffer
+from crowd import HOME, OTHER, main, passing_trouble, suffer
 
 TOPICS = [f"raised-{number}" for number in range(10)]
 KEYS = [f"key-{number}" for number in range(8)]
@@ -43,6 +41,7 @@ class Post(NamedTuple):
         return "/".join(map(str, self))
 
 
+@cache
 def parse(data: bytes) -> Post:
     topic, key, author, number = data.decode().split("/")
     return Post(topic, key, author, int(number))
@@ -89,15 +88,17 @@ class Raises:
         while not self.stop.wait(user.random.uniform(1, 6)):
             name = user.random.choice(TOPICS)
             try:
-                shards = len(user.client.topic(name).shards) * user.random.choice([2, 2, 2, 3])
+                shards = len(user.client.describe_topic(name).shards) * user.random.choice([2, 2, 2, 3])
                 if shards <= MAX_SHARDS:
                     user.client.resize_topic(name, shards)
                     self.counts[name] = max(self.counts[name], shards)
                     self.events["raises"] += 1
-            except ValueError:
+            except ValueError as error:
                 # That is right only if the other region has raised it meanwhile.
-                if shards % len(self.clients[user.region].topic(name).shards) == 0:
+                present = len(self.clients[user.region].describe_topic(name).shards)
+                if "can only be raised to a multiple" not in str(error) or shards % present == 0:
                     raise
+                self.events["overtaken raises"] += 1
             except sennit.SennitError as error:
                 self.events[f"raises that met {type(error).__name__}"] += 1
 
@@ -271,7 +272,7 @@ class Raises:
 
     def replay(self, region: str) -> list[tuple[Post, str]]:
         client = sennit.connect(self.cluster.file, region=region)
-        topics = [client.topic(name) for name in TOPICS]
+        topics = [client.describe_topic(name) for name in TOPICS]
         self.complaints += [f"{region} has lost a raise of {each.name}" for each in topics if len(each.shards) < self.counts[each.name]]
         return [(parse(entry.data), str(entry.stamp)) for topic in topics for entry in client.session().read(topic)]
 
@@ -305,19 +306,5 @@ class Raises:
                 last[post[:3]] = post.number
 
 
-def main() -> bool:
-    folder = Path(tempfile.mkdtemp(prefix="sennit-audit-"))
-    # Nothing here is timed.
-    Cluster.excuses_slow_nodes = True
-    with Cluster(folder, "--lanes", str(LANES)) as cluster:
-        problems = Raises(cluster, int(sys.argv[1]) if sys.argv[1:] else 1).run()
-    for problem in problems[:30]:
-        print("  BROKEN", problem[:600])
-    if not problems:
-        shutil.rmtree(folder)
-    print(f"{len(problems)} problems. The cluster is in {folder}" if problems else "Every check passed.")
-    return not problems
-
-
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    sys.exit(main(__doc__, lambda cluster, seed: Raises(cluster, seed).run(), "--lanes", str(LANES)))
