@@ -7,6 +7,7 @@ import pytest
 from confluent_kafka import KafkaError, Producer
 
 from clients import FRANZ, JAVA_CLIENT, KAFKAJS, PATIENCE_S, SARAMA, ClientFailed, Record
+from wire import Connection, batch
 
 TIME = 1_700_000_000_000
 AWKWARD = [
@@ -83,20 +84,39 @@ def test_an_idle_producer_learns_of_a_raise_from_its_first_refusal(cluster, is_i
     settings = {"partitioner": "murmur2_random", "enable.idempotence": is_idempotent}
     producer = Producer({"bootstrap.servers": cluster.bootstrap()} | settings)
 
-    def count_stored():
-        errors = []
-        for n in range(40):
-            producer.produce(topic, b"v", b"key-%d" % n, on_delivery=lambda error, _: errors.append(error))
-        assert producer.flush(PATIENCE_S) == 0
-        return sum(error is None for error in errors)
+    def place_keys(producer):
+        """Stores a record for each key, and returns their partitions."""
+        placed = {}
 
-    stored = count_stored()
+        def note(error, record):
+            placed[record.key()] = error or record.partition()
+
+        for n in range(40):
+            producer.produce(topic, b"v", b"key-%d" % n, on_delivery=note)
+        assert producer.flush(PATIENCE_S) == 0
+        assert all(isinstance(it, int) for it in placed.values()), placed
+        return placed
+
+    place_keys(producer)
     for shards in ["4", "16"]:
         cluster.run("topic", "resize", topic, "--shards", shards)
         time.sleep(2)  # The broker must hear of the raise before the producer does.
-        stored += count_stored() + 40
-        assert count_stored() == 40
-    assert len(cluster.read(topic)) == stored
+        place_keys(producer)
+        assert place_keys(producer) == place_keys(Producer({"bootstrap.servers": cluster.bootstrap()} | settings))
+    assert len(cluster.read(topic)) == 7 * 40
+
+
+def test_a_batch_that_was_placed_before_a_raise_is_stored_once_where_its_keys_readers_look(cluster):
+    topic, broker = cluster.create_topic(1), Connection(cluster.brokers()["east-1"])
+    producer = broker.new_producer()
+    first, second = [batch([value], producer, n, key=b"alice") for n, value in enumerate([b"first", b"second"])]
+    assert broker.produce(topic, first) == (0, 0)
+    cluster.run("topic", "resize", topic, "--shards", "16")
+    time.sleep(2)  # The broker must hear of the raise.
+    assert broker.produce(topic, first) == (KafkaError.NOT_LEADER_FOR_PARTITION, -1)
+    assert [broker.produce(topic, it) for it in [first, second]] == [(0, 0), (0, 1)]
+    read = cluster.run("read", "--topic", topic, "--key", "alice")
+    assert [read.count(it) for it in ["first", "second"]] == [1, 1]
 
 
 @pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])

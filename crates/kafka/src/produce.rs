@@ -172,13 +172,21 @@ fn check_key(
     record: &Record,
 ) -> Result<(), Failure> {
     let Some(key) = record.key.filter(|key| !topic.accepts_key(key, shard.number())) else { return Ok(()) };
-    let (has_moved, count) = (topic.once_accepted_key(key, shard.number()), topic.shard_count());
-    if has_moved && caller.refreshed_counts.lock().insert(topic.id(), count) != Some(count) {
+    if topic.will_accept_key(key, shard.number()) {
+        return Err(Failure::new(ResponseError::NotLeaderOrFollower, "the new partitions are not ready"));
+    }
+    // Readers of a key also look on its old shards. A producer cannot move a batch that it has placed, and after a final
+    // refusal it numbers its other batches afresh, so that those would not be known as repeats.
+    if topic.once_accepted_key(key, shard.number()) {
+        let count = topic.shard_count();
+        let told = caller.refreshed_counts.lock().insert(topic.id(), count);
+        if told == Some(count) {
+            return Ok(());
+        }
         // Only such a code has a producer ask for the count at once. It would otherwise use the old one for minutes.
         return Err(Failure::new(ResponseError::NotLeaderOrFollower, "the topic has more partitions now"));
     }
     let remedy = match topic.key_hash() {
-        _ if has_moved => "the topic has more partitions now, so send the record again",
         KeyHash::Murmur2 => {
             "use the Java client's default partitioner, which in librdkafka is partitioner=murmur2_random"
         }

@@ -70,6 +70,11 @@ impl Topic {
         epochs.any(|epoch| hash % self.key_modulus_as_of(epoch) == number)
     }
 
+    /// Whether the key will belong on that shard once the lookup's region has finished a raise that is under way.
+    pub fn will_accept_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
+        self.is_being_raised() && self.key_hash().of(key.as_ref()) % self.shard_count() == number
+    }
+
     /// As of when it was looked up.
     pub fn configs(&self) -> &Configs {
         &self.listing.definition.options.configs

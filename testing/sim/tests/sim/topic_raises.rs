@@ -516,6 +516,10 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     let (_, raised) = shop.start(EAST, async |client, _| client.resize_topic("orders", 512).await.unwrap());
     shop.world.run_for(Duration::from_millis(200));
     let (_, appended) = shop.start(EAST, async move |client, topic| {
+        // BUG-2603: a gateway can tell an early key from a misplaced one.
+        let rising = client.topic("orders").await.unwrap();
+        let coming = Vec::from_iter((0..512).filter(|number| rising.will_accept_key(key(0), *number)));
+        assert_eq!(coming, [rising.key_hash().of(key(0).as_bytes()) % 512]);
         let guard = Conditions::new().tag(key(0)).unless_changed(&bookmark);
         client.session().append_if([&topic], entry(0), &guard).await
     });
