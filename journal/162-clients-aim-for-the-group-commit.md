@@ -1,6 +1,6 @@
 # Clients aim for the group commit, which nodes align by the wall clock
 
-2027-01-01. Status: in use. It extends [91](91-batch-once-at-the-head.md). Code: `crates/protocol/src/flow/interval.rs`, `crates/client/src/machine/append/cadence.rs`.
+2027-01-01. Status: in use. It extends [91](91-batch-once-at-the-head.md). Code: `crates/protocol/src/flow/interval.rs`, `crates/client/src/machine/cadence.rs`.
 Repeat with `sennit bench` on `cost-1m.toml`, `lanes-6.toml` and `lanes-48.toml`, in `testing/workloads/targets`.
 
 ## The problem

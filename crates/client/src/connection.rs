@@ -30,7 +30,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
-use crate::discovery::Seed;
 use crate::machine::Received;
 use crate::shared::{ConnectionFailure, Shared};
 
@@ -72,8 +71,8 @@ pub struct Dialer {
     pub token: Option<String>,
     /// Addresses by node name, where they differ from the listed ones.
     pub dial: BTreeMap<String, String>,
-    /// The hosts of the client's URL, if it had one.
-    pub seeds: Vec<Seed>,
+    /// Each address and host in the client's URL, if it had one.
+    pub seeds: Vec<(String, String)>,
     pub tls: Option<TlsConnector>,
     pub resolver: Resolver,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sennit_wire::{Cluster, Origin};
 use tokio_rustls::TlsConnector;
 
-use crate::discovery::{Discovered, Seed};
+use crate::discovery::Discovered;
 use crate::{ClusterUrl, ConnectError, Tuning};
 
 #[derive(Clone)]
@@ -147,8 +147,8 @@ impl ClientOptions {
         })
     }
 
-    pub(crate) fn seeds(&self) -> Vec<Seed> {
-        self.url.iter().flat_map(|url| url.seeds.clone()).collect()
+    pub(crate) fn seeds(&self) -> Vec<(String, String)> {
+        self.url.iter().flat_map(|url| &url.seeds).map(|seed| (seed.to_string(), seed.host.clone())).collect()
     }
 
     /// A URL with no authority never sends the token, so that forgetting the authority cannot leak it.

@@ -32,7 +32,7 @@ pub async fn watch(shared: Arc<Shared>, dialer: Arc<Dialer>) {
 
 async fn ask_everywhere(dialer: &Dialer, known: &[NodeInfo]) -> Option<Cluster> {
     let nodes = known.iter().map(|node| (dialer.address_of(node).to_owned(), node.name.as_str()));
-    let seeds = dialer.seeds.iter().map(|seed| (seed.to_string(), seed.host.as_str()));
+    let seeds = dialer.seeds.iter().map(|(address, host)| (address.clone(), host.as_str()));
     let places: BTreeMap<_, _> = nodes.chain(seeds).collect();
     let mut answers = FuturesUnordered::new();
     for (address, name) in &places {

@@ -9,16 +9,8 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use sennit_wire::{Cluster, Origin, Time};
 
-use crate::shared::Shared;
+use crate::shared::{Shared, Simulation};
 use crate::{Client, Tuning, machine};
-
-/// What a simulated client has in place of a runtime.
-pub struct Simulation {
-    pub(crate) now: Time,
-    /// The wall clock at time zero.
-    pub(crate) started: SystemTime,
-    pub(crate) spawned: Vec<BoxFuture<'static, ()>>,
-}
 
 /// An application's tasks. They must wait only on the client.
 pub struct Application {

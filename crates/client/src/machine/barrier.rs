@@ -20,7 +20,7 @@ use crate::{AppendError, Refused};
 /// How long the lanes have before the epoch lane is asked too.
 const PATIENCE: Duration = Duration::from_millis(20);
 /// A node that is batching would hold the appends that follow a barrier. So there is then one barrier in each of its
-/// intervals, which begins this long before they are [due](super::append::Cadence). See journal/312.
+/// intervals, which begins this long before they are [due](super::cadence::Cadence). See journal/312.
 const LEAD: Duration = Duration::from_micros(250);
 
 /// One barrier runs at a time. It may have asked a lane before a later caller came, so those share the next.

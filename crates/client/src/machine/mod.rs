@@ -13,7 +13,9 @@
 mod admin;
 mod append;
 mod barrier;
+mod cadence;
 mod calls;
+mod entry;
 mod follow;
 mod framed;
 mod group;
@@ -22,6 +24,7 @@ mod ids;
 mod known_topics;
 mod op_context;
 mod operation;
+mod page;
 mod read;
 mod read_stream;
 mod regions;
@@ -57,6 +60,7 @@ pub use self::append::{Destination, Destinations, PendingRun, Run, RunReceipt};
 use self::barrier::Barriers;
 use self::calls::Calls;
 pub use self::calls::Mailbox;
+pub use self::entry::Entry;
 pub use self::follow::Follow;
 pub(crate) use self::framed::{Framed, MAX_STORED_PLACES};
 pub use self::group::{
@@ -66,8 +70,9 @@ pub use self::group::{
 pub(crate) use self::group::{GroupLog, GroupRecord, GroupState, MAX_SKIPS, SESSION_TIMEOUT, Tolerance};
 pub use self::op_context::{OpContext, Operation};
 pub use self::operation::PendingOp;
+pub use self::page::Received;
 pub use self::read::{CountEntries, Counted};
-pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
+pub use self::read::{FindDeps, OpenReader, ReaderCore, Start, Until};
 pub(crate) use self::read::{FindLandmark, Landmark, place_of};
 use self::read_stream::Answered;
 pub(crate) use self::regions::HearFromRegions;

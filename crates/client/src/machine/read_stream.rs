@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use sennit_wire::{Index, NodeId, Read, ReadAnswer, Stamp, Stream};
 
-use super::read::DecodedPage;
+use super::page::DecodedPage;
 
 #[derive(Default)]
 pub struct ReadStream {

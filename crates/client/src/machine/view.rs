@@ -11,7 +11,7 @@ use sennit_wire::{
 };
 
 use super::Tuning;
-use super::append::Cadence;
+use super::cadence::Cadence;
 use super::history::HistoryCheck;
 use super::known_topics::KnownTopics;
 use super::signed_commits::SignedCommits;

@@ -7,7 +7,6 @@
 //! ```
 
 mod budget;
-mod cadence;
 mod conditions;
 mod congestion_window;
 mod in_flight;
@@ -29,7 +28,6 @@ use sennit_wire::{
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
-pub(super) use self::cadence::Cadence;
 pub(crate) use self::conditions::Chooser;
 pub use self::conditions::Conditions;
 use self::in_flight::Batch;

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use sennit_wire::{Gap, Index, NodeId, Selection, Shard, Stamp, Stream};
 
-use super::Entry;
-use super::page::{AtomicEntry, DecodedPage};
 use crate::ReadError;
+use crate::machine::Entry;
+use crate::machine::page::{AtomicEntry, DecodedPage};
 
 /// Which of a page's entries are wanted.
 #[derive(Clone, Copy, Debug)]

@@ -27,10 +27,10 @@ use sennit_wire::{
 use super::buffer::{Buffer, Filter, PageOrigin};
 use super::lease::ReadLease;
 use super::membership::{Membership, Phase};
-use super::page::DecodedPage;
 use crate::ReadError;
 use crate::machine::OpContext;
 use crate::machine::calls::CallId;
+use crate::machine::page::DecodedPage;
 use crate::machine::subscriptions::Standing;
 use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 

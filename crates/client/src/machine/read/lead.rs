@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
-use super::Entry;
+use crate::machine::Entry;
 
 /// Several of retention's steps. A reader that is no faster than the writers would never get ahead, however long it tried.
 const MAX_DELAY: Duration = Duration::from_millis(500);

@@ -19,11 +19,11 @@ use sennit_wire::{
     StreamState,
 };
 
-use super::Entry;
 use super::admissions::{AdmissionCursor, SeenAdmission, admitted};
 use super::cursor::Cursor;
 use super::scope::Group;
 use crate::ReadError;
+use crate::machine::Entry;
 use crate::machine::{OpContext, Tuning};
 
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.

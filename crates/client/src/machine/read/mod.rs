@@ -11,7 +11,6 @@ mod cursor;
 mod cutoffs;
 mod deps;
 mod end;
-mod entry;
 mod failures;
 mod frontier;
 mod landmark;
@@ -20,196 +19,86 @@ mod lease;
 mod membership;
 mod merge;
 mod open;
-mod page;
+mod pass;
 mod place;
+mod probe;
 mod raises;
 mod scope;
 mod seek;
 
-use std::collections::VecDeque;
 use std::task::Poll;
 
-use sennit_wire::{
-    Anchor, Bookmark, Lane, Origin, Outage, Page, PerOrigin, ReadAnswer, Selection, SharedCutoff,
-    SignedCommit, SignedPositions, Stamp, Time,
-};
+use sennit_wire::{Bookmark, ShardSet, Time};
 
 pub use self::count::{CountEntries, Counted};
-use self::cursor::Cursor;
 pub(super) use self::cutoffs::{FindCutoffs, skip_cutoffs};
 pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
-pub use self::entry::Entry;
-use self::failures::{forbidden, trimmed};
 pub use self::landmark::{FindLandmark, Landmark};
-use self::lead::Lead;
-use self::merge::{BATCH_ENTRIES, Merge, Stop};
-pub use self::open::{OpenReader, Start, Until};
-pub(super) use self::page::DecodedPage;
-pub use self::page::Received;
+use self::open::OpenPass;
+pub use self::open::Start;
+use self::pass::Pass;
+pub use self::pass::Until;
 pub use self::place::place_of;
-use self::place::{keep_newer, skip_admitted};
-use self::raises::Raises;
 pub(super) use self::scope::Scope;
-use self::seek::ResumeSearch;
-use super::read_stream::Answered;
-use super::view::View;
-use super::{ClientCore, Mailbox, OpContext, PendingOp, SessionState};
+use super::{ClientCore, Entry, Mailbox, OpContext, Operation, PendingOp, SessionState};
 use crate::ReadError;
+
+pub struct OpenReader(OpenPass);
+
+impl OpenReader {
+    /// The shards may be in any order.
+    pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
+        Self(OpenPass::new(session, shards, start, until))
+    }
+}
+
+impl Operation for OpenReader {
+    type Output = Result<ReaderCore, ReadError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        Some(self.0.poll(ctx)?.map(ReaderCore::of))
+    }
+
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        self.0.timeout_error(ctx).map(ReaderCore::of)
+    }
+
+    fn take_progress(&mut self) -> bool {
+        self.0.take_progress()
+    }
+}
 
 /// Some shards, merged. One that is dropped before it ends must be [closed](ClientCore::close).
 pub struct ReaderCore {
-    mailbox: Mailbox,
-    session: SessionState,
-    scope: Scope,
-    lanes: Vec<(Lane, Selection)>,
-    until: Until,
-    merge: Merge,
-    /// Merged, and not yet taken.
-    ready: VecDeque<Entry>,
-    /// For the last entry that was merged from each origin, or else for where the reader began.
-    anchors: PerOrigin<Anchor>,
-    /// Those of the pages that have come since an entry was last taken.
-    signed: SignedPositions,
-    /// For each origin of which the region has yet to admit the reader's start: the controller epoch that its copy is in.
-    awaited: PerOrigin<u64>,
-    /// Such a copy has passed to another controller epoch, so the place must be verified again.
-    may_have_forked: bool,
-    /// It moves only as entries are taken.
-    bookmark: Bookmark,
-    /// It began at a joined bookmark, and has yet to merge the entry at which the order may start anew.
-    is_joining: bool,
-    /// It wants the oldest entries that are left and has none ready, so it may still move its start.
-    is_seeking: bool,
-    /// While it is seeking, once it has found the log to be trimmed.
-    lead: Option<Lead>,
-    /// While it is seeking, and has yet to hear how far each shard is trimmed.
-    find_cutoffs: Option<FindCutoffs>,
-    /// It has an end, but began before that could be found.
-    end_search: Option<Box<EndSearch>>,
-    /// Since when it has been delivering new entries while it looks for its end.
-    following_since: Option<Time>,
-    /// The merge has done all that it can with what has been fetched.
-    is_merged: bool,
-    /// And an exchange since then has asked for all that it needs.
-    is_settled: bool,
-    /// The merge has stopped, and the next exchange is to say why.
-    stop: Option<Stop>,
-    /// How it ended. An error is taken out when it is reported.
-    ending: Option<Result<(), ReadError>>,
-    /// Since when it has been waiting with no progress.
-    stalled_since: Option<Time>,
-    /// Since when one of its reads has had only nodes to go to that turn the client away.
-    barred_since: Option<Time>,
-    reopening: Option<Reopening>,
-    /// It has met lost records, and will fail once it can say where to go on.
-    resume_search: Option<Box<ResumeSearch>>,
-    raises: Raises,
-}
-
-/// A reader that is being opened again at its own bookmark.
-enum Reopening {
-    Due,
-    Running(Box<PendingOp<OpenReader>>),
+    pass: Pass,
+    /// The next pass, while it is being opened at this one's bookmark.
+    next: Option<Box<PendingOp<OpenPass>>>,
 }
 
 impl ReaderCore {
-    fn new(
-        ctx: &mut OpContext,
-        session: SessionState,
-        scope: Scope,
-        bookmark: Bookmark,
-        until: Until,
-    ) -> Result<Self, ReadError> {
-        let (lanes, mut start) = (scope.lanes(ctx.view)?, bookmark.began);
-        start.merge(&bookmark.delivered);
-        Ok(Self {
-            mailbox: ctx.mailbox,
-            merge: Merge::new(ctx, &scope.groups(ctx.view, &bookmark, start), start),
-            session,
-            scope,
-            lanes,
-            until,
-            ready: VecDeque::new(),
-            anchors: bookmark.anchors.0,
-            signed: SignedPositions::default(),
-            awaited: PerOrigin::default(),
-            may_have_forked: false,
-            is_joining: !bookmark.ahead.0.is_empty(),
-            bookmark,
-            is_seeking: false,
-            lead: None,
-            find_cutoffs: None,
-            end_search: None,
-            following_since: None,
-            is_merged: false,
-            is_settled: false,
-            stop: None,
-            ending: None,
-            stalled_since: None,
-            barred_since: None,
-            reopening: None,
-            resume_search: None,
-            raises: Raises::default(),
-        })
-    }
-
-    /// Records which history the reader's start is in. The client has seen a record at or beyond it.
-    fn anchor_start(&mut self, view: &View) {
-        let parts = self.bookmark.ahead.0.iter().map(|part| &part.began).chain([&self.bookmark.began]);
-        for (origin, _) in parts.flat_map(PerOrigin::iter) {
-            self.anchors[origin] = view.newest_anchor(origin);
-        }
-        self.bookmark.anchors.0 = self.anchors;
+    fn of(pass: Pass) -> Self {
+        Self { pass, next: None }
     }
 
     pub fn mailbox(&self) -> Mailbox {
-        self.mailbox
+        self.pass.mailbox
     }
 
     /// The place just after the last entry that was taken.
     pub fn bookmark(&self) -> Bookmark {
-        let mut bookmark = self.bookmark.clone();
-        if self.ready.is_empty() {
-            self.raises.move_past(&mut bookmark);
-        }
-        bookmark.simplified()
+        self.pass.bookmark()
     }
 
     /// Whether it wants the oldest entries, and has yet to hear how far its shards are trimmed.
     pub fn is_start_unknown(&self) -> bool {
-        self.is_seeking && (!self.merge.has_all_answers() || self.find_cutoffs.is_some())
+        self.pass.is_start_unknown()
     }
 
     /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
     pub fn resume(&mut self, until: Until) {
-        self.ready.clear();
-        self.lead = None;
-        (self.until, self.stop, self.ending, self.reopening) = (until, None, None, Some(Reopening::Due));
-    }
-
-    /// Returns whether it is open again. A follower keeps trying for as long as that may help.
-    fn reopen(&mut self, client: &mut ClientCore, now: Time) -> bool {
-        loop {
-            let Some(Reopening::Running(running)) = &mut self.reopening else {
-                client.close(self.mailbox);
-                let start = if self.is_seeking { Start::Oldest } else { Start::Bookmark(self.bookmark()) };
-                let open = OpenReader::new(&self.session, self.scope.0.clone(), start, self.until);
-                let running = Box::new(client.begin(now, open));
-                (self.mailbox, self.reopening) = (running.mailbox(), Some(Reopening::Running(running)));
-                continue;
-            };
-            match running.poll(client, now) {
-                None => return false,
-                Some(Ok(reader)) => *self = reader,
-                Some(Err(error)) if error.is_retryable() && self.until == Until::Forever => {
-                    self.reopening = Some(Reopening::Due);
-                    continue;
-                }
-                Some(Err(error)) => (self.ending, self.reopening) = (Some(Err(error)), None),
-            }
-            return self.ending.is_none();
-        }
+        self.pass.resume(until);
+        self.next = None;
     }
 
     /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
@@ -226,421 +115,70 @@ impl ReaderCore {
     /// Whether there is an entry or an ending to take.
     #[inline]
     pub fn has_output(&self) -> bool {
-        !self.ready.is_empty() || self.ending.is_some()
+        self.pass.has_output()
     }
 
     /// Once [`Self::has_output`], the next entry. None is the end, and so is whatever follows an error that is
     /// not [retryable](ReadError::is_retryable).
     #[inline]
     pub fn take_entry(&mut self) -> Option<Result<Entry, ReadError>> {
-        let Some(entry) = self.ready.pop_front() else { return self.take_error().map(Err) };
-        self.bookmark.delivered[entry.origin()] = entry.stamp;
-        self.bookmark.anchors.0[entry.origin()] = self.anchors[entry.origin()];
-        self.pass_on_signed();
-        self.session.see(entry.stamp, self.anchors[entry.origin()], None);
-        Some(Ok(entry))
-    }
-
-    /// C10: whoever gets the bookmark or the session's context can then name the entries' records as causes.
-    #[inline]
-    fn pass_on_signed(&mut self) {
-        if !self.signed.is_empty() {
-            self.bookmark.signed.merge(self.signed.iter());
-            self.session.see_signed(&self.signed);
-            self.signed.clear();
-        }
+        self.pass.take_entry()
     }
 
     /// Like [`Self::take_entry`], but takes all that are ready.
     pub fn take_batch(&mut self) -> Option<Result<Vec<Entry>, ReadError>> {
-        if self.ready.is_empty() {
-            return self.take_error().map(Err);
-        }
-        let room = self.ready.len();
-        let entries = Vec::from(std::mem::replace(&mut self.ready, VecDeque::with_capacity(room)));
-        entries.iter().for_each(|entry| self.bookmark.delivered[entry.origin()] = entry.stamp);
-        self.bookmark.anchors.0 = self.anchors;
-        self.pass_on_signed();
-        self.session.see_all(&self.bookmark.delivered, &self.anchors);
-        Some(Ok(entries))
+        self.pass.take_batch()
     }
 
     /// Like [`Self::take_batch`], but adds at most `limit` to `entries`. It adds none at the end.
     pub(super) fn take_up_to(&mut self, limit: usize, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
-        let count = limit.min(self.ready.len()).max(1);
+        let count = limit.min(self.pass.ready.len()).max(1);
         (0..count)
             .map_while(|_| self.take_entry())
             .try_for_each(|entry| entry.map(|entry| entries.push(entry)))
     }
 
-    pub(crate) fn end_with(&mut self, error: ReadError) {
-        self.ending = Some(Err(error));
+    pub(crate) fn take_place_after_raise(&mut self) -> Option<Bookmark> {
+        self.pass.take_place_after_raise()
     }
 
-    fn take_error(&mut self) -> Option<ReadError> {
-        let error = std::mem::replace(self.ending.as_mut()?, Ok(())).err()?;
-        if error.is_retryable() {
-            self.resume(self.until);
-        }
-        Some(error)
+    pub(crate) fn end_with(&mut self, error: ReadError) {
+        (self.pass.ending, self.next) = (Some(Err(error)), None);
     }
 
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
-        let is_halted = self.ending.is_some() || self.stop.is_some() || self.reopening.is_some();
-        if is_halted
-            || self.is_merged
-            || self.is_seeking && (!self.merge.has_heard_all() || self.find_cutoffs.is_some())
-        {
-            return;
-        }
-        if self.ready.is_empty() {
-            self.raises.move_past(&mut self.bookmark);
-        }
-        let before = self.merge.position;
-        self.stop = self.merge.run(&mut self.ready).err();
-        self.is_merged = self.ready.len() < BATCH_ENTRIES && self.stop.is_none() && self.is_follower();
-        for cursor in self.merge.local.iter().chain(&self.merge.remote) {
-            let origin = cursor.stream.origin;
-            if cursor.merged == self.merge.position[origin] && cursor.merged > before[origin] {
-                self.anchors[origin] = cursor.anchor();
-            }
-        }
-        self.pass_raises();
-        if let Some(first) = self.ready.front_mut() {
-            if std::mem::take(&mut self.is_joining) {
-                first.mark_unless_after(self.bookmark.lowest_place(), &self.bookmark.context().seen);
-            }
-            self.stalled_since = None;
-            match &mut self.lead {
-                Some(lead) => lead.hold(&mut self.ready),
-                None => self.is_seeking = false,
-            }
-        }
-    }
-
-    /// Makes the entries that were held back ready, once the reader is far enough ahead of retention or has ended.
-    fn end_lead_if_due(&mut self, ctx: &mut OpContext) {
-        let Some(lead) = &mut self.lead else { return };
-        let has_fetched_all = self.merge.cursors().all(|cursor| cursor.first_end.is_some());
-        if self.ending.is_some()
-            || has_fetched_all
-            || lead.is_full(ctx.view.tuning.reader_bytes)
-            || ctx.has_come(lead.deadline)
-        {
-            self.ready = lead.take();
-            (self.lead, self.is_seeking) = (None, self.ready.is_empty());
-        }
-    }
-
-    /// Begins again from the bookmark, which has been moved past what is trimmed. Nothing has been delivered.
-    fn move_on(&mut self, ctx: &mut OpContext) {
-        self.lead.get_or_insert_with(|| Lead::new(ctx.now)).take();
-        self.anchors = self.bookmark.anchors.0;
-        self.begin_again(ctx, self.bookmark.began);
+        self.pass.merge();
     }
 
     /// Takes pages from the client and asks it for more. Returns whether another merge is called for.
     pub fn exchange(&mut self, client: &mut ClientCore, now: Time) -> bool {
-        if self.ending.is_some() {
-            return false;
-        } else if self.reopening.is_some() {
-            return self.reopen(client, now);
-        }
-        let has_mail = client.calls.take_mail(self.mailbox);
-        if self.is_settled && !has_mail {
-            return false;
-        }
-        let ctx = &mut client.ctx(self.mailbox, now);
-        let has_news = self.exchange_at(ctx);
-        self.end_lead_if_due(ctx);
-        if self.ending.is_some() {
-            client.close(self.mailbox);
-        } else if self.may_have_forked {
-            self.resume(self.until);
-            return true;
-        }
-        has_news
-    }
-
-    fn exchange_at(&mut self, ctx: &mut OpContext) -> bool {
-        let outcome = match self.stop.take() {
-            None => self.exchange_messages(ctx).map(Some),
-            Some(Stop::Finished) => Ok(None),
-            Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
-            Some(Stop::Lost(..)) if self.resume_search.is_some() => self.exchange_messages(ctx).map(Some),
-            Some(Stop::Lost(damage, selection)) => {
-                ctx.cancel_all();
-                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
-                Ok(Some(true))
-            }
-            Some(Stop::Failed(error)) => Err(error),
-        };
-        if self.is_seeking && self.lead.as_ref().is_none_or(Lead::is_empty) {
-            self.anchor_start(ctx.view);
-        }
-        if let Ok(Some(has_news)) = outcome {
-            self.is_merged &= !has_news;
-            self.is_settled = self.is_merged;
-            return has_news;
-        }
-        ctx.view.passing_failures += u64::from(outcome.as_ref().is_err_and(ReadError::is_retryable));
-        self.ending = Some(outcome.map(drop));
-        ctx.cancel_all();
-        false
-    }
-
-    /// A reader that is seeking begins again beyond them, since their cutoffs have risen after it asked.
-    fn pass_tombstones(&mut self, ctx: &mut OpContext, origin: Origin) -> Result<bool, ReadError> {
-        let cutoffs = self.merge.cutoffs();
-        if !self.is_seeking || cutoffs.is_empty() {
-            return Err(trimmed(ctx, origin));
-        }
-        self.skip(ctx, cutoffs);
-        Ok(true)
-    }
-
-    fn skip(&mut self, ctx: &mut OpContext, cutoffs: Vec<SharedCutoff>) {
-        if !cutoffs.is_empty() {
-            skip_cutoffs(&mut self.bookmark, cutoffs);
-            self.move_on(ctx);
+        match self.pass.needs_reopening && self.pass.ending.is_none() {
+            true => self.reopen(client, now),
+            false => self.pass.exchange(client, now),
         }
     }
 
-    /// Whether it would, once it had skipped these. One cutoff makes a part on each lane of its shards (BUG-1160).
-    fn would_share_cursors(&self, view: &View, cutoffs: &[SharedCutoff]) -> bool {
-        let mut bookmark = self.bookmark.clone();
-        skip_cutoffs(&mut bookmark, cutoffs.to_vec());
-        Merge::shares_cursors(&view.tuning, &self.scope.groups(view, &bookmark, bookmark.began))
-    }
-
-    fn exchange_messages(&mut self, ctx: &mut OpContext) -> Result<bool, ReadError> {
-        if ctx.view.is_made_anew() {
-            return Err(ReadError::MadeAnew);
-        }
-        match ctx.view.outage {
-            Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
-            Some(outage @ (Outage::Panicked | Outage::Rejected(_) | Outage::Tls(_))) => {
-                return Err(outage.into());
+    /// Returns whether it is open again. A follower keeps trying for as long as that may help.
+    fn reopen(&mut self, client: &mut ClientCore, now: Time) -> bool {
+        let pass = &mut self.pass;
+        loop {
+            let next = self.next.get_or_insert_with(|| {
+                client.close(pass.mailbox);
+                let start = if pass.is_seeking { Start::Oldest } else { Start::Bookmark(pass.bookmark()) };
+                let next =
+                    client.begin(now, OpenPass::new(&pass.session, pass.scope.0.clone(), start, pass.until));
+                pass.mailbox = next.mailbox();
+                Box::new(next)
+            });
+            let Some(opened) = next.poll(client, now) else { return false };
+            self.next = None;
+            match opened {
+                Ok(next) => *pass = next,
+                Err(error) if error.is_retryable() && pass.until == Until::Forever => continue,
+                Err(error) => (pass.ending, pass.needs_reopening) = (Some(Err(error)), false),
             }
-            // A follower that has seen the region's history waits for its disks to return.
-            Some(Outage::Unfounded) if self.has_end() || ctx.view.after == Stamp::ZERO => {
-                return Err(Outage::Unfounded.into());
-            }
-            _ => {}
+            return pass.ending.is_none();
         }
-        if let Some(search) = &mut self.resume_search {
-            return search.poll(ctx).map_or(Ok(false), Err);
-        }
-        // The client sees each page's dependencies and fence before the reader does, so no new region or shard is ever missed.
-        let Poll::Ready(has_grown) = self.learn_of_raises(ctx.view) else {
-            return self.check_progress(ctx).map(|()| false);
-        };
-        let mut has_news = ctx.view.origins > self.merge.origins || has_grown;
-        if has_news {
-            if self.scope.unsettle_keys(ctx.view.origins) || has_grown {
-                self.bookmark.shards = self.scope.ranges();
-            }
-            self.lanes = self.scope.lanes(ctx.view)?;
-            self.begin_again(ctx, self.merge.position);
-        }
-        has_news |= std::mem::take(&mut self.raises.has_news);
-        let mut start = PerOrigin::default();
-        has_news |= self.take_answers(ctx, &mut start)?;
-        if self.resume_search.is_some() {
-            return Ok(true);
-        }
-        if !self.merge.position.covers(&start) {
-            self.bookmark.began.merge(&start);
-            self.move_on(ctx);
-        }
-        if let Some(find) = &mut self.find_cutoffs
-            && let Some(cutoffs) = find.poll(ctx, &self.lanes)?
-            // Shards that join a cursor late would hear too late what retention has dropped. So that is asked first.
-            && (self.merge.has_all_answers() || !self.would_share_cursors(ctx.view, &cutoffs))
-        {
-            (self.find_cutoffs, has_news) = (None, true);
-            self.skip(ctx, cutoffs);
-        }
-        if let Some(search) = &mut self.end_search
-            && search.poll(ctx, &self.lanes)?
-        {
-            keep_newer(&mut self.merge.newest, &search.end);
-            self.merge.end_at(search.end.clock, search.end.deps);
-            (self.end_search, self.stalled_since) = (None, None);
-            has_news = true;
-        }
-        // New entries are no progress towards the end. Otherwise a busy shard would be read for ever.
-        if let Some(search) = &self.end_search
-            && self.merge.is_following()
-            && ctx.has_come(*self.following_since.get_or_insert(ctx.now) + ctx.view.tuning.timeout)
-        {
-            let lane = search.awaited(ctx);
-            return Err(ctx.view.bar(lane).map_or(ReadError::EndUnknown(lane), Into::into));
-        }
-        let newest = self.merge.newest.clock;
-        if self.is_follower() {
-            has_news |= self.merge.share(ctx);
-        }
-        self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
-        self.merge.admissions.ask(ctx, newest);
-        if !has_news {
-            self.check_progress(ctx)?;
-            self.check_barred(ctx)?;
-        }
-        Ok(has_news)
-    }
-
-    /// A reader that is seeking raises `start` past whatever it hears was trimmed.
-    fn take_answers(&mut self, ctx: &mut OpContext, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
-        let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
-        let (here, mut has_news) = (ctx.view.origin, false);
-        let mut accept = |ctx: &OpContext, cursor: &mut Cursor, node, page: Page, decoded| {
-            let origin = cursor.stream.origin;
-            if origin == here {
-                keep_newer(newest, &page.through);
-                if let Some(signature) = page.signature {
-                    let record = Anchor { lane: cursor.stream.lane, position: page.through.position };
-                    self.signed.raise(here, SignedCommit { record, signature });
-                }
-            } else if page.through.position.index > 0 {
-                let controller_epoch = page.through.position.generation.controller_epoch();
-                self.may_have_forked |= (1..controller_epoch).contains(&self.awaited[origin]);
-                let is_short = ctx.view.deps[origin] < self.bookmark.began[origin].epoch();
-                self.awaited[origin] = if is_short { controller_epoch } else { 0 };
-            }
-            let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
-            // The way to the end of a reservation can be long, and is not the lane's silence.
-            let has_more = !page.at_end;
-            cursor.accept(ctx.now, node, page, decoded);
-            if was_in_the_way && (cursor.watermark > before || has_more) {
-                self.stalled_since = None;
-            }
-        };
-        for cursor in local.iter_mut().chain(remote) {
-            if cursor.is_subscribed() {
-                if let Some((node, page)) = cursor.take_shared_page(ctx) {
-                    accept(ctx, cursor, node, page, None);
-                    has_news = true;
-                }
-                continue;
-            }
-            let origin = cursor.stream.origin;
-            while let Some(Answered { node, answer, decoded }) = ctx.calls.take_read(cursor.call) {
-                has_news = true;
-                match answer {
-                    ReadAnswer::Page(page) => accept(ctx, cursor, node, *page, decoded),
-                    // The read was sent again from an earlier place, and what is gone has been fetched already.
-                    ReadAnswer::Trimmed(last) if last.clock <= cursor.watermark => cursor.ask_afresh(),
-                    ReadAnswer::Trimmed(last) if self.is_seeking => {
-                        start[origin] = start[origin].max(last.clock);
-                        if origin == here {
-                            skip_admitted(start, &last.deps);
-                        }
-                    }
-                    ReadAnswer::Trimmed(_) => return Err(trimmed(ctx, origin)),
-                    ReadAnswer::Damaged(damage) => {
-                        ctx.cancel_all();
-                        self.resume_search =
-                            Some(Box::new(ResumeSearch::new(ctx, damage, cursor.selection.clone())));
-                        return Ok(true);
-                    }
-                    ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
-                    ReadAnswer::Forbidden
-                    | ReadAnswer::Elsewhere
-                    | ReadAnswer::HeldBy(_)
-                    | ReadAnswer::Delayed
-                    | ReadAnswer::Queued
-                    | ReadAnswer::Nearer => {
-                        return Err(forbidden(ctx));
-                    }
-                }
-            }
-        }
-        if !admissions.is_asking {
-            return Ok(has_news);
-        }
-        match ctx.take_read(admissions.call) {
-            None => return Ok(has_news),
-            Some(ReadAnswer::Page(page)) => {
-                if self.is_seeking {
-                    skip_admitted(start, &page.trimmed_deps.unwrap_or_default());
-                }
-                keep_newer(newest, &page.through);
-                admissions.accept(*page);
-            }
-            Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(ctx, here)),
-            Some(ReadAnswer::Damaged(damage)) => {
-                let entries = self.lanes.iter().find(|(lane, _)| *lane == damage.stream.lane);
-                let selection = entries.map_or(Selection::All, |(_, it)| it.clone());
-                ctx.cancel_all();
-                self.resume_search = Some(Box::new(ResumeSearch::new(ctx, damage, selection)));
-            }
-            Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
-            Some(
-                ReadAnswer::Forbidden
-                | ReadAnswer::Elsewhere
-                | ReadAnswer::HeldBy(_)
-                | ReadAnswer::Delayed
-                | ReadAnswer::Queued
-                | ReadAnswer::Nearer,
-            ) => {
-                return Err(forbidden(ctx));
-            }
-        }
-        Ok(true)
-    }
-
-    fn begin_again(&mut self, ctx: &mut OpContext, start: PerOrigin<Stamp>) {
-        ctx.cancel_all();
-        self.find_cutoffs.iter_mut().for_each(|find| *find = FindCutoffs::default());
-        self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
-        let groups = self.scope.groups(ctx.view, &self.bookmark, start);
-        let old = std::mem::replace(&mut self.merge, Merge::new(ctx, &groups, start));
-        self.merge.succeed(&old);
-    }
-
-    /// Whether it has found its start, and has no end.
-    fn is_follower(&self) -> bool {
-        !self.has_end() && !self.is_seeking
-    }
-
-    fn has_end(&self) -> bool {
-        self.merge.end.is_some() || self.end_search.is_some()
-    }
-
-    /// Even a reader that follows gives up on nodes that go on turning the client away.
-    fn check_barred(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
-        let bar = ctx.view.is_turned_away_somewhere().then(|| ctx.calls.bar(ctx.mailbox, ctx.view));
-        let Some(reason) = bar.flatten() else {
-            self.barred_since = None;
-            return Ok(());
-        };
-        let barred_since = *self.barred_since.get_or_insert(ctx.now);
-        if ctx.has_come(barred_since + ctx.view.tuning.timeout) { Err(reason.into()) } else { Ok(()) }
-    }
-
-    /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
-    fn check_progress(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
-        if !self.has_end() || !self.ready.is_empty() {
-            return Ok(());
-        }
-        let stalled_since =
-            ctx.calls.came_nearer(ctx.mailbox).max(*self.stalled_since.get_or_insert(ctx.now));
-        if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
-            return Ok(());
-        } else if let Some(reason) = ctx.calls.bar(ctx.mailbox, ctx.view) {
-            return Err(reason.into());
-        }
-        // An operator takes this error to mean that the read has all that the region holds.
-        if ctx.view.outage == Some(Outage::Stopped) && self.merge.cursors().all(|it| it.first_end.is_some()) {
-            return Err(Outage::Stopped.into());
-        }
-        if let Some(search) = &self.end_search {
-            return Err(ReadError::EndUnknown(search.awaited(ctx)));
-        }
-        let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
-        let lane = stuck.map(|cursor| cursor.stream.lane);
-        Err(ReadError::Unavailable(lane.unwrap_or(self.merge.admissions.lane())))
     }
 }

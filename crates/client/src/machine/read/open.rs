@@ -10,11 +10,12 @@ use sennit_wire::{
 };
 
 use super::cutoffs::FindCutoffs;
+use super::deps::FindDeps;
 use super::end::EndSearch;
+use super::pass::{Pass, Until};
 use super::place::{place_of, skip_admitted};
 use super::scope::Scope;
 use super::seek::{LastSearch, StartSearch, TimeSearch};
-use super::{FindDeps, ReaderCore};
 use crate::machine::view::View;
 use crate::machine::{Follow, OpContext, Operation, SessionState};
 use crate::{ContextError, ReadError};
@@ -96,17 +97,7 @@ fn parse_utc(text: &str) -> Option<SystemTime> {
     humantime::parse_rfc3339_weak(&format!("{text}{seconds}")).ok()
 }
 
-/// Where a reader stops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Until {
-    /// After everything that was acknowledged or delivered in the region before it began. If a lane is not
-    /// serving, the reader gives the entries that are known to be committed, and then fails with
-    /// [`ReadError::EndUnknown`].
-    End,
-    Forever,
-}
-
-pub struct OpenReader {
+pub struct OpenPass {
     session: SessionState,
     scope: Scope,
     start: Start,
@@ -127,7 +118,7 @@ pub struct OpenReader {
     began: Time,
 }
 
-impl OpenReader {
+impl OpenPass {
     /// The shards may be in any order.
     pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
         let scope = Scope(shards.into_iter().map(Into::into).collect());
@@ -190,7 +181,7 @@ impl OpenReader {
         Ok(())
     }
 
-    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<ReaderCore>, ReadError> {
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Pass>, ReadError> {
         let Poll::Ready(has_grown) = self.scope.grow(ctx.view) else {
             return ctx.view.outage.map_or(Ok(None), |it| Err(it.into()));
         };
@@ -247,7 +238,9 @@ impl OpenReader {
         if self.starts_from_end() || !ctx.has_come(self.began + wait) {
             return Ok(None);
         }
-        Ok(Some(ReaderCore { end_search, stalled_since: Some(self.began), ..self.build(ctx)? }))
+        let mut reader = self.build(ctx)?;
+        (reader.end_search, reader.stalled_since) = (end_search, Some(self.began));
+        Ok(Some(reader))
     }
 
     fn find_start(
@@ -271,14 +264,15 @@ impl OpenReader {
         search.poll(ctx, &mut self.has_progressed)
     }
 
-    fn build(&mut self, ctx: &mut OpContext) -> Result<ReaderCore, ReadError> {
+    fn build(&mut self, ctx: &mut OpContext) -> Result<Pass, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
-        let mut reader = ReaderCore::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
+        let mut reader = Pass::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
         let is_seeking = self.starts_from_oldest();
         if is_seeking || !matches!(self.start, Start::Bookmark(_)) {
             reader.anchor_start(ctx.view);
         }
-        Ok(ReaderCore { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
+        (reader.is_seeking, reader.find_cutoffs) = (is_seeking, is_seeking.then(FindCutoffs::default));
+        Ok(reader)
     }
 
     fn explain(&self, error: ContextError) -> ReadError {
@@ -289,8 +283,8 @@ impl OpenReader {
     }
 }
 
-impl Operation for OpenReader {
-    type Output = Result<ReaderCore, ReadError>;
+impl Operation for OpenPass {
+    type Output = Result<Pass, ReadError>;
 
     fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
         self.step(ctx).transpose()

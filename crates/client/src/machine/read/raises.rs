@@ -7,9 +7,9 @@ use std::task::{Poll, ready};
 
 use sennit_wire::{Anchor, Bookmark, Raise};
 
-use super::ReaderCore;
 use super::cursor::Cursor;
 use super::merge::Stop;
+use super::pass::Pass;
 use crate::machine::view::View;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Raises {
     }
 }
 
-impl ReaderCore {
+impl Pass {
     /// Returns whether its scope has grown.
     pub(super) fn learn_of_raises(&mut self, view: &View) -> Poll<bool> {
         let Raises { revision, ahead, has_news, passed, .. } = &mut self.raises;

@@ -1,26 +1,21 @@
 //! Finding where a read starts, given a time or a count of entries. Servers answer only ordinary reads.
 //!
-//! Those two searches begin at the present end, which every lane has reached, and move that start back. A third finds a
-//! start beyond records that are lost.
+//! Those two searches begin at the present end, which every lane has reached, and move that start back.
 //!
 //! See journal/107.
 
 use sennit_wire::{
-    Bookmark, Damage, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection,
-    Stamp, Stream, StreamState, Time, chunks,
+    Bookmark, Damage, Index, Lane, Origin, PerOrigin, Selection, Stamp, Stream, StreamState, chunks,
 };
 
 use super::cursor::Cursor;
-use super::failures::{damaged, forbidden, trimmed};
+use super::failures::{damaged, trimmed};
+use super::pass::{Pass, Until};
 use super::place::place_of;
+use super::probe::{PageProbe, Probed, ResumeSearch, SCAN_BYTES};
 use super::scope::Scope;
-use super::{ReaderCore, Until};
 use crate::ReadError;
-use crate::machine::calls::CallId;
 use crate::machine::{OpContext, SessionState};
-
-/// The size of a page that is searched for a time. One whose entries are counted is no smaller.
-const SCAN_BYTES: u32 = 32 << 10;
 
 /// The size of a page of records that cannot be bisected, and are all read.
 const UNSORTED_SCAN_BYTES: u32 = 512 << 10;
@@ -70,112 +65,6 @@ impl StartSearch {
             Self::Last(search) => Some(search.probe.stream.lane),
             Self::Failing(search) => Some(search.probe.stream.lane),
         }
-    }
-}
-
-/// One read after another of a stream, a page at a time.
-struct PageProbe {
-    stream: Stream,
-    call: CallId,
-}
-
-enum Probed {
-    Page(Box<Page>),
-    /// The last record that was dropped.
-    Trimmed(Box<StreamState>),
-    Damaged(Damage),
-}
-
-impl PageProbe {
-    fn new(ctx: &mut OpContext, stream: Stream) -> Self {
-        Self { stream, call: ctx.add_cursor(stream.lane) }
-    }
-
-    /// Asks for the header of the first record from `index` on, or else of the tip.
-    fn ask_header(&self, ctx: &mut OpContext, index: Index) {
-        self.ask(ctx, index, Selection::Only(Vec::new()), Stamp::ZERO, 0);
-    }
-
-    fn ask(&self, ctx: &mut OpContext, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
-        let (stream, seek, seen) = (self.stream, Seek { from, ..Seek::default() }, Position::default());
-        ctx.read(self.call, |id| Read {
-            id,
-            stream,
-            selection,
-            seek,
-            seen,
-            need,
-            max_bytes,
-            window_bytes: 0,
-            until: Stamp::MAX,
-            is_tailing: max_bytes == 0,
-        });
-    }
-
-    fn take(&self, ctx: &mut OpContext) -> Result<Option<Probed>, ReadError> {
-        match ctx.take_read(self.call) {
-            None => Ok(None),
-            Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
-            Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
-            Some(ReadAnswer::Damaged(damage)) => Ok(Some(Probed::Damaged(damage))),
-            Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
-            Some(
-                ReadAnswer::Forbidden
-                | ReadAnswer::Elsewhere
-                | ReadAnswer::HeldBy(_)
-                | ReadAnswer::Delayed
-                | ReadAnswer::Queued
-                | ReadAnswer::Nearer,
-            ) => Err(forbidden(ctx)),
-        }
-    }
-}
-
-/// Finds the first entry that a read can start at, beyond some lost records.
-///
-/// A replica serves a start only if it can see that the gap holds nothing later. The gap's clock is lost with it, so
-/// the start must be above the clock of the first intact record.
-pub struct ResumeSearch {
-    damage: Damage,
-    selection: Selection,
-    probe: PageProbe,
-    /// The last lost record that it has met, which may be of a later loss.
-    last_lost: Index,
-    /// The clock of the record after that, once it is known.
-    intact_clock: Option<Stamp>,
-    deadline: Time,
-}
-
-impl ResumeSearch {
-    pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection) -> Self {
-        let probe = PageProbe::new(ctx, damage.stream);
-        probe.ask_header(ctx, damage.last.saturating_add(1));
-        let deadline = ctx.now + ctx.view.tuning.timeout / 2;
-        Self { damage, selection, probe, last_lost: damage.last, intact_clock: None, deadline }
-    }
-
-    /// The reader's error, once the search has ended in any way.
-    pub fn poll(&mut self, ctx: &mut OpContext) -> Option<ReadError> {
-        let page = match self.probe.take(ctx) {
-            Ok(None) if !ctx.has_come(self.deadline) => return None,
-            Ok(Some(Probed::Page(page))) if page.through.position.index > self.last_lost => page,
-            Ok(Some(Probed::Damaged(next))) if next.last > self.last_lost && !ctx.has_come(self.deadline) => {
-                (self.last_lost, self.intact_clock) = (next.last, None);
-                self.probe.ask_header(ctx, next.last.saturating_add(1));
-                return None;
-            }
-            _ => return Some(damaged(ctx, self.damage, None)),
-        };
-        let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
-        let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
-        let entries =
-            chunks.filter(|chunk| self.selection.contains(chunk.shard)).flat_map(|chunk| chunk.entries());
-        let found = entries.flatten().map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
-        if found.is_some() || page.at_end || ctx.has_come(self.deadline) {
-            return Some(damaged(ctx, self.damage, found));
-        }
-        self.probe.ask(ctx, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
-        None
     }
 }
 
@@ -385,7 +274,7 @@ pub struct LastSearch {
 
 struct TailWindow {
     from: StreamState,
-    reader: ReaderCore,
+    reader: Pass,
     /// The stamps and sizes of the last `wanted` of its entries.
     stamps: std::collections::VecDeque<(Stamp, usize)>,
     /// The place before those, and the size of what precedes it.
@@ -492,7 +381,7 @@ impl LastSearch {
         let (here, session): (Origin, _) = (ctx.view.origin, SessionState::new(self.bookmark.cluster));
         let start = place_of(&from, here);
         let bookmark = Bookmark { began: start, ..self.bookmark.clone() };
-        let mut reader = ReaderCore::new(ctx, session, self.scope.clone(), bookmark, Until::End)?;
+        let mut reader = Pass::new(ctx, session, self.scope.clone(), bookmark, Until::End)?;
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
         reader.merge.cursors().for_each(|cursor| cursor.buffer.counted_tombstone = Some(Stamp::ZERO));

@@ -1,0 +1,120 @@
+//! Looking at a stream a page at a time, and finding a start beyond lost records in that way.
+
+use sennit_wire::{
+    Damage, Index, Page, Position, Read, ReadAnswer, Seek, Selection, Stamp, Stream, StreamState, Time,
+    chunks,
+};
+
+use super::failures::{damaged, forbidden};
+use crate::ReadError;
+use crate::machine::OpContext;
+use crate::machine::calls::CallId;
+
+/// The size of a page that is searched for a time. One whose entries are counted is no smaller.
+pub const SCAN_BYTES: u32 = 32 << 10;
+
+/// One read after another of a stream, a page at a time.
+pub struct PageProbe {
+    pub stream: Stream,
+    call: CallId,
+}
+
+pub enum Probed {
+    Page(Box<Page>),
+    /// The last record that was dropped.
+    Trimmed(Box<StreamState>),
+    Damaged(Damage),
+}
+
+impl PageProbe {
+    pub fn new(ctx: &mut OpContext, stream: Stream) -> Self {
+        Self { stream, call: ctx.add_cursor(stream.lane) }
+    }
+
+    /// Asks for the header of the first record from `index` on, or else of the tip.
+    pub fn ask_header(&self, ctx: &mut OpContext, index: Index) {
+        self.ask(ctx, index, Selection::Only(Vec::new()), Stamp::ZERO, 0);
+    }
+
+    pub fn ask(&self, ctx: &mut OpContext, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
+        let (stream, seek, seen) = (self.stream, Seek { from, ..Seek::default() }, Position::default());
+        ctx.read(self.call, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen,
+            need,
+            max_bytes,
+            window_bytes: 0,
+            until: Stamp::MAX,
+            is_tailing: max_bytes == 0,
+        });
+    }
+
+    pub fn take(&self, ctx: &mut OpContext) -> Result<Option<Probed>, ReadError> {
+        match ctx.take_read(self.call) {
+            None => Ok(None),
+            Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
+            Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
+            Some(ReadAnswer::Damaged(damage)) => Ok(Some(Probed::Damaged(damage))),
+            Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
+            Some(
+                ReadAnswer::Forbidden
+                | ReadAnswer::Elsewhere
+                | ReadAnswer::HeldBy(_)
+                | ReadAnswer::Delayed
+                | ReadAnswer::Queued
+                | ReadAnswer::Nearer,
+            ) => Err(forbidden(ctx)),
+        }
+    }
+}
+
+/// Finds the first entry that a read can start at, beyond some lost records.
+///
+/// A replica serves a start only if it can see that the gap holds nothing later. The gap's clock is lost with it, so
+/// the start must be above the clock of the first intact record.
+pub struct ResumeSearch {
+    damage: Damage,
+    selection: Selection,
+    pub probe: PageProbe,
+    /// The last lost record that it has met, which may be of a later loss.
+    last_lost: Index,
+    /// The clock of the record after that, once it is known.
+    intact_clock: Option<Stamp>,
+    deadline: Time,
+}
+
+impl ResumeSearch {
+    pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection) -> Self {
+        let probe = PageProbe::new(ctx, damage.stream);
+        probe.ask_header(ctx, damage.last.saturating_add(1));
+        let deadline = ctx.now + ctx.view.tuning.timeout / 2;
+        Self { damage, selection, probe, last_lost: damage.last, intact_clock: None, deadline }
+    }
+
+    /// The reader's error, once the search has ended in any way.
+    pub fn poll(&mut self, ctx: &mut OpContext) -> Option<ReadError> {
+        let page = match self.probe.take(ctx) {
+            Ok(None) if !ctx.has_come(self.deadline) => return None,
+            Ok(Some(Probed::Page(page))) if page.through.position.index > self.last_lost => page,
+            Ok(Some(Probed::Damaged(next))) if next.last > self.last_lost && !ctx.has_come(self.deadline) => {
+                (self.last_lost, self.intact_clock) = (next.last, None);
+                self.probe.ask_header(ctx, next.last.saturating_add(1));
+                return None;
+            }
+            _ => return Some(damaged(ctx, self.damage, None)),
+        };
+        let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
+        let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
+        let entries =
+            chunks.filter(|chunk| self.selection.contains(chunk.shard)).flat_map(|chunk| chunk.entries());
+        let found = entries.flatten().map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
+        if found.is_some() || page.at_end || ctx.has_come(self.deadline) {
+            return Some(damaged(ctx, self.damage, found));
+        }
+        self.probe.ask(ctx, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
+        None
+    }
+}
