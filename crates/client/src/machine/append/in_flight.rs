@@ -20,7 +20,7 @@ use sennit_wire::{
 use super::congestion_window::CongestionWindow;
 use super::key::UNDATED;
 use super::pending::Completion;
-use super::placing::Redo;
+use super::redo::Redo;
 use crate::machine::SessionState;
 use crate::machine::session::Hearsay;
 use crate::machine::view::{SHORT_WAIT, View};

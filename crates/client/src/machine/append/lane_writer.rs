@@ -12,9 +12,10 @@ use sennit_wire::{
     Time, WriterId, put_batch_entry,
 };
 
+use super::destination::Destination;
 use super::in_flight::{Batch, InFlight};
 use super::pending::{Completion, Pending};
-use super::placing::{Destination, EntryNote, Redo};
+use super::redo::{EntryNote, Redo};
 use crate::machine::session::Hearsay;
 use crate::machine::view::View;
 use crate::machine::{SessionState, Tuning};

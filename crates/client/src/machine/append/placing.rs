@@ -12,77 +12,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit_wire::{
-    Body, Lane, Refusal, Sequence, Shard, Shards, Stamp, Time, TopicId, WriterId, batch_entries,
-};
-use smallvec::SmallVec;
+use sennit_wire::{Body, Lane, Refusal, Sequence, Stamp, Time, TopicId, WriterId, batch_entries};
 
+use super::redo::Redo;
 use super::submit::Sender;
-use super::{Batch, Completion, Conditions, LaneWriter, NoRoom, Pending};
+use super::{Batch, Completion, Destination, Destinations, LaneWriter, NoRoom, Pending, PlacedBy};
 use crate::machine::{ClientCore, SessionState};
 use crate::{AppendError, Refused};
 
 /// How often appends that are held try again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-
-/// One shard of an entry.
-#[derive(Clone, Copy, Debug)]
-pub struct Destination {
-    pub shard: Shard,
-    /// If a key chose the shard, its hash. The client chooses again if the topic has been raised.
-    pub hash: Option<u32>,
-}
-
-pub type Destinations = SmallVec<[Destination; 3]>;
-
-/// A key is the same destination wherever it is placed.
-impl PartialEq for Destination {
-    fn eq(&self, other: &Self) -> bool {
-        let is_same_key = self.hash.is_some() && self.shard.topic() == other.shard.topic();
-        self.hash == other.hash && (is_same_key || self.shard == other.shard)
-    }
-}
-
-impl From<Shard> for Destination {
-    #[inline]
-    fn from(shard: Shard) -> Self {
-        Self { shard, hash: None }
-    }
-}
-
-impl Destination {
-    /// Ascending. A shard that is named twice is a mistake, and stays so. But a caller cannot know which keys share one.
-    pub(crate) fn shards(all: &[Self], place: impl Fn(Self) -> Shard) -> Shards {
-        let mut shards = Shards::from_iter(all.iter().filter(|it| it.hash.is_some()).map(|it| place(*it)));
-        shards.sort_unstable();
-        shards.dedup();
-        let by_id = all.iter().filter(|it| it.hash.is_none()).map(|it| it.shard);
-        shards.retain(|shard| by_id.clone().all(|named| named != *shard));
-        shards.extend(by_id);
-        shards.sort_unstable();
-        shards
-    }
-}
-
-/// A topic, and the count by which a caller has placed its keys itself.
-pub type PlacedBy = Option<(TopicId, u32)>;
-
-/// What to do with a batch that a fence refuses.
-pub enum Redo {
-    /// Submit each entry again. Those without a note have no number, and keep their shards.
-    Entries(Vec<EntryNote>),
-    Atomic(Box<(Destinations, Option<Conditions>)>),
-    Whole(PlacedBy),
-    /// It is known to be outdated, and was sent only in case it is a repeat. Otherwise it fails with this.
-    Never(Refusal),
-}
-
-pub struct EntryNote {
-    /// In its batch.
-    pub place: u32,
-    pub number: u64,
-    pub to: Destination,
-}
 
 #[derive(Default)]
 pub struct Replay {

@@ -1,0 +1,46 @@
+//! Where an entry goes, and whether a key chose that.
+
+use sennit_wire::{Shard, Shards, TopicId};
+use smallvec::SmallVec;
+
+/// One shard of an entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Destination {
+    pub shard: Shard,
+    /// If a key chose the shard, its hash. The client chooses again if the topic has been raised.
+    pub hash: Option<u32>,
+}
+
+pub type Destinations = SmallVec<[Destination; 3]>;
+
+/// A key is the same destination wherever it is placed.
+impl PartialEq for Destination {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same_key = self.hash.is_some() && self.shard.topic() == other.shard.topic();
+        self.hash == other.hash && (is_same_key || self.shard == other.shard)
+    }
+}
+
+impl From<Shard> for Destination {
+    #[inline]
+    fn from(shard: Shard) -> Self {
+        Self { shard, hash: None }
+    }
+}
+
+impl Destination {
+    /// Ascending. A shard that is named twice is a mistake, and stays so. But a caller cannot know which keys share one.
+    pub(crate) fn shards(all: &[Self], place: impl Fn(Self) -> Shard) -> Shards {
+        let mut shards = Shards::from_iter(all.iter().filter(|it| it.hash.is_some()).map(|it| place(*it)));
+        shards.sort_unstable();
+        shards.dedup();
+        let by_id = all.iter().filter(|it| it.hash.is_none()).map(|it| it.shard);
+        shards.retain(|shard| by_id.clone().all(|named| named != *shard));
+        shards.extend(by_id);
+        shards.sort_unstable();
+        shards
+    }
+}
+
+/// A topic, and the count by which a caller has placed its keys itself.
+pub type PlacedBy = Option<(TopicId, u32)>;
