@@ -1,4 +1,4 @@
-"""Records what Kafka's clients send and get, for `sennit check`. docs/CHECKER.md has the format.
+"""Records what Kafka's clients send and get, for `sennit check`. docs/reference/formats.md has the format.
 
 A record follows all that its region had acknowledged or delivered, to anyone. So each region is one session, which has
 all of its readers. Each partition of a producer is a session too, and exchanges contexts with its region's.

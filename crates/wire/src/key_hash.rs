@@ -1,4 +1,4 @@
-//! The hashes by which a topic places keys. docs/TOPICS.md specifies both, with these test vectors.
+//! The hashes by which a topic places keys. docs/reference/formats.md specifies both, with these test vectors.
 
 use std::fmt;
 

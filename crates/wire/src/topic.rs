@@ -1,4 +1,4 @@
-//! Topics: names for sets of shards. docs/TOPICS.md specifies their ids, with these test vectors.
+//! Topics: names for sets of shards. docs/reference/formats.md specifies their ids, with these test vectors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -14,9 +14,9 @@ const BUFFER_BYTES: usize = 1 << 18;
 pub enum FileError {
     #[error("cannot read the history: {0}")]
     Io(#[from] io::Error),
-    #[error("line {line} is neither a header nor an event ({reason}); docs/CHECKER.md gives the format")]
+    #[error("line {line} is neither a header nor an event ({reason}); see docs/reference/formats.md")]
     Malformed { line: u64, reason: String },
-    #[error("the history does not start with a header; docs/CHECKER.md gives the format")]
+    #[error("the history does not start with a header; see docs/reference/formats.md")]
     NoHeader,
     #[error("the header on line {line} differs from the first; join only the files of one run")]
     OtherRun { line: u64 },

@@ -1,7 +1,8 @@
 //! What clients sent and got, and a checker that judges it against Sennit's promises.
 //!
 //! The checker knows nothing of servers. Stamps are opaque to it, and it derives causality from the
-//! history alone. `docs/CHECKER.md` gives the file format, the rules for recorders, and every check.
+//! history alone. `docs/CHECKER.md` gives the rules for recorders, and
+//! `docs/reference/formats.md` the file format and every check.
 //!
 //! ```
 //! use sennit_checker::{Checker, Event, Header, Outcome, Stamp};
