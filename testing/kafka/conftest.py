@@ -88,6 +88,11 @@ class Cluster:
             self.run("fault", "restart", node)
         self.wait_until_healthy()
 
+    def panics(self):
+        """A broker's panic does not stop its node, so only the logs show it."""
+        logs = "".join(log.read_text(errors="replace") for log in self.folder.glob("*/node.log"))
+        return re.findall("panicked at .*", logs)
+
     def wait_until_healthy(self):
         self.run("status", "--wait", PATIENCE_S)
 
@@ -110,6 +115,7 @@ def running(folder, *flags, mend=None):
             cluster = Cluster(folder)
             cluster.wait_until_healthy()
             yield cluster
+            assert cluster.panics() == []
         finally:
             process.terminate()
 

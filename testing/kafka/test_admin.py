@@ -1,6 +1,7 @@
 """Topics are created, configured and trimmed, and what cannot be honoured is refused with the reason."""
 
 import json
+import time
 
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
@@ -50,6 +51,17 @@ def test_deleting_records_keeps_the_offsets_of_the_rest(cluster, admin, topic):
     with pytest.raises(KafkaException, match="OFFSET_OUT_OF_RANGE"):
         outcome(admin.delete_records([TopicPartition(topic, 0, 11)]))
     assert [record.offset for record in CONFLUENT.consume(cluster.bootstrap(), topic, 3)] == [7, 8, 9]
+
+
+def test_no_task_panics_when_a_tailed_topic_is_deleted(own_cluster):
+    cluster = own_cluster("--regions", "east", "--nodes", "1", "--lanes", "2")
+    topic, broker = cluster.create_topic(1), Connection(cluster.brokers()["east-1"])
+    assert broker.produce(topic, batch([b"x"])) == (0, 0)
+    assert broker.fetch(topic, {0: 0})[0].count == 1
+    cluster.run("topic", "delete", topic, "--yes")
+    time.sleep(2)  # The broker's reader fails meanwhile.
+    assert broker.fetch(topic, {0: 1})[0].error == KafkaError.UNKNOWN_TOPIC_OR_PART
+    assert cluster.panics() == []
 
 
 def test_a_deleted_topic_takes_its_records_and_commits_with_it(cluster, admin, topic):

@@ -129,6 +129,8 @@ impl Filler {
                     }
                 }
                 _ = timeout(TURN, shared.taken.notified()), if self.reservation.is_some() => {}
+                // The reader has failed, and there is no memory to give up.
+                else => std::future::pending().await,
             }
         }
     }
