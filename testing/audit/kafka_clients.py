@@ -94,7 +94,6 @@ class Shop:
         self.admins: dict[str, Any] = {region: AdminClient(settings(cluster, region)) for region in (HOME, OTHER)}
         self.stop, self.give_up = threading.Event(), threading.Event()
         self.acknowledged: set[Post] = set()
-        self.refused: set[Post] = set()
         # What any client was told is at each offset, and the end that those answers imply.
         self.told: defaultdict[Partition, dict[int, Post]] = defaultdict(dict)
         self.ends: Counter[Partition] = Counter()
@@ -133,8 +132,6 @@ class Shop:
         def on_delivery(error: Any, record: Any) -> None:
             if not error:
                 self.acknowledged.add(self.note(region, record)[2])
-            elif error.code() == KafkaError.INVALID_RECORD and post.topic in RAISED[:2]:
-                self.refused.add(post)
             else:
                 self.complaints.append(f"{post} failed: {error}")
 
@@ -280,7 +277,7 @@ class Shop:
     def await_backlogs(self) -> None:
         for origin in self.clients.values():
             session = origin.session()
-            for topic in origin.topics():
+            for topic in map(origin.topic, {topic.name for topic in origin.topics()} & {*RAISED, TRIMMED}):
                 list(session.read(topic, start="oldest"))
             session.append(0, "")
             for client in self.clients.values():
@@ -324,7 +321,7 @@ class Shop:
                 self.stop.set()
                 self.give_up.set()
         counts = Counter(partition.topic for partition in logs if partition.region == HOME)
-        print(f"  acknowledged {len(self.acknowledged)}, refused {len(self.refused)}; {dict(counts)}; {dict(sorted(self.events.items()))}")
+        print(f"  acknowledged {len(self.acknowledged)}; {dict(counts)}; {dict(sorted(self.events.items()))}")
         restored = self.judge_a_restore(self.cluster, logs) if isinstance(self.cluster, Outages) else ()
         return [*self.complaints, *failures(readers), *self.judge_offsets(logs), *self.judge_logs(logs), *restored]
 
@@ -346,7 +343,6 @@ class Shop:
             yield from some(f"before their orders in {region}", early_payments(posts.pop(Partition(region, MERGED, 0))))
             copies = Counter(post for log in posts.values() for post in log)
             yield from some(f"doubled in {region}", {post for post, times in copies.items() if times > 1})
-            yield from some(f"refused, yet in {region}", self.refused & copies.keys())
             lost = {post for post in self.acknowledged - copies.keys() if (region, post.topic) != (HOME, TRIMMED)}
             yield from some(f"acknowledged, yet not in {region}", lost)
             for partition, log in posts.items():

@@ -26,7 +26,7 @@ from record import Record
 from trial import FAULTS, SCENARIOS, Trial
 
 # Each has its own load and checks, and can be run by itself.
-SCRIPTS = {"crowd": ["--outages"], "raises": ["--outages"], "kafka_clients": ["--outages"], "walk": []}
+SCRIPTS = {"crowd": ["--outages"], "raises": ["--outages"], "kafka_clients": ["--outages"], "expiries": [], "walk": []}
 
 
 def checks_of(record):

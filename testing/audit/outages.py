@@ -18,7 +18,7 @@ from s3 import S3, Fault
 
 # A note of writes.c has its kind, an inode, a number, and the length of the bytes that follow.
 NOTE = struct.Struct("4Q")
-START, CREATE, WRITE, TRUNCATE, SYNC_BEGIN, SYNC_END, RENAME, UNLINK = range(8)
+CREATE, WRITE, TRUNCATE, SYNC_BEGIN, SYNC_END, RENAME, UNLINK = range(7)
 FOLDER, SECTOR = 1, 512
 # Nodes keep so little that most of a replay comes from the bucket.
 CONFIG = '\n[storage]\nlocal_bytes = "4MiB"\ncache_bytes = "256KiB"\ncompact_after = "2s"\n[tuning]\nupload_after = "3s"\n'
@@ -64,10 +64,6 @@ class Disk:
         self.pending = deque[tuple[int, str, str, File]]()
         self.write_out()
 
-    def pid(self) -> int:
-        with self.notes.open("rb") as notes:
-            return int(NOTE.unpack(notes.read(NOTE.size))[2])
-
     def read_notes(self) -> Iterator[tuple[int, int, int, bytes]]:
         with self.notes.open("rb") as notes:
             while len(head := notes.read(NOTE.size)) == NOTE.size:
@@ -95,7 +91,7 @@ class Disk:
             elif kind == SYNC_END:
                 while self.pending and self.pending[0][0] < began[number]:
                     self.rename(self.synced, *self.pending.popleft()[1:])
-            elif kind != START:
+            else:
                 first, _, second = body.decode().partition("/")
                 if kind == CREATE:
                     self.inodes[inode] = File()
@@ -103,10 +99,10 @@ class Disk:
                 self.rename(self.names, *step)
                 self.pending.append((now, *step))
 
-    def cut(self, random: Random) -> Counter[str]:
+    def cut(self, random: Random, kept_sectors: float) -> Counter[str]:
         """Keeps what was synced, and a random part of the other sectors and names."""
         at_risk = Counter(names=len(self.pending), writes=sum(len(file.pending) for file in self.names.values()))
-        kept_names, kept_sectors = random.choice([0, 0.5, 1]), random.choice([0, 0, 0.5, 0.9, 0.99])
+        kept_names = random.choice([0, 0.5, 1])
         while self.pending:
             _, old, new, file = self.pending.popleft()
             if random.random() < kept_names:
@@ -176,14 +172,29 @@ class Outages(Cluster):
             time.sleep(0.5)
 
     def kill(self, nodes: list[str]) -> None:
-        """The nodes stop at one moment. A lone one may only crash, and so keep its unsynced writes until a later cut."""
-        for pid in [self.disks[node].pid() for node in nodes]:
-            os.kill(pid, signal.SIGSTOP)
+        """A whole region first loses all that was unsynced, and is cut again as it recovers. A lone node may only crash."""
+        if len(nodes) > 2:
+            self.cut(nodes, [0])
+            for node in nodes:
+                self.fault("restart", node)
+            time.sleep(self.random.uniform(0, 5))
+        self.cut(nodes, [0, 0, 0.5, 0.9, 0.99] if len(nodes) > 1 or self.random.random() < 0.5 else [])
+
+    def cut(self, nodes: list[str], shares: list[float]) -> None:
+        """Stops the nodes at one moment. Each keeps one of these shares of its unsynced sectors. With none, they stay unsynced."""
+        # Slow syncs make it likely that some write is unsynced.
+        for node in nodes:
+            self.fault("slow-disk", node, "--sync-delay", "30ms")
+        time.sleep(self.random.uniform(0, 0.3))
+        children = subprocess.run(["pgrep", "--parent", str(self.dev.pid), "--full", f"/({'|'.join(nodes)})/node.toml"], capture_output=True)
+        for pid in children.stdout.split():
+            os.kill(int(pid), signal.SIGSTOP)
         super().kill(nodes)
+        self.fault("heal")
         for disk in (self.disks[node] for node in nodes):
             disk.catch_up()
-            if len(nodes) > 1 or self.random.random() < 0.5:
-                self.unsynced += disk.cut(self.random)
+            if shares:
+                self.unsynced += disk.cut(self.random, self.random.choice(shares))
             disk.write_out()
 
     def fault(self, *arguments: str) -> None:

@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
@@ -47,7 +47,7 @@ def parse(data: bytes) -> Post:
     return Post(topic, key, author, int(number))
 
 
-def difference(who: str, got: list[Post], due: list[Post]) -> Iterator[str]:
+def difference(who: str, got: Sequence[object], due: Sequence[object]) -> Iterator[str]:
     if got != due:
         at = next((n for n, (a, b) in enumerate(zip(got, due, strict=False)) if a != b), min(len(got), len(due)))
         yield f"{who} has {len(got)} of {len(due)}, and at {at} {got[at:at + 2]} for {due[at:at + 2]}"

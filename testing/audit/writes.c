@@ -17,7 +17,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { START, CREATE, WRITE, TRUNCATE, SYNC_BEGIN, SYNC_END, RENAME, UNLINK };
+enum { CREATE, WRITE, TRUNCATE, SYNC_BEGIN, SYNC_END, RENAME, UNLINK };
 enum { FOLDER = 1, SYNC_US = 3000 };
 #define REAL(name) static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name)
 
@@ -40,7 +40,6 @@ __attribute__((constructor)) static void begin(int count, char **words) {
     snprintf(path, sizeof path, "%s/writes", home);
     if ((journal = syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_APPEND)) < 0) return;
     snprintf(watched, sizeof watched, "%s/data", home);
-    note(START, 0, getpid(), "", 0);
 }
 
 static const char *inside(const char *path) {
