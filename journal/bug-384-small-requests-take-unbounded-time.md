@@ -41,3 +41,20 @@ None failed or took 0.4 s. The script is back, and now keeps to two cores, so th
 - That, and a rest after each round that leaves reads queued. In shorter runs, 47% of the appends were left with a rest of 20 ms, and 52% with 100 ms. It would slow every node with many honest readers.
 
 The review also made the two `waiting_reads` tests as strict as before: the other token's page must come before the extra rounds. From reading, a token's reads wait in one queue, so its own flood delays its groups' heartbeats.
+
+**A real flood,** 2027-01-08. The script had come to offer a version that nodes refuse, so the figures under "Bounds over time" may be of handshakes alone. It now demands that each flood is answered, and that others keep 80% of their appends, where it asked for half.
+One of its floods is a thousand of the SDK's readers. [390](390-readers-share-work-and-drop-out-by-shard.md) added an allowance for subscriptions, and a limit on reads that wait for theirs.
+
+These are the shares of its appends that another token kept, on a heavily loaded machine. No lane moved in any run.
+
+| Code | The SDK's polls | Reads, reconnecting | Reads, awaited | Subscriptions | Polls answered a second |
+|---|--:|--:|--:|--:|--:|
+| **As it is**, release build | 70% | 52% | 50% | 89% | 10,600 |
+| 4,000 reads a second from a token | 72% | 65% | 78% | | 4,000 |
+| 1,000 | 79% | 66% | 66% | | 600 |
+| 4,000, and a fifth of the allowance | 86% | 98% | 107% | | 4,200 |
+| **As it is**, debug build, two runs | 71%, 86% | 33%, 40% | 63%, 66% | 88%, 92% | 8,000 |
+| Its sockets are not read while it is over its allowance with 2,048 reads waiting (eb91b844) | 69%, 77% | 41%, 53% | 60%, 63% | 100%, 106% | 6,700 |
+
+The last halved the answers to the awaited reads, and gained nothing clear. So the harm is the work that a token is allowed, and not the refusals.
+Only the fourth row meets the target. It was not kept, since `many-polls` needs about 14,000 requests a second from each node. A fix should tighten the limits only while a node waits for cores.
