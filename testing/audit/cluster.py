@@ -50,7 +50,7 @@ class Cluster:
             command = [binary, "dev", "--dir", self.folder, "--port", str(port), *self.options]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
         deadline = time.monotonic() + 60
-        while self.run("status").returncode != 0:
+        while subprocess.run([binary, *self.command("status")[1:]], capture_output=True).returncode != 0:
             if time.monotonic() > deadline or self.dev.poll() is not None:
                 self.__exit__()
                 raise Stuck(f"the cluster did not start: see {self.folder}/dev.log")

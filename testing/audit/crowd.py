@@ -80,7 +80,12 @@ def suffer(cluster: Cluster, victims: list[str], random: Random) -> None:
             else:
                 for node in nodes:
                     cluster.fault("resume" if fault == "pause" else "restart", node, *["--wipe"] * (fault == "wipe"))
-        cluster.await_health()
+        try:
+            cluster.await_health()
+        except Unhealthy as unhealthy:
+            # The replays that follow may fail too, before any problem is printed.
+            print(unhealthy)
+            raise
 
 
 class Crowd:

@@ -160,11 +160,11 @@ class Expiries:
 
     @staticmethod
     def due(reading: Reading, log: list[sennit.Entry]) -> list[sennit.Stamp]:
-        """The log up to the reader's last entry. Each chain begins with the first that it got, unless it asked for all."""
+        """The log up to the reader's last entry. From `oldest`, each chain begins apart, since each expires apart."""
         got, begun, due = set(reading.got), set(), []
         for entry in log:
             [chain] = [(shard, entry.origin) for shard in entry.shards if 0 <= shard - reading.topic < MAX_SHARDS]
-            if reading.start == "beginning" or chain in begun or entry.stamp in got:
+            if reading.start == "beginning" or reading.start == "end" and begun or chain in begun or entry.stamp in got:
                 begun.add(chain)
                 due.append(entry.stamp)
             if entry.stamp == reading.got[-1]:
