@@ -20,8 +20,11 @@ def record(top, first, second):
         c.stop()
         c.program = second
         c.start()
-        answers = c.out("east", "append", "--shard", 0, "--json", input=b"\n".join(LINES) + b"\n").splitlines()
-        c.uploaded()
+        # A few at a time, because a node that is short of room compresses what it cannot evict yet.
+        answers = []
+        for start in range(0, len(LINES), 5):
+            answers += c.out("east", "append", "--shard", 0, "--json", input=b"\n".join(LINES[start : start + 5]) + b"\n").splitlines()
+            c.uploaded()
         until(lambda: count_on_disk(c) < len(LINES) / 2, "most entries to be evicted")
         c.kill_nodes()
         need(not list(c.dir.glob("*/data/*.pack")), "the entries were compressed, and so may not have been evicted")
