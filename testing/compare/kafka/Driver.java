@@ -1,10 +1,13 @@
 import java.nio.file.*;
+import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.atomic.*;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.*;
 import org.apache.kafka.clients.admin.*;
+import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.*;
 
 /** Usage: Driver create|load key=value... Keys that contain a dot go to Kafka (topic or producer). */
@@ -14,7 +17,7 @@ public class Driver {
   static final Map<String, String> args = new TreeMap<>();
   static final short[] zipf = new short[1 << 18];
   static final byte[][] payloads = new byte[1 << 13][SIZE];
-  static final LongAdder errors = new LongAdder();
+  static final LongAdder errors = new LongAdder(), delivered = new LongAdder();
   static final List<Recorder> recorders = new ArrayList<>();
 
   static int num(String k, int d) { return args.containsKey(k) ? Integer.parseInt(args.get(k)) : d; }
@@ -47,6 +50,7 @@ public class Driver {
     Thread.sleep(num("warm", 10) * 1000L);
     String[] brokers = args.get("pids").split(",");
     drain();
+    delivered.reset();
     double cpuBefore = cpu(brokers);
     long start = System.nanoTime();
     Thread.sleep(num("secs", 20) * 1000L);
@@ -54,9 +58,22 @@ public class Driver {
     double seconds = (System.nanoTime() - start) / 1e9, acked = waits.getTotalCount();
     System.out.printf(Locale.ROOT,
         "{\"acked_per_s\": %.0f, \"append_p99_ms\": %.2f, \"waits\": {\"append\": {\"p50_ms\": %.2f}},"
-            + " \"server_cpu_s_per_million\": %.2f, \"unknown\": %d}%n",
+            + " \"server_cpu_s_per_million\": %.2f, \"unknown\": %d, \"delivered_per_s\": %.0f}%n",
         acked / seconds, waits.getValueAtPercentile(99) / 1e3, waits.getValueAtPercentile(50) / 1e3,
-        (cpu(brokers) - cpuBefore) / Math.max(acked, 1) * 1e6, errors.sum());
+        (cpu(brokers) - cpuBefore) / Math.max(acked, 1) * 1e6, errors.sum(), delivered.sum() / seconds);
+  }
+
+  /** Consumers that split the partitions between them, and count what arrives. */
+  static void tail() {
+    int n = num("readers", 3);
+    for (int i = 0; i < n; i++) {
+      var partitions = new ArrayList<TopicPartition>();
+      for (int s = i; s < SHARDS; s += n) partitions.add(new TopicPartition(TOPIC, s));
+      var settings = Map.<String, Object>of("bootstrap.servers", args.get("servers"), "receive.buffer.bytes", -1, "max.partition.fetch.bytes", 8 << 20, "max.poll.records", 10_000);
+      var c = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      c.assign(partitions);
+      new Thread(() -> { while (true) delivered.add(c.poll(Duration.ofSeconds(1)).count()); }).start();
+    }
   }
 
   /** rate>0: open loop, latency counted from the scheduled send time. rate=0: closed loop, window per producer. */
@@ -96,7 +113,7 @@ public class Driver {
         for (int s = 0; s < SHARDS; s++) p.send(entry(s, r));
         p.flush();
       }
-      case "load" -> load();
+      case "load" -> { tail(); load(); }
       default -> throw new IllegalArgumentException(mode);
     }
   }

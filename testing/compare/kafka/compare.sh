@@ -4,8 +4,8 @@ set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 root=$here/../../..
 out=$(realpath -m "${1:?usage: compare.sh FOLDER}")
-: "${RATES:=100000 500000 1000000 2000000 3000000 max}" "${RUNS:=3}" "${DURATION:=60}" "${KAFKA_WARM_UP:=20}"
-: "${CORES:=0-$(($(nproc --all) - 1))}" "${TMPFS:=/dev/shm}" "${PORT:=19090}" "${HEAP:=6g}" "${MAX_GB:=40}"
+: "${RATES:=10000 100000 500000 1000000 2000000}" "${RUNS:=3}" "${DURATION:=60}" "${WARM_UP:=20}"
+: "${CORES:=0-$(($(nproc --all) - 1))}" "${SYSTEMS:=kafka kafka_fsync sennit}" "${PORT:=19090}" "${HEAP:=6g}" "${MAX_GB:=40}"
 classpath="$out/classes:$out/lib/*"
 servers=()
 data=
@@ -25,10 +25,9 @@ build() {
   fi
 }
 
-# start_kafka PARENT SETTING...: a controller and three brokers, with their data under PARENT.
+# start_kafka SETTING...: a controller and three brokers.
 start_kafka() {
-  data=$(mktemp -d -p "$1" kafka-data.XXXX)
-  shift
+  data=$(mktemp -d -p "$out" kafka-data.XXXX)
   for node in 0 1 2 3; do
     local role=broker listener=PLAINTEXT heap=$HEAP config=$data/$node.properties
     [ $node != 0 ] || role=controller listener=CONTROLLER heap=1g
@@ -38,10 +37,11 @@ start_kafka() {
       socket.send.buffer.bytes=-1 socket.receive.buffer.bytes=-1 replica.socket.receive.buffer.bytes=-1 \
       replica.fetch.max.bytes=8388608 replica.fetch.response.max.bytes=33554432 \
       log.retention.check.interval.ms=500 log.initial.task.delay.ms=1000 "$@" >"$config"
-    java -cp "$classpath" kafka.tools.StorageTool format -t c2Vubml0LWNvbXBhcmUtMQ -c "$config" >/dev/null
-    java "-Xms$heap" "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35 \
-      -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -cp "$classpath" kafka.Kafka "$config" \
-      >"$out/logs/kafka-$node.log" 2>&1 &
+    {
+      java -cp "$classpath" kafka.tools.StorageTool format -t c2Vubml0LWNvbXBhcmUtMQ -c "$config"
+      exec java "-Xms$heap" "-Xmx$heap" -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35 \
+        -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -cp "$classpath" kafka.Kafka "$config"
+    } >"$out/logs/kafka-$node.log" 2>&1 &
     servers+=($!)
   done
   guard_space &
@@ -72,44 +72,36 @@ stop_kafka() {
 # drive JVM_FLAGS COMMAND SETTING...
 drive() {
   # shellcheck disable=SC2086
-  timeout $((KAFKA_WARM_UP + DURATION + 120)) java $1 -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages \
+  timeout $((WARM_UP + DURATION + 120)) java $1 -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages \
     -cp "$classpath" Driver "${@:2}" "servers=127.0.0.1:$((PORT + 1))" \
-    "pids=${servers[1]},${servers[2]},${servers[3]}" "warm=$KAFKA_WARM_UP" "secs=$DURATION"
+    "pids=${servers[1]},${servers[2]},${servers[3]}" "warm=$WARM_UP" "secs=$DURATION"
 }
 
-# The settings are the best that were found at 100,000 a second, at a million, and flat out.
+# run_kafka RATE [TOPIC_SETTING]. The settings are the best of those tried in journal/461.
 run_kafka() {
-  local rate=$1 smooth="-Xms8g -Xmx8g -XX:+UseZGC"
-  local brief=(retention.ms=1000 file.delete.delay.ms=0)
-  local large=(batch.size=1000000 buffer.memory=268435456 buffer.memory.allocation.strategy=incremental
-    send.buffer.bytes=-1 max.request.size=16777216)
-  if [ "$rate" = max ]; then
-    start_kafka "$TMPFS" num.replica.fetchers=2
-    drive -Xmx1g create "${brief[@]}" segment.bytes=33554432
-    drive "-Xms16g -Xmx16g -Xmn12g -XX:+UseParallelGC" load producers=12 window=150000 linger.ms=100 "${large[@]}"
-  else
-    start_kafka "$out" num.replica.fetchers=4
-    # Rolling small segments costs Kafka latency, so it is asked for only if the data would not fit.
-    if ((rate * 650 * (KAFKA_WARM_UP + DURATION) < MAX_GB * 1000000000)); then
-      drive -Xmx1g create
-    else
-      drive -Xmx1g create "${brief[@]}" segment.bytes=33554432
-    fi
-    if ((rate <= 200000)); then
-      drive "$smooth" load producers=4 "rate=$rate"
-    else
-      drive "$smooth" load "producers=$((rate > 1000000 ? rate / 250000 : 4))" "rate=$rate" linger.ms=10 \
-        max.in.flight.requests.per.connection=1 "${large[@]}"
-    fi
+  local rate=$1 topic=("${@:2}") producer=(producers=4) broker=(num.replica.fetchers=4)
+  if ((rate > 200000)); then
+    producer=("producers=$((rate > 1000000 ? rate / 250000 : 4))" linger.ms=10 max.in.flight.requests.per.connection=1
+      batch.size=1000000 buffer.memory=268435456 buffer.memory.allocation.strategy=incremental
+      send.buffer.bytes=-1 max.request.size=16777216)
   fi
+  # Rolling small segments costs Kafka latency, so it is asked for only if the data would not fit.
+  if ((rate * 650 * (WARM_UP + DURATION) >= MAX_GB * 1000000000)); then
+    topic+=(retention.ms=1000 file.delete.delay.ms=0 segment.bytes=33554432)
+  fi
+  # shellcheck disable=SC2086
+  start_kafka "${broker[@]}" ${BROKER:-}
+  drive -Xmx1g create "${topic[@]}"
+  # shellcheck disable=SC2086
+  drive "-Xms$HEAP -Xmx$HEAP -XX:+UseZGC" load "rate=$rate" "${producer[@]}" ${PRODUCER:-}
+}
+
+run_kafka_fsync() {
+  run_kafka "$1" flush.messages=1
 }
 
 run_sennit() {
-  if [ "$1" = max ]; then
-    "$SENNIT" bench "$root/testing/workloads/flat-out.toml" --dir "$TMPFS" --duration "${DURATION}s" --json
-  else
-    "$SENNIT" bench "$root/testing/workloads/one-region.toml" --dir "$out" --duration "${DURATION}s" --rate "$1" --json
-  fi
+  "$SENNIT" bench "$here/workload.toml" --dir "$out" --duration "${DURATION}s" --rate "$1" --json
 }
 
 trap stop_kafka EXIT
@@ -117,7 +109,7 @@ build
 taskset -cp "$CORES" $$ >/dev/null
 for run in $(seq "$RUNS"); do
   for rate in $RATES; do
-    for system in kafka sennit; do
+    for system in $SYSTEMS; do
       echo "run $run: $system at $rate" >&2
       result=$out/runs/$system-$rate-$run.json
       # A run that fails leaves an empty file, and is in the table as failed.
