@@ -80,7 +80,8 @@ drive() {
 # run_kafka RATE [TOPIC_SETTING]. The settings are the best of those tried in journal/461.
 run_kafka() {
   local rate=$1 topic=("${@:2}") producer=(producers=4) broker=(num.replica.fetchers=4)
-  if ((rate > 200000)); then
+  # Large batches also mean fewer fsyncs.
+  if ((rate > 200000 || $# > 1)); then
     producer=("producers=$((rate > 1000000 ? rate / 250000 : 4))" linger.ms=10 max.in.flight.requests.per.connection=1
       batch.size=1000000 buffer.memory=268435456 buffer.memory.allocation.strategy=incremental
       send.buffer.bytes=-1 max.request.size=16777216)
