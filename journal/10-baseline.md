@@ -15,4 +15,4 @@ the `ramp_up` and `node.threads` settings. The warm-up was 8 s. Times are in mil
 | kestrel at 1 M/s | 1 of 5 s | 1.0 M/s | 174 / 340 | 6,423 remote | 10.1 | 4 |
 
 The host was busy during those two runs, so they are likely to be worse than the version deserves.
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has three runs each at lower rates, beside the present version.
+[460](460-the-figures-of-0.2.md) has three runs each at lower rates, beside version 0.2.

@@ -5,7 +5,7 @@
 | Date | 2027-01-01 |
 | Status | In use. It corrects [99](99-slow-nodes-are-set-aside-and-probed.md). |
 | Code | `Handicap` and `Balance::improve` in the controller; `request_nearby` and `take_over` in shipping |
-| Repeat | `testing/workloads/machines.toml` at `--rate 1500000`, on [three sites of eight servers](../docs/SCALE.md) |
+| Repeat | `testing/workloads/machines.toml` at `--rate 1500000`, on [three sites of eight servers](460-the-figures-of-0.2.md#scale) |
 
 ## The problem
 

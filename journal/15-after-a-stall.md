@@ -26,6 +26,6 @@ Each retry of a batch also searched all of the unfinished decisions, for nothing
 **What it gave.** At 1 M/s a freeze now costs [0.53 to 0.57 s](13-lanes-epochs-timeouts.md). At 1.5 M/s on the same busy
 machine we could show no gain: one run's two freezes cost 1.2 and 3.4 s. The five survivors were then nearly full, and a
 backlog drains only at the speed that is spare. That led to [the work on where a dead node's load
-goes](../docs/SCALE.md).
+goes](460-the-figures-of-0.2.md#scale).
 
 **The wrong guess** was that a lost step explained the freeze too. Telling the others changed nothing there.

@@ -18,7 +18,7 @@ nor one machine had shown this, since neither has a link that is merely *full*. 
 
 Each loop hid the next. With four gone, two regions held their million a second and the third fell 30 s behind. With five
 gone, all held it for three minutes. Work on one machine met the last two at the same time, and its fixes are the ones
-that stayed. [SCALE.md](../docs/SCALE.md) has the runs.
+that stayed. [460](460-the-figures-of-0.2.md#scale) has the runs.
 
 **A stall that had nothing to do with load.** Every planned move made some append wait about a second. A client hears of
 a new generation from whichever node has it first, and resends at once, to a head that has not heard. That head then

@@ -6,7 +6,7 @@ Repeat with `sennit bench testing/workloads/failover.toml`, on several machines.
 **The problem.** `failure_timeout` is the least that a freeze can cost, so shorter looks better. But a node that is only
 slow gets replaced too, and its replacement must fetch history through the same links.
 
-We ran the same faults twice, on [48 noisy machines](../docs/SCALE.md) at 2 million a second. Each figure is the longest
+We ran the same faults twice, on [48 noisy machines](460-the-figures-of-0.2.md#scale) at 2 million a second. Each figure is the longest
 wait of a single-shard append, and then of a local reader, in one run.
 
 | | 200 ms | 400 ms |

@@ -9,7 +9,7 @@ between runs, and touching memory for the first time stalled a thread for 50 ms 
 
 ## One slow lane held up the others
 
-On [real machines](../docs/SCALE.md) a hot shard made appends to other shards wait for 14 s. We blamed the client's room,
+On [real machines](460-the-figures-of-0.2.md#scale) a hot shard made appends to other shards wait for 14 s. We blamed the client's room,
 but that was already kept by lane. There were three other causes.
 
 1. **The generator** stopped at the first append that found no room, as does any task that awaits `submit`. Now

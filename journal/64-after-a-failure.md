@@ -3,7 +3,7 @@
 2027-01-01. Status: its spread of partners is in use, and [98](98-the-range-map-is-what-disks-report.md) succeeds its rebuilds. Code: `crates/protocol/src/control/placement/balance.rs`.
 Repeat with `sennit bench testing/workloads/failover.toml`, on several machines.
 
-**The problem.** On six [separate machines](../docs/SCALE.md) at 800,000 a second, a killed node's lanes were led again at
+**The problem.** On six [separate machines](460-the-figures-of-0.2.md#scale) at 800,000 a second, a killed node's lanes were led again at
 once. Then, for half a minute, waits grew to 16 s. One machine had never shown it, since there bytes are free. The
 machines' counters showed one survivor sending 240 MB/s, all that it could, while the node that had come back sat idle.
 

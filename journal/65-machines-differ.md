@@ -3,7 +3,7 @@
 2027-01-01. Status: succeeded by [98](98-the-range-map-is-what-disks-report.md) and [99](99-slow-nodes-are-set-aside-and-probed.md).
 Repeat with `sennit bench testing/workloads/capped.toml`, with `testing/compare/machines/capped`.
 
-**The problem.** On 48 [separate machines](../docs/SCALE.md) at 3 million a second, append p99 was 1.7 s. The three
+**The problem.** On 48 [separate machines](460-the-figures-of-0.2.md#scale) at 3 million a second, append p99 was 1.7 s. The three
 replicas of the hottest lane moved 1.8 times the median machine's bytes, and some machines had a third of the others'
 bandwidth. The balancer knew of the first and not of the second, and could cure neither: in 80 s it finished about six of
 the 24 moves that each region needed. A replica stayed until its successor had all the history, four lanes at a time, and

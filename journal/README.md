@@ -301,4 +301,5 @@ Older entries use earlier words:
 | 201 | [What the fixes since 0.3.0 cost the main job](201-what-the-fixes-since-0.3.0-cost.md) | A measurement |
 | 202 | [What the last checks of 0.4.0 found](202-the-last-checks-of-0.4.0.md) | A measurement |
 | 206 | [What the fixes since 0.4.0 cost the main job](206-what-the-fixes-since-0.4.0-cost.md) | A measurement |
+| 460 | [The figures of version 0.2](460-the-figures-of-0.2.md) | A measurement |
 | 470 | [The full load on separate machines](470-the-full-load-on-separate-machines.md) | A measurement |

@@ -460,7 +460,7 @@ On a 32-core machine that other work was overloading. Each seed had about 255,00
 
 Those misses led to more fixes to healing. On `ecd2101`, at loads of 17 to 40, **all three seeds passed every check**, and
 the slowest heal took 0.84 s. They passed again on `3ff2383`. Promise 9 still has little to spare: dialling and one pull take 0.45 to 0.6 s at 150 ms,
-and [under heavy load on separate machines](../docs/SCALE.md) it is missed.
+and [under heavy load on separate machines](460-the-figures-of-0.2.md#scale) it is missed.
 
 One probe was wrong at first. It expected a key to be forgotten after 66,000 others, and the lane still gave its first
 stamp, which is allowed. It now demands that stamp after 65,535 others, and "too old" after 140,000.

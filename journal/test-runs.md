@@ -40,7 +40,7 @@ large search and the rest by small ones. The two marked * survived at first, and
 `testing/workloads/chaos.toml` ran clean for 64 minutes on `04d57a6`: seeds 41 to 43 and 51 to 55, for eight minutes each. (Three of those were run twice,
 because five at once on tmpfs used up the machine's memory.) One commit earlier, CI's three minutes
 [found a replay that stopped](bugs.md), so longer runs may find more. Earlier builds had 97 clean minutes, ten of them
-[on twelve machines](../docs/SCALE.md) with real power loss and cuts.
+[on twelve machines](460-the-figures-of-0.2.md#scale) with real power loss and cuts.
 
 ## Fuzzing
 

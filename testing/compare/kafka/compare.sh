@@ -5,7 +5,7 @@ here=$(dirname "$(realpath "$0")")
 root=$here/../../..
 out=$(realpath -m "${1:?usage: compare.sh FOLDER}")
 : "${RATES:=10000 100000 500000 1000000 2000000}" "${RUNS:=3}" "${DURATION:=60}" "${WARM_UP:=20}"
-: "${CORES:=0-$(($(nproc --all) - 1))}" "${SYSTEMS:=kafka kafka_fsync sennit}" "${PORT:=19090}" "${HEAP:=6g}" "${MAX_GB:=40}"
+: "${CORES:=0-$(($(nproc --all) - 1))}" "${SYSTEMS:=kafka kafka_fsync sennit}" "${PORT:=19090}" "${HEAP:=4g}" "${MAX_GB:=40}"
 classpath="$out/classes:$out/lib/*"
 servers=()
 data=

@@ -1,7 +1,6 @@
 """Turns FOLDER/runs/SYSTEM-RATE-RUN.json into FOLDER/table.md and FOLDER/kafka.toml."""
 
 import json
-import math
 import sys
 from pathlib import Path
 
@@ -12,11 +11,11 @@ runs = [
 
 
 def read(folder):
-    """Every run by (rate, system). Flat out is an infinite rate, and a failed run is None."""
+    """Every run by (rate, system). A failed run is None."""
     runs = {}
     for path in sorted((folder / "runs").glob("*.json")):
         system, rate, _ = path.stem.split("-")
-        key = (math.inf if rate == "max" else int(rate), system)
+        key = (int(rate), system.capitalize().replace("_", ", "))
         runs.setdefault(key, []).append(json.loads(path.read_text() or "null"))
     return dict(sorted(runs.items()))
 
@@ -32,7 +31,7 @@ def table(runs):
     rows = [["offered", "system", *columns], ["---"] * (2 + len(columns))]
     for (rate, system), repeats in runs.items():
         cells = [" / ".join(cell(run) if run else "failed" for run in repeats) for cell in columns.values()]
-        rows.append(["flat out, on tmpfs" if rate == math.inf else f"{rate:,}", system.title(), *cells])
+        rows.append([f"{rate:,}", system, *cells])
     return "".join(f"| {' | '.join(row)} |\n" for row in rows)
 
 
@@ -40,10 +39,9 @@ def chart_data(runs):
     """In the form of docs/kafka.toml, from which the README's chart is drawn."""
     lines = [HEADING]
     for (rate, system), repeats in runs.items():
-        offered = "" if rate == math.inf else f"offered_per_s = {rate}, "
         for run in filter(None, repeats):
             lines.append(
-                f'  {{ system = "{system.title()}", {offered}acked_per_s = {run["acked_per_s"]:.0f}, '
+                f'  {{ system = "{system}", offered_per_s = {rate}, acked_per_s = {run["acked_per_s"]:.0f}, '
                 f'p99_ms = {run["append_p99_ms"]:.1f}, cpu_s_per_million = {run["server_cpu_s_per_million"]:.2f} }},\n'
             )
     return "".join(lines) + "]\n"

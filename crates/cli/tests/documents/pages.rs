@@ -18,7 +18,7 @@ mod hello {
 
 /// Their snippets build, test or measure Sennit itself.
 const FOR_CONTRIBUTORS: [&str; 4] =
-    ["docs/BENCHMARKS.md", "docs/PERFORMANCE.md", "docs/SCALE.md", "docs/SIMULATOR.md"];
+    ["docs/BENCHMARKS.md", "docs/PERFORMANCE.md", "docs/SIMULATOR.md", "docs/reference/workloads.md"];
 
 /// The cluster that the README says to start.
 fn start_dev(terminal: &Terminal) -> Dev {

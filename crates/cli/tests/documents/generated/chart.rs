@@ -8,13 +8,18 @@ use plotters::style::text_anchor::{HPos, Pos, VPos};
 use serde::Deserialize;
 
 const WIDTH: u32 = 900;
-const ROW_HEIGHT: u32 = 24;
+const ROW_HEIGHT: u32 = 21;
 const FONT: &str = "sans-serif";
 const GREY: RGBColor = RGBColor(0x55, 0x55, 0x55);
 
 /// Each system, in the order of its rows.
-const SYSTEMS: [(&str, RGBColor); 2] =
-    [("Sennit", RGBColor(0x00, 0x72, 0xb2)), ("Kafka", RGBColor(0xd5, 0x5e, 0x00))];
+const SYSTEMS: [(&str, RGBColor); 3] = [
+    ("Sennit", RGBColor(0x00, 0x72, 0xb2)),
+    ("Kafka", RGBColor(0xd5, 0x5e, 0x00)),
+    ("Kafka, fsync", RGBColor(0x8a, 0x4b, 0x7c)),
+];
+/// Each load has a row for each system, and a gap.
+const ROWS_PER_LOAD: u32 = SYSTEMS.len() as u32 + 1;
 
 /// A run that acknowledged less than this share of its load fell behind. Its p99 is then only the length of a queue.
 const KEPT_UP: f64 = 0.97;
@@ -54,8 +59,7 @@ pub fn draw(data: &str) -> Result<String, Box<dyn Error>> {
         assert!(SYSTEMS.iter().any(|(name, _)| *name == run.system), "unknown system {}", run.system);
         loads.entry(run.offered_per_s.unwrap_or(u64::MAX)).or_default().push(run);
     }
-    // Each load has a row for each system, and a gap.
-    let rows = 3 * loads.len() as u32;
+    let rows = ROWS_PER_LOAD * loads.len() as u32;
     let (top, body_height) = (72, ROW_HEIGHT * rows + 26);
     let height = top + body_height + 20 * data.notes.len() as u32 + 20;
 
@@ -64,7 +68,7 @@ pub fn draw(data: &str) -> Result<String, Box<dyn Error>> {
     page.fill(&WHITE)?;
     page.draw(&Text::new(&*data.title, (16, 14), (FONT, 22, FontStyle::Bold)))?;
     for (x, heading) in
-        [(16, "Appends a second"), (220, "p99 of an append (log scale)"), (680, "Server cores in use")]
+        [(16, "Appends a second"), (260, "p99 of an append (log scale)"), (680, "Server cores in use")]
     {
         page.draw(&Text::new(heading, (x, 52), (FONT, 16, FontStyle::Bold)))?;
     }
@@ -75,7 +79,7 @@ pub fn draw(data: &str) -> Result<String, Box<dyn Error>> {
     let longest_ms = data.runs.iter().filter_map(|run| run.p99_ms).fold(1.0, f64::max);
     let most_cores = data.runs.iter().map(Run::cores).fold(1.0, f64::max);
     let (left, right) = (
-        page.clone().shrink((220, top), (430, body_height)),
+        page.clone().shrink((260, top), (390, body_height)),
         page.clone().shrink((680, top), (204, body_height)),
     );
     let down = || f64::from(rows)..0.0;
@@ -108,11 +112,11 @@ pub fn draw(data: &str) -> Result<String, Box<dyn Error>> {
     for (group, (&offered, runs)) in (0..).zip(&loads) {
         let y_of = |row: f64| top as i32 + (row * f64::from(ROW_HEIGHT)) as i32;
         let name = if offered == u64::MAX { "Flat out".into() } else { rate(offered as f64) };
-        page.draw(&Text::new(name, (16, y_of(f64::from(3 * group) + 1.5)), label(&BLACK, 18)))?;
+        page.draw(&Text::new(name, (16, y_of(f64::from(ROWS_PER_LOAD * group) + 1.0)), label(&BLACK, 18)))?;
         for (place, (system, colour)) in (1..).zip(&SYSTEMS) {
-            let row = f64::from(3 * group + place);
+            let row = f64::from(ROWS_PER_LOAD * group + place);
             let runs: Vec<_> = runs.iter().copied().filter(|run| run.system == *system).collect();
-            page.draw(&Text::new(*system, (150, y_of(row)), label(colour, 17)))?;
+            page.draw(&Text::new(*system, (140, y_of(row)), label(colour, 17)))?;
             let Some(acked) = median(runs.iter().map(|run| run.acked_per_s())) else { continue };
             let text = |at: f64, text: String| {
                 EmptyElement::at((at, row)) + Text::new(text, (10, 0), label(colour, 16))

@@ -15,7 +15,7 @@ const TOLERABLE_LATENESS_MS: f64 = 2.0;
 /// A rate must last this long to count as the peak.
 const PEAK_SECONDS: usize = 3;
 
-/// What `--json` prints. `docs/BENCHMARKS.md` defines each field.
+/// What `--json` prints. `docs/reference/workloads.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     pub workload: String,

@@ -1,4 +1,4 @@
-//! The workload file. `docs/BENCHMARKS.md` describes it for people.
+//! The workload file. `docs/reference/workloads.md` describes it for people.
 //!
 //! Every time in a file counts from the end of the warm-up.
 

@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn the_guides_example_is_sound() {
-        let guide = include_str!("../../../../../docs/BENCHMARKS.md");
+        let guide = include_str!("../../../../../docs/reference/workloads.md");
         Workload::parse(guide.split("```").find_map(|block| block.strip_prefix("toml")).unwrap()).unwrap();
     }
 
