@@ -17,8 +17,7 @@ mod hello {
 }
 
 /// Their snippets build, test or measure Sennit itself.
-const FOR_CONTRIBUTORS: [&str; 4] =
-    ["docs/BENCHMARKS.md", "docs/PERFORMANCE.md", "docs/SIMULATOR.md", "docs/reference/workloads.md"];
+const FOR_CONTRIBUTORS: [&str; 3] = ["docs/BENCHMARKS.md", "docs/PERFORMANCE.md", "docs/SIMULATOR.md"];
 
 /// The cluster that the README says to start.
 fn start_dev(terminal: &Terminal) -> Dev {
