@@ -31,6 +31,21 @@ Each row has that. Sends and disk jobs are for a hundred appends at 30,000 a sec
 The last row puts copies in front of appends. Every quick row costs a light load half as many sends again, and it has no need of them: it delivers in 131 ms.
 So a node takes the chosen row only while records have come or committed after the turn in 16 of its last 32 intervals. The counts of light loads are unchanged.
 
+## On a real machine
+
+`main` ran three times in turn on a quiet 32-core machine. The candidate, 16087e18, also has a client that sends earlier if its timer is late (`cadence.rs`), ticks on the turn, and rarer trims. They were not timed singly.
+
+| | Server cores | Append p50, ms | Append p99 | Local p99 | Remote p99 |
+|---|--:|--:|--:|--:|--:|
+| fbaffb34 | 9.7 to 9.8 | 7.4 | 13.4 to 13.9 | 31 | 161 |
+| 16087e18 | 9.9 to 10.4 | 7.9 | 12.3 to 13.1 | 28 to 31 | 151 to 156 |
+
+## What it broke
+
+- **With smaller stripes, a follower with a slow card was found late,** since its small messages still came on time. A receiver is now also blamed if its links from two nodes are slow.
+- **Ticks on the turn** (53dc976a) failed four scripts: a drain, a rolling restart, local delivery on full links, and one seed that ejected a node. Those were not traced, and that change is left out.
+- **Rarer trims** (b65a208a) broke nothing that we know of. They are left out, since no run shows a gain.
+
 ## Wrong guesses
 
 - **That agreeing clocks would help the model.** They gave 199 ms. Its commits are too slow for the slots wherever those fall.

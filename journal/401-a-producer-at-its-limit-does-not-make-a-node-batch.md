@@ -1,6 +1,6 @@
 # A producer at its limit in flight does not make a node batch
 
-2027-01-08. Status: in use. Code: `crates/kafka/src/in_flight.rs`, `RunHeader::is_synchronous`.
+2027-01-08. Status: in use. Code: `crates/kafka/src/in_flight.rs`, `Append::is_synchronous`.
 
 **The problem.** One Java producer could send one partition only 61,000 records a second. It has five batches of 16 KiB in flight, and each five took one or two intervals of 4 ms.
 

@@ -129,7 +129,9 @@ Older entries use earlier words:
 | 270 | [One interval for all lanes](270-one-interval-for-all-lanes.md) | In use |
 | 271 | [Fewer empty records at a trickle](271-fewer-epochs-at-a-trickle.md) | In use |
 | 353 | [A busy engine has its own thread](353-a-busy-engine-has-its-own-thread.md) | In use |
-| 360 | [When replication overruns the turn](360-when-replication-overruns-the-turn.md) | Not adopted |
+| 360 | [When replication overruns the turn](360-when-replication-overruns-the-turn.md) | In use |
+| 450 | [Callers that wait for each answer](450-callers-that-wait-for-each-answer.md) | In use |
+| 451 | [What new schedules showed of catch-ups](451-what-new-schedules-showed-of-catch-ups.md) | In use |
 | 361 | [Where the protocol's time goes](361-where-the-protocols-time-goes.md) | In use |
 | 280 | [A link measures itself, and keeps a fixed number of connections](280-a-link-measures-itself.md) | In use |
 
