@@ -105,11 +105,12 @@ impl<'a> Outliers<'a> {
         let waits_for_cpu = |it: &Vitals| it.sync.is_some_and(|sync| sync.floor_us <= 2 * it.lag_us);
         let is_overloaded = |node| {
             let vitals = self.nodes[&node];
+            // As an overload ends, the busiest disk is the last to get through its queue.
+            let is_busiest = vitals.work.written.max(vitals.latest_work.written) > proven.written;
             (waits_for_cpu(vitals) && (self.view.is_starved() || vitals.work.exceeds(1.0, LIGHT_WORK)))
                 || vitals.work.exceeds(OVERLOAD_FACTOR, proven)
                 || is_overloaded_without(self.view, node)
-// As an overload ends, the busiest disk is the last to get through its queue.
-|| (vitals.latest_work.written > proven.written && crowded_lanes(self.view).any(|it| it.has_node(node)))
+                || (is_busiest && crowded_lanes(self.view).any(|it| it.has_node(node)))
         };
         slow.retain(|node| {
             !self.view.is_writing_state(*node) && (hung_for(*node).is_some() || !is_overloaded(*node))
