@@ -43,6 +43,7 @@ So a node takes the chosen row only while records have come or committed after t
 ## What it broke
 
 - **With smaller stripes, a follower with a slow card was found late,** since its small messages still came on time. A receiver is now also blamed if its links from two nodes are slow.
+- **One seed set aside the busiest disk as an overload ended.** Its latest writes were compared with the others' over a longer time. Its own over that time now count too.
 - **Ticks on the turn** (53dc976a) failed four scripts: a drain, a rolling restart, local delivery on full links, and one seed that ejected a node. Those were not traced, and that change is left out.
 - **Rarer trims** (b65a208a) broke nothing that we know of. They are left out, since no run shows a gain.
 

@@ -243,8 +243,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [1903](bug-1903-some-buckets-did-not-work.md) | medium | fixed | Three kinds of bucket did not work |
 | [1904](bug-1904-http-did-not-suit-proxies.md) | medium | fixed | HTTP did not suit restarts, nginx or load balancers |
 | [1905](bug-1905-commands-surprised-their-surroundings.md) | medium | fixed | Six ways in which the commands surprised their surroundings |
-| [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | **open** | The fixed interval made large regions on slow connections slower |
-| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | **open** | A catch-up that fills the links can more than double append p99 |
+| [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | fixed | The fixed interval made large regions on slow connections slower |
+| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | fixed | A catch-up that fills the links can more than double append p99 |
 | [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | **open** | A drain on busy links delays remote entries by half a second |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | **open** | Only its window holds background work back as it starts |
 | [2100](bug-2100-a-deleted-topic-refused-other-topics-entries.md) | medium | fixed | A deleted topic's entries had other topics' entries refused |
@@ -270,6 +270,8 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2382](bug-2382-a-raise-could-shut-a-group.md) | medium | fixed | A raise could shut a group for good |
 | [2400](bug-2400-a-restored-region-skips-its-oldest-admission.md) | medium | fixed | A restored region could skip the entries of its oldest admission |
 | [2500](bug-2500-a-deposed-heads-answer-hid-a-raise.md) | high | fixed | A deposed head's answer hid a raise, and a guard missed an entry |
+| [2550](bug-2550-jitter-makes-a-link-seem-thin.md) | low | fixed | Jitter made a fast link seem thin, and paused a catch-up |
+| [2551](bug-2551-totals-read-a-backlog-many-times.md) | low | fixed | Totals read a backlog from disk many times over |
 | [2600](bug-2600-a-recreated-topic-killed-its-producers.md) | medium | fixed | A topic that was created again killed its Kafka producers |
 | [2601](bug-2601-a-raise-made-kafka-producers-store-records-twice.md) | high | fixed | A raise made Kafka's producers store records twice |
 | [2604](bug-2604-a-failed-reader-panicked-in-its-broker.md) | low | fixed | A broker's task panicked when a Kafka consumer's reader failed |

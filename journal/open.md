@@ -66,8 +66,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [1121](bug-1121-thirty-million-entries-took-13-s.md) | medium | A backlog of 30 million took 13 s to read |
 | [1122](bug-1122-a-heal-on-a-link-of-4-mbit-took-2-s.md) | low | On a link of 4 Mbit/s, entries flowed 2 s after a heal |
 | [1845](bug-1845-brief-replicas-trim-nothing-behind-another-regions-snapshots.md) | low | Brief replicas trim nothing behind another region's snapshots |
-| [2000](bug-2000-the-interval-slows-a-large-region.md) | medium | The fixed interval made large regions on slow connections slower |
-| [2040](bug-2040-a-catch-up-doubles-append-p99.md) | low | A catch-up that fills the links can more than double append p99 |
 | [2041](bug-2041-a-drain-delays-remote-entries.md) | medium | A drain on busy links delays remote entries by half a second |
 | [2042](bug-2042-background-work-overshoots-at-its-start.md) | low | Only its window holds background work back as it starts |
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
