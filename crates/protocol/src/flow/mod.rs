@@ -25,7 +25,7 @@ pub(crate) use self::interval::Interval;
 pub(crate) use self::pacer::TokenBucket;
 use self::pacer::{DelayFilter, Pacer};
 use crate::messages::Timing;
-use crate::timeouts::{COMPACTION_HOLD, QUEUE_REPORT_TIMEOUT};
+use crate::timeouts::{COMPACTION_HOLD, DELAY_READING_TIMEOUT, QUEUE_REPORT_TIMEOUT};
 
 /// A link is thin if no burst has come this fast.
 pub(crate) const THIN_BYTES_PER_S: f64 = 6e6;
@@ -77,6 +77,8 @@ struct Path {
     inbound: DelayFilter,
     /// The peer's latest echo, and when it came.
     outbound: (Duration, Time),
+    /// Until then, this node's class 4 may be the cause of a queue at the peer.
+    fed_until: Time,
 }
 
 #[derive(Default)]
@@ -105,6 +107,13 @@ impl Scheduler {
         }
     }
 
+    /// Class 4 has gone to this node, so its queue counts even if no other peer sees one.
+    pub fn record_fed(&mut self, now: Time, node: NodeId) {
+        if let Some(path) = self.paths.get_mut(&node) {
+            path.fed_until = now + DELAY_READING_TIMEOUT;
+        }
+    }
+
     /// A new process has a new clock.
     pub fn forget(&mut self, node: NodeId) {
         self.paths.remove(&node);
@@ -122,14 +131,11 @@ impl Scheduler {
 
     pub fn tick(&mut self, now: Time) {
         self.disk.tick(now);
-        let (mut inbound, mut outbound) = (Duration::ZERO, Duration::ZERO);
-        for path in self.paths.values_mut() {
-            path.inbound.tick(now);
-            inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
-            if now - path.outbound.1 < QUEUE_REPORT_TIMEOUT {
-                outbound = outbound.max(path.outbound.0);
-            }
-        }
+        self.paths.values_mut().for_each(|path| path.inbound.tick(now));
+        let inbound = common_delay(self.paths.values().filter_map(|path| path.inbound.standing(now)));
+        let echoing = || self.paths.values().filter(|path| now - path.outbound.1 < QUEUE_REPORT_TIMEOUT);
+        let at_receivers = echoing().filter(|path| now < path.fed_until).map(|path| path.outbound.0);
+        let outbound = at_receivers.fold(common_delay(echoing().map(|path| path.outbound.0)), Duration::max);
         self.ingress.tick(now, inbound);
         self.compaction.tick(now, inbound.max(self.disk_delay(now)));
         if self.catch_up_bytes >= FAST_CATCH_UP_BYTES {
@@ -248,5 +254,46 @@ impl Scheduler {
             ingress_delay_us: self.ingress.delay.as_micros() as u64,
             batch_delay_us: interval.delay().as_micros() as u64,
         }
+    }
+}
+
+/// The delay that half of the paths have, rounding their number down. A queue at this node's own card shows on all of them.
+/// The longest would not do, since in a large region some peer is always slow (journal/470).
+fn common_delay(delays: impl Iterator<Item = Duration>) -> Duration {
+    let mut delays = Vec::from_iter(delays);
+    delays.sort_unstable();
+    delays.iter().rev().nth((delays.len() / 2).saturating_sub(1)).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeouts::TICK;
+
+    /// The rates in and out, after a second of catching up in which so many of 17 peers have a queue of 50 ms both ways.
+    fn rates(slow_peers: u16, fed: u16) -> [u64; 2] {
+        let (mut scheduler, mut now) = (Scheduler::default(), Time::default() + Duration::from_secs(1));
+        for tick in 0..90 {
+            now = now + TICK;
+            for peer in (0..17).cycle().take(4 * 17) {
+                let queue_us = if peer < slow_peers && tick >= 40 { 50_000 } else { 0 };
+                let timing = Timing { sent_us: now.0 / 1000 - u64::from(queue_us), echo_us: queue_us };
+                scheduler.handle_timing(now, NodeId(peer), timing);
+            }
+            scheduler.record_received_backlog(1 << 20);
+            scheduler.record_sent(Background::CatchUp, 1 << 20);
+            scheduler.record_fed(now, NodeId(fed));
+            scheduler.tick(now);
+        }
+        [scheduler.ingress.bytes_per_s, scheduler.egress.bytes_per_s]
+    }
+
+    /// BUG-2650.
+    #[test]
+    fn a_slow_peer_brakes_only_the_nodes_that_feed_it() {
+        let is_braked = |slow_peers, fed| rates(slow_peers, fed).map(|bytes_per_s| bytes_per_s < 50 << 20);
+        assert_eq!(is_braked(3, 16), [false, false]);
+        assert_eq!(is_braked(3, 0), [false, true]);
+        assert_eq!(is_braked(17, 16), [true, true]);
     }
 }
