@@ -9,6 +9,6 @@
 **Fix.** A producer may begin at any number in a topic that has a deleted one's name. After a restore, so may any that was born before it.
 
 **The cost.** In such a topic, a producer's second batch can be appended although its first was refused. The first is then refused as out of order, and is never taken for a repeat. A producer that a lane has forgotten already had that risk.
-To spare newer producers, a lane would have to know when the topic was created.
+That proved to be a loss: see [BUG-2660](bug-2660-a-producers-first-batch-was-lost.md).
 
 **Tests.** `test_a_running_producer_goes_on_in_a_new_topic_of_the_same_name`, `a_producer_goes_on_in_a_new_topic_of_the_same_name_and_after_a_restore`, and mutant 2600. No real producer has been run through a restore.

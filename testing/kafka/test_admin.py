@@ -109,6 +109,19 @@ def test_a_running_producer_goes_on_in_a_new_topic_of_the_same_name(cluster, adm
     assert [int(it.value) for it in CONFLUENT.consume(cluster.bootstrap(), topic, 1, group=new_name())] == [2]
 
 
+@pytest.mark.parametrize("sequence", [0, 70])
+def test_no_batch_overtakes_a_refused_one_in_a_new_topic_of_the_same_name(cluster, admin, topic, sequence):
+    outcome(admin.delete_topics([topic]))
+    poll_until(lambda: not admin.create_topics([NewTopic(topic, 1)])[topic].exception())
+    broker = Connection(cluster.brokers()["east-1"])
+    poll_until(lambda: broker.produce(topic, batch([b"x"])) == (0, SECOND_BASE))
+    producer = broker.new_producer()
+    first, second = batch([b"first"], producer, sequence), batch([b"second"], producer, sequence + 1)
+    answers = [broker.produce(topic, it) for it in [first.replace(b"first", b"burst"), second, first, second]]
+    refusals = [(KafkaError.INVALID_MSG, -1), (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)]
+    assert answers == [*refusals, (0, SECOND_BASE + 1), (0, SECOND_BASE + 2)]
+
+
 def test_a_consumer_that_missed_the_deletion_skips_nothing(cluster, admin, topic):
     bootstrap, group = cluster.bootstrap(), new_name()
     send(bootstrap, topic, range(3))

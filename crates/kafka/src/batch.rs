@@ -22,6 +22,7 @@ pub const HEADER_BYTES: usize = 61;
 const COUNTED_FROM: usize = 12;
 pub const SUMMED_FROM: usize = 21;
 const MAGIC_AT: usize = 16;
+const PRODUCER_AT: usize = 43;
 const MAGIC: u8 = 2;
 
 const CODEC_MASK: i16 = 0x07;
@@ -68,6 +69,14 @@ impl<'a> Batch<'a> {
             _ => return Err(invalid("it has a producer, but no epoch or sequence")),
         };
         Ok(Self { sequence, codec: attributes & CODEC_MASK, compressed, base_timestamp_ms, count })
+    }
+
+    /// An idempotent producer's sequence and count of records, even if the batch is damaged.
+    pub fn claimed_numbers(whole: &[u8]) -> Option<(RecordSequence, u32)> {
+        let mut header = whole.get(PRODUCER_AT..HEADER_BYTES)?;
+        let producer = ProducerId(header.get_i64().try_into().ok()?);
+        let (epoch, first) = (header.get_u16(), header.get_i32().try_into().ok()?);
+        Some((RecordSequence { producer, epoch, first }, header.get_i32().try_into().ok()?))
     }
 
     /// How many records it claims to have.

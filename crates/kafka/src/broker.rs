@@ -10,6 +10,7 @@ use sennit_gateway::{Clients, Credentials, Holder, Host, Pool, file_limit};
 
 use crate::group::Coordinators;
 use crate::producer_ids::ProducerIds;
+use crate::unacknowledged::Unacknowledged;
 
 const MAX_CONNECTIONS: u64 = 16_384;
 /// Connections may hold one in this many of the files that the process may open.
@@ -88,6 +89,7 @@ pub struct Caller {
     pub holder: Holder,
     /// The raised counts of partitions that it has been made to ask for.
     pub refreshed_counts: Mutex<BTreeMap<TopicId, u32>>,
+    pub unacknowledged: Arc<Unacknowledged>,
 }
 
 impl Caller {

@@ -26,6 +26,7 @@ use crate::fetch::Fetcher;
 use crate::frame::{Answer, Frame, Prefix};
 use crate::in_flight::{InFlight, Streak};
 use crate::sasl;
+use crate::unacknowledged::Unacknowledged;
 
 /// For TLS and SASL together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -64,6 +65,7 @@ pub struct Connection {
     credentials: Credentials,
     holder: Holder,
     eviction: Abortable<Pending<()>>,
+    unacknowledged: Arc<Unacknowledged>,
     _permit: Permit,
 }
 
@@ -97,7 +99,8 @@ impl Connection {
             .connections
             .try_acquire_connection(&holder)
             .context("its token has too many connections")?;
-        Ok(Self { socket, address, prefix: None, credentials, holder, eviction, _permit })
+        let unacknowledged = Arc::default();
+        Ok(Self { socket, address, prefix: None, credentials, holder, eviction, unacknowledged, _permit })
     }
 
     /// Serves it until it ends, or has been passed to another thread.
@@ -120,6 +123,7 @@ impl Connection {
             clients: thread.clients.clone(),
             credentials: self.credentials.clone(),
             refreshed_counts: Default::default(),
+            unacknowledged: self.unacknowledged.clone(),
             holder: self.holder.clone(),
         });
         let ((input, output), (begun, due)) =

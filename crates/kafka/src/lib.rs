@@ -46,6 +46,7 @@ mod producer_ids;
 mod read_ahead;
 mod sasl;
 mod source;
+mod unacknowledged;
 mod window;
 
 use std::net::TcpListener;

@@ -20,9 +20,12 @@ use crate::frame::{Answer, Frame, Request};
 use crate::in_flight::Streak;
 use crate::partition::{Partition, offset_base};
 use crate::source::is_merged;
+use crate::unacknowledged::{Noted, Unacknowledged};
 
 /// In one request. Each costs memory, however small it is.
 const MAX_BATCHES: usize = 16_384;
+/// On one connection. Those that failed and were never sent again count too, until the limit closes it.
+const MAX_UNACKNOWLEDGED: usize = 5 * MAX_BATCHES;
 /// For all of a request's batches together.
 const MAX_DECOMPRESSED_BYTES: usize = 64 << 20;
 /// An entry is at most this much longer than its record.
@@ -33,6 +36,7 @@ const NO_OFFSET: i64 = -(1 << 32);
 struct Submitted {
     index: i32,
     base: u64,
+    noted: Option<Noted>,
     runs: Result<Vec<PendingRun>, Failure>,
 }
 
@@ -48,6 +52,8 @@ pub async fn begin(
     let ProduceRequest { acks, topic_data, .. } = request.decode()?;
     let batches: usize = topic_data.iter().map(|topic| topic.partition_data.len().max(1)).sum();
     ensure!(batches <= MAX_BATCHES, "a request has {batches} batches, and the limit is {MAX_BATCHES}");
+    let unacknowledged = caller.unacknowledged.clone();
+    ensure!(unacknowledged.count() + batches <= MAX_UNACKNOWLEDGED, "too many batches are unacknowledged");
     streak.record(&topic_data);
     let is_synchronous = is_at_limit && streak.is_long();
     let passed = barrier.await.map_err(|error| Failure::new(ResponseError::NotEnoughReplicas, error));
@@ -66,19 +72,20 @@ pub async fn begin(
         };
         let (base, mut partitions) = (found.as_ref().map_or(0, offset_base), Vec::new());
         for data in &topic.partition_data {
+            let noted = unacknowledged.note(&topic.name, data);
+            let follows_unacknowledged = noted.is_some_and(|it| it.follows_unacknowledged);
             let runs = match &found {
-                Ok(found) => submitter.submit(found, data).await,
+                Ok(found) => submitter.submit(found, data, follows_unacknowledged).await,
                 Err(failure) => Err(failure.clone()),
             };
-            partitions.push(Submitted { index: data.index, base, runs });
+            partitions.push(Submitted { index: data.index, base, noted, runs });
         }
         topics.push((topic.name, partitions));
     }
     let session = submitter.session;
     let answer = async move {
-        let responses =
-            join_all(topics.into_iter().map(|(name, partitions)| finish_topic(&session, name, partitions)))
-                .await;
+        let finish = |(name, partitions)| finish_topic(&session, &unacknowledged, name, partitions);
+        let responses = join_all(topics.into_iter().map(finish)).await;
         if acks != 0 {
             return request.answer(&ProduceResponse::default().with_responses(responses)).map(Frame::from);
         }
@@ -114,6 +121,7 @@ impl Submitter<'_> {
         &mut self,
         topic: &Topic,
         data: &PartitionProduceData,
+        follows_unacknowledged: bool,
     ) -> Result<Vec<PendingRun>, Failure> {
         let batch = Batch::parse(data.records.as_deref().unwrap_or_default())?;
         let partition = Partition::of(topic.clone(), data.index)?;
@@ -148,6 +156,7 @@ impl Submitter<'_> {
 
         let mut pending = Vec::new();
         for run in numbered(runs, batch.sequence) {
+            let run = run.after_unacknowledged(follows_unacknowledged || !pending.is_empty());
             pending.push(self.session.submit_run(run.synchronous(self.is_synchronous)).await);
         }
         Ok(pending)
@@ -204,15 +213,19 @@ fn check_key(
 
 async fn finish_topic(
     session: &Session,
+    unacknowledged: &Unacknowledged,
     name: TopicName,
     partitions: Vec<Submitted>,
 ) -> TopicProduceResponse {
     let (mut responses, mut lookups) = (Vec::with_capacity(partitions.len()), Vec::new());
-    for Submitted { index, base, runs } in partitions {
+    for Submitted { index, base, noted, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
         responses.push(match async { receipts(runs?).await }.await {
             Ok(receipts) => {
+                if let Some(batch) = noted {
+                    unacknowledged.acknowledge(batch);
+                }
                 let offset = if let [only] = &receipts[..] { only.known_offset() } else { None };
                 if offset.is_none() {
                     lookups.push(base_offset(session, receipts).map(move |offset| (position, base, offset)));

@@ -10,6 +10,8 @@ pub struct RunHeader {
     pub shard: Shard,
     pub entries: u32,
     pub sequence: Option<RecordSequence>,
+    /// Its producer's previous run has not been acknowledged, so the producer may not begin with this one.
+    pub follows_unacknowledged: bool,
 }
 
 /// Names an idempotent producer among those of one token in one region. Later producers should have higher ids, since a

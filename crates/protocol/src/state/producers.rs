@@ -86,13 +86,14 @@ impl Producers {
     }
 
     /// Whether the run is its producer's next.
-    pub fn check(&self, run: &ProducedRun, capacity: usize) -> Result<(), Refusal> {
+    pub fn check(&self, run: &ProducedRun, may_be_first: bool, capacity: usize) -> Result<(), Refusal> {
         let RecordSequence { producer, epoch, first } = run.sequence;
         // Kafka's producers know a topic by its name, and so go on with the numbers that they had in a deleted one.
         let is_recreated = run.shard.topic() >= Some(TopicId::RECREATED);
+        let may_be_forgotten = is_recreated || Some(producer) <= self.forgotten;
         let expected = match self.rows.get(&run.key()) {
             None if !self.has_room_for(run.principal, capacity) => return Err(Refusal::TooManyProducers),
-            None if is_recreated || Some(producer) <= self.forgotten => first % RecordSequence::MODULUS,
+            None if may_be_forgotten && may_be_first => first % RecordSequence::MODULUS,
             Some(row) if epoch < row.epoch => return Err(Refusal::StaleProducer),
             Some(row) if epoch == row.epoch && row.has(run) => {
                 return Err(Refusal::Repeated(row.stamp_of(run)));
@@ -183,7 +184,7 @@ mod tests {
         if table.is_sweep_due(CAPACITY, now_ms) {
             table.sweep(now_ms);
         }
-        table.check(&run, CAPACITY).map(|()| table.record(&run, stamp(run.sequence.first), now_ms))
+        table.check(&run, true, CAPACITY).map(|()| table.record(&run, stamp(run.sequence.first), now_ms))
     }
 
     #[test]
@@ -205,6 +206,9 @@ mod tests {
         let successor = TopicId::of("orders").unwrap().incarnation(1).shard(0);
         let born = |second| ProducerId::new(UNIX_EPOCH + Duration::from_secs(second), 5).0;
         for (mut table, shard) in [(Producers::default(), successor), (Producers::restored(9000), Shard(0))] {
+            // BUG-2660.
+            let second = table.check(&ProducedRun { shard, ..run(born(9), 0, 40) }, false, CAPACITY);
+            assert_eq!(second, Err(Refusal::OutOfSequence { expected: 0 }));
             let mut offer = |first| offer(&mut table, ProducedRun { shard, ..run(born(9), 0, first) }, 0);
             assert_eq!([offer(30), offer(30)], [Ok(()), Err(Refusal::Repeated(Some(stamp(30))))]);
             assert_eq!([offer(20), offer(50)], [Err(Refusal::OutOfSequence { expected: 40 }); 2]);

@@ -42,7 +42,8 @@ impl Run {
 
     /// The same, with room for entries of about so many bytes.
     pub fn with_capacity(shard: impl Into<Shard>, bytes: usize) -> Self {
-        let header = RunHeader { shard: shard.into(), entries: 0, sequence: None };
+        let header =
+            RunHeader { shard: shard.into(), entries: 0, sequence: None, follows_unacknowledged: false };
         Self {
             header,
             placed_by: None,
@@ -55,6 +56,13 @@ impl Run {
     /// a repeat succeeds and appends nothing, through any client of this token and region.
     pub fn sequenced(mut self, sequence: RecordSequence) -> Self {
         self.header.sequence = Some(sequence);
+        self
+    }
+
+    /// Says whether its producer's previous run has yet to be acknowledged. If so, this one is not appended without that,
+    /// even where a producer may begin at any number.
+    pub fn after_unacknowledged(mut self, follows_unacknowledged: bool) -> Self {
+        self.header.follows_unacknowledged = follows_unacknowledged;
         self
     }
 

@@ -218,7 +218,8 @@ impl Head {
         if self.builder.state.producers.is_sweep_due(capacity, now_ms) {
             self.builder.change(ctx, Change::SweepProducers { now_ms });
         }
-        self.builder.state.producers.check(&run, capacity)
+        let may_be_first = pending.append.body.run().is_some_and(|it| !it.follows_unacknowledged);
+        self.builder.state.producers.check(&run, may_be_first, capacity)
     }
 
     /// Checks an append against the limits, its writer's fence and the space on disk.
