@@ -63,16 +63,26 @@ impl Topic {
         !self.has_strict_keys() || self.key_hash().of(key.as_ref()) % self.key_modulus() == number
     }
 
-    /// Whether the key belonged on that shard before the lookup's region raised the count.
+    /// Whether the key belonged on that shard before the lookup's region raised the count, or on the way.
     pub fn once_accepted_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
         let hash = self.key_hash().of(key.as_ref());
-        let mut epochs = self.own_raises().map(|raise| Epoch(raise.epoch.0.saturating_sub(1)));
-        epochs.any(|epoch| hash % self.key_modulus_as_of(epoch) == number)
+        self.own_raises().any(|raise| {
+            let before = self.key_modulus_as_of(Epoch(raise.epoch.0.saturating_sub(1)));
+            self.counts_on_the_way(before, raise.modulus).chain([before]).any(|count| hash % count == number)
+        })
     }
 
     /// Whether the key will belong on that shard once the lookup's region has finished a raise that is under way.
     pub fn will_accept_key(&self, key: impl AsRef<[u8]>, number: u32) -> bool {
-        self.is_being_raised() && self.key_hash().of(key.as_ref()) % self.shard_count() == number
+        let hash = self.key_hash().of(key.as_ref());
+        let mut counts = self.counts_on_the_way(self.key_modulus(), self.shard_count());
+        self.is_being_raised() && counts.any(|count| hash % count == number)
+    }
+
+    /// Those that lookups may have given during a raise. Raises that overlap are logged as one.
+    fn counts_on_the_way(&self, from: u32, to: u32) -> impl Iterator<Item = u32> + use<> {
+        let stride = self.key_stride();
+        (stride..=to).step_by(stride as usize).filter(move |count| *count > from && to.is_multiple_of(*count))
     }
 
     /// As of when it was looked up.

@@ -518,8 +518,9 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     let (_, appended) = shop.start(EAST, async move |client, topic| {
         // BUG-2603: a gateway can tell an early key from a misplaced one.
         let rising = client.topic("orders").await.unwrap();
-        let coming = Vec::from_iter((0..512).filter(|number| rising.will_accept_key(key(0), *number)));
-        assert_eq!(coming, [rising.key_hash().of(key(0).as_bytes()) % 512]);
+        let coming = BTreeSet::from_iter((0..512).filter(|number| rising.will_accept_key(key(0), *number)));
+        let hash = rising.key_hash().of(key(0).as_bytes());
+        assert_eq!(coming, [4, 8, 16, 32, 64, 128, 256, 512].map(|count| hash % count).into());
         let guard = Conditions::new().tag(key(0)).unless_changed(&bookmark);
         client.session().append_if([&topic], entry(0), &guard).await
     });
@@ -528,6 +529,26 @@ fn a_guard_from_a_keys_reader_is_stale_while_the_raise_is_under_way_too() {
     shop.world.clear_filter();
     let error = shop.wait(&appended).unwrap_err();
     assert!(error.conflict().is_some(), "{error}");
+}
+
+/// BUG-2662. A gateway's clients place keys by whichever count they were given.
+#[test]
+fn a_key_that_was_placed_between_two_overlapping_raises_is_early_and_then_old() {
+    let mut shop = Shop::open(0);
+    shop.world.drop_messages(|it| matches!(it.to_head(), Some((Lane(0), HeadMessage::ClockUpdate { .. }))));
+    let raises = [4, 8].map(|count| {
+        let raise = shop.start(EAST, async move |client, _| client.resize_topic("orders", count).await);
+        shop.world.run_for(Duration::from_millis(200));
+        raise
+    });
+    let by_four = |topic: &Topic, n| topic.key_hash().of(key(n).as_bytes()) % 4;
+    let rising = shop.run(EAST, async |client, _| client.topic("orders").await.unwrap());
+    assert_eq!(rising.shard_count(), 8);
+    assert!((0..KEYS).all(|n| rising.will_accept_key(key(n), by_four(&rising, n))));
+    shop.world.clear_filter();
+    let raised = shop.wait(&raises[1].1).unwrap();
+    assert!((0..KEYS).all(|n| raised.once_accepted_key(key(n), by_four(&raised, n))));
+    assert!((0..KEYS).all(|n| !raised.once_accepted_key(key(n), by_four(&raised, n) ^ 1)));
 }
 
 /// BUG-2500. The client has heard of the fence, and its lookups get the answer of a head that was deposed before that.
