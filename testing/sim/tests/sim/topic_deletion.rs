@@ -244,3 +244,29 @@ async fn churn(client: Client, mut random: fastrand::Rng) -> Vec<(TopicId, Strin
     }
     acknowledged
 }
+
+/// The documented recipe runs once for each topic. A number that was committed must not be denied.
+#[test]
+#[ignore = "open bug: BUG-2661"]
+#[should_panic(expected = "committed numbers were denied")]
+fn open_bug_a_named_writer_appends_no_committed_number_again_to_a_new_topic_of_the_same_name() {
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    let [first, again] = [4, 3].map(|shards| {
+        run(&mut world, &process, async move |client| {
+            let topic = client.create_topic("orders", shards).await.unwrap();
+            let (writer, mut appended) = (client.writer("billing").await.unwrap(), Vec::new());
+            for number in 1..=6_u64 {
+                let key = || [topic.key(number.to_string())];
+                if writer.was_committed(number, key()) == Ok(false) {
+                    writer.append(number, key(), "invoice").await.unwrap();
+                    appended.push(number);
+                }
+            }
+            client.delete_topic("orders").await.unwrap();
+            appended
+        })
+    });
+    assert_eq!(first, [1, 2, 3, 4, 5, 6]);
+    assert!(again.is_empty(), "committed numbers were denied: {again:?}");
+}
