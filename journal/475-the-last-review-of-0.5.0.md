@@ -41,3 +41,8 @@ Two costs were not measured. A token's reads now have an allowance even when nob
 | Each origin expires separately | The promise reads weaker, and the product is unchanged. |
 
 The review changed one assertion itself. `will_accept_key` must now name a key's shard for each count on the way, and not only for the last.
+
+## BUG-2661's fix
+
+It was read too, and leaves one narrow case, which was not reproduced. An opening can have an append to the old topic unanswered all through the deletion and the re-creation, and meanwhile commit a later number to the new topic.
+If it then dies, the first number can be called committed. Had it been, the deletion would have taken its entry.
