@@ -260,7 +260,9 @@ class Shop:
             insist(admin.create_topics, NewTopic("renewed", 1 + life % 3), KafkaError.TOPIC_ALREADY_EXISTS)
             outcomes, got = list[tuple[Any, Any]](), dict[int, bytes]()
             while sum(not error for error, _ in outcomes) < 5 and not self.give_up.wait(0.1):
-                producer.produce("renewed", f"{life}-{len(outcomes)}", partition=0, on_delivery=lambda *it, to=outcomes: to.append(it))
+                # librdkafka itself refuses this until it has looked the topic up again.
+                with self.attempt("sends to a new topic"):
+                    producer.produce("renewed", f"{life}-{len(outcomes)}", partition=0, on_delivery=lambda *it, to=outcomes: to.append(it))
                 assert not producer.flush(90), "a record for a new topic was left unanswered"
             stored = {record.offset(): record.value() for error, record in outcomes if not error}
             with new_consumer(self.cluster, HOME, "renewed") as consumer:
