@@ -112,16 +112,18 @@ class Drill(Trial, Mishaps):
             shutil.copy(self.cluster.file, before := self.cluster.folder / "before.toml")
             for node in [self.cluster.add_node(new) for _ in range(3)]:
                 self.cluster.start(node)
-            self.cluster.found("--region", new)
             survivors = Cluster(self.cluster.folder)
             survivors.file = before
             for node in (node for node in self.cluster.nodes() if region_of(node) in old):
                 self.cluster.fault("stop", node)
                 self.cluster.fault("restart", node)
+                # An operator takes longer than the 5 s of lag that `status` allows.
+                time.sleep(3)
                 if (done := survivors.run("status", "--wait", 100, "--excuse-differing-files")).returncode != 0:
                     raise Stuck(f"not healthy after {node} was restarted:\n{done.stdout.decode()}")
-                if node == "east-2":
-                    self.restart_a_head(new)
+            self.cluster.found("--region", new)
+            self.until("a head", lambda: sum(bool(lane["head"]) for lane in self.cluster.status()["epoch_lanes"]) == len(REGIONS))
+            self.restart_a_head(new)
             self.settle(REGIONS)
             posters += self.post([new], [1, "ledger"])
             self.step("wipe_a_head")
