@@ -71,7 +71,6 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 | [2182](bug-2182-a-load-just-after-regions-meet-waits-for-credit.md) | low | A load that begins just after regions meet waits for credit |
 | [2361](bug-2361-one-link-of-a-starved-dev-cluster-stayed-down.md) | low | One link of a starved `sennit dev` stayed down for over a minute |
 | [2362](bug-2362-a-node-that-restarted-in-a-split-made-its-heal-late.md) | low | A node that restarted in a split made its heal late |
-| [2661](bug-2661-a-named-writer-misjudges-a-recreated-topic.md) | medium | A named writer misjudges its old numbers in a topic that was created again |
 
 <!-- end -->
 

@@ -167,6 +167,8 @@ pub struct TopicListing {
     pub key_modulus: u32,
     /// The region's [newest fence](crate::StreamState::fence).
     pub fence: Epoch,
+    /// The fence at which it took a deleted topic's name in this region. Zero if it did not, or before a restore.
+    pub recreated_in: Epoch,
 }
 
 /// A name or a count of shards that no topic can have.

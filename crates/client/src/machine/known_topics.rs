@@ -150,12 +150,19 @@ impl KnownTopics {
         to.hash.and_then(moved).unwrap_or(to.shard)
     }
 
-    /// The shards that an entry would have had, from each epoch on at which they may have changed. The first is zero.
+    /// The newest fence at which one of the entry's topics took a deleted one's name, or zero.
+    #[inline]
+    pub(super) fn recreated_in(&self, to: &[Destination]) -> Epoch {
+        let ids = to.iter().filter_map(|it| it.shard.topic()).filter(|id| *id >= TopicId::RECREATED);
+        ids.filter_map(|id| self.get(&id)).map(|topic| topic.listing.recreated_in).max().unwrap_or_default()
+    }
+
+    /// The shards that an entry would have had, from each epoch on at which they may have changed. The first epoch is zero,
+    /// unless a deleted topic had the name before then.
     pub(crate) fn placements(&self, to: &[Destination]) -> Vec<(Epoch, Shards)> {
         let topics = to.iter().filter(|it| it.hash.is_some()).filter_map(|it| self.raised(it.shard));
-        let epochs =
-            BTreeSet::from_iter(topics.flat_map(Topic::own_raises).map(|it| it.epoch).chain([Epoch(0)]));
-        epochs
+        let first = self.recreated_in(to);
+        BTreeSet::from_iter(topics.flat_map(Topic::own_raises).map(|it| it.epoch.max(first)).chain([first]))
             .into_iter()
             .map(|epoch| (epoch, Destination::shards(to, |it| self.place_as_of(it, epoch))))
             .collect()

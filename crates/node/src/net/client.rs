@@ -424,6 +424,7 @@ mod tests {
             first_shards: 1,
             key_modulus: 0,
             fence: Default::default(),
+            recreated_in: Default::default(),
         };
         let topics = vec![listing; TOPICS_PER_PAGE as usize];
         let atomics = (0..WRITER_WINDOW).map(|number| number << 40).collect();

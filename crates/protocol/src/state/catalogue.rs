@@ -29,6 +29,7 @@ impl Catalogue {
                     retain_since: Epoch(0),
                     key_moduli: BTreeMap::new(),
                     has_logged_moduli: false,
+                    recreated_in: Epoch(0),
                 });
                 if topic.definition.key_stride != 0 || definition.key_stride != 0 {
                     topic.fix_key_moduli(origin, definition.shards);
@@ -43,6 +44,9 @@ impl Catalogue {
                 if let Some(topic) = self.topics.get_mut(&id) {
                     (topic.key_moduli, topic.has_logged_moduli) = (moduli, true);
                 }
+            }
+            CatalogueChange::Recreated(id, fence) => {
+                self.topics.entry(id).and_modify(|topic| topic.recreated_in = fence);
             }
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
             CatalogueChange::CreatedBy(principal) => *self.created_by.entry(principal).or_default() += 1,
@@ -96,7 +100,15 @@ impl Catalogue {
                 None => topic.definition.shards,
             };
             let deleted_by = if topic.is_deleted() { logged_by } else { 0 };
-            CatalogueEntry { logged_by, deleted_by, first_shards, retain_since: Epoch(0), ..topic.clone() }
+            let (retain_since, recreated_in) = (Epoch(0), Epoch(0));
+            CatalogueEntry {
+                logged_by,
+                deleted_by,
+                first_shards,
+                retain_since,
+                recreated_in,
+                ..topic.clone()
+            }
         };
         let topics = self.topics.iter().map(|(id, topic)| (*id, restored(topic)));
         Self { topics: topics.collect(), logged_for: regions, created_by: self.created_by.clone() }
@@ -119,6 +131,8 @@ pub(crate) struct CatalogueEntry {
     pub key_moduli: BTreeMap<Origin, u32>,
     /// Whether every replica is sure to have those. See [`super::legacy::unlogged_counts`].
     pub has_logged_moduli: bool,
+    /// As in [`sennit_wire::TopicListing`].
+    pub recreated_in: Epoch,
 }
 
 /// An entry as it is encoded. Its `key_moduli` end its definition.
@@ -136,6 +150,8 @@ mod encoded {
         pub has_logged_moduli: bool,
         #[wire(since = 6)]
         pub deleted_by: u16,
+        #[wire(since = 6)]
+        pub recreated_in: Epoch,
     }
 
     pub struct WithModuli(pub TopicDefinition, pub BTreeMap<Origin, u32>);
@@ -169,6 +185,7 @@ impl Wire for CatalogueEntry {
             key_moduli,
             has_logged_moduli,
             deleted_by,
+            recreated_in,
         } = self.clone();
         let definition = encoded::WithModuli(definition, key_moduli);
         encoded::CatalogueEntry {
@@ -178,6 +195,7 @@ impl Wire for CatalogueEntry {
             retain_since,
             has_logged_moduli,
             deleted_by,
+            recreated_in,
         }
         .encode(out);
     }
@@ -190,6 +208,7 @@ impl Wire for CatalogueEntry {
             retain_since,
             has_logged_moduli,
             deleted_by,
+            recreated_in,
         } = Wire::decode(input)?;
         let encoded::WithModuli(definition, key_moduli) = definition;
         Ok(Self {
@@ -200,6 +219,7 @@ impl Wire for CatalogueEntry {
             key_moduli,
             has_logged_moduli,
             deleted_by,
+            recreated_in,
         })
     }
 }
@@ -228,6 +248,8 @@ pub(crate) enum CatalogueChange {
     CreatedBy(Principal),
     #[wire(tag = 3, since = 5)]
     KeyModuli(TopicId, BTreeMap<Origin, u32>),
+    #[wire(tag = 4, since = 6)]
+    Recreated(TopicId, Epoch),
 }
 
 /// A topic's count of shards, whose top bit is set once it is deleted. So the number only rises.

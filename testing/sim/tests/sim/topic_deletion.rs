@@ -245,11 +245,9 @@ async fn churn(client: Client, mut random: fastrand::Rng) -> Vec<(TopicId, Strin
     acknowledged
 }
 
-/// The documented recipe runs once for each topic. A number that was committed must not be denied.
+/// BUG-2661. The documented recipe runs once for each topic. A number that was committed must not be denied.
 #[test]
-#[ignore = "open bug: BUG-2661"]
-#[should_panic(expected = "committed numbers were denied")]
-fn open_bug_a_named_writer_appends_no_committed_number_again_to_a_new_topic_of_the_same_name() {
+fn a_named_writer_appends_no_committed_number_again_to_a_new_topic_of_the_same_name() {
     let mut world = World::healthy(Shape::plain(1));
     let process = world.new_process(EAST);
     let [first, again] = [4, 3].map(|shards| {
@@ -269,4 +267,42 @@ fn open_bug_a_named_writer_appends_no_committed_number_again_to_a_new_topic_of_t
     });
     assert_eq!(first, [1, 2, 3, 4, 5, 6]);
     assert!(again.is_empty(), "committed numbers were denied: {again:?}");
+}
+
+/// One opening writes to each of three topics in turn, which either region creates. The next is asked about every number.
+#[test]
+fn a_named_writer_knows_its_numbers_in_a_new_topic_and_doubts_those_of_the_deleted_ones() {
+    for creator in [EAST, Origin(1)] {
+        let mut world = World::healthy(Shape::plain(2));
+        let (process, admin) = (world.new_process(EAST), world.new_process(creator));
+        let writer =
+            std::rc::Rc::new(run(&mut world, &process, async |it| it.writer("billing").await.unwrap()));
+        for first in [1_u64, 11, 21] {
+            run(&mut world, &admin, async move |client| {
+                if first > 1 {
+                    client.delete_topic("orders").await.unwrap();
+                }
+                while client.create_topic("orders", 4).await.is_err() {}
+            });
+            world.run_for(Duration::from_secs(1));
+            let writer = writer.clone();
+            run(&mut world, &process, async move |client| {
+                let topic = client.topic("orders").await.unwrap();
+                for number in (first..first + 10).filter(|number| number % 10 != 5) {
+                    writer.append(number, [topic.key(number.to_string())], "invoice").await.unwrap();
+                }
+            });
+        }
+        let successor = world.new_process(EAST);
+        run(&mut world, &successor, async |client| {
+            let (topic, writer) =
+                (client.topic("orders").await.unwrap(), client.writer("billing").await.unwrap());
+            for number in 1..=32_u64 {
+                let answer = writer.was_committed(number, [topic.key(number.to_string())]);
+                let is_true = answer == Ok(number <= 30 && number % 10 != 5);
+                assert!(is_true || (number <= 20 && answer.is_err()), "{number}: {answer:?}");
+            }
+            writer.append(25, [topic.key("25")], "invoice").await.unwrap();
+        });
+    }
 }

@@ -116,14 +116,26 @@ impl NamedWriter {
             return Some(true);
         }
         let ends = placements[1..].iter().map(|(epoch, _)| *epoch).chain([Epoch(u64::MAX)]);
-        any_of(placements.iter().zip(ends).map(|((from, shards), end)| {
+        let answers = placements.iter().zip(ends).map(|((from, shards), end)| {
             let state = &self.writer_states[usize::from(self.lane_for(shards).0)];
             if shards.len() > 1 {
                 self.has_atomic(state, number)
             } else {
                 has_batched(state, *from..end, number)
             }
-        }))
+        });
+        any_of(answers.chain([self.was_committed_before(placements[0].0, number)]))
+    }
+
+    /// For an append that may have gone to a deleted topic, and so to any lane, before another took its name at this fence.
+    fn was_committed_before(&self, fence: Epoch, number: u64) -> Option<bool> {
+        let in_lane = |state: &WriterState| match state.atomics.binary_search(&number) {
+            Ok(_) => Some(true),
+            Err(_) if number <= state.forgotten_through => None,
+            // A lane that has passed the number has it only if it went there.
+            Err(_) => has_batched(state, Epoch(0)..fence, number).filter(|has_passed| !has_passed),
+        };
+        if fence == Epoch(0) { Some(false) } else { any_of(self.writer_states.iter().map(in_lane)) }
     }
 
     fn has_atomic(&self, state: &WriterState, number: u64) -> Option<bool> {

@@ -149,7 +149,7 @@ impl ClientCore {
             return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
         }
         let mut raises = to.iter().filter_map(|it| self.view.topics.raised(it.shard)?.last_raise());
-        if raises.any(|raise| raise.epoch > era) {
+        if raises.any(|raise| raise.epoch > era) || self.view.topics.recreated_in(&to) > era {
             self.begin_era(named.id());
         }
         self.queue_numbered(now, sender, Some(named), &to, data)

@@ -236,8 +236,18 @@ pub(super) fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: To
             builder.on_commit_for_region(RegionAction::OutwaitLeases(Some(topic)));
         }
     }
+    let TopicOptions { incarnation, is_deleted, .. } = definition.options;
+    let is_recreation =
+        incarnation > 0 && !is_deleted && !builder.state.catalogue.topics.contains_key(&topic);
+    // The name's keys move to other lanes, so named writers must count their numbers apart from here on (D7).
+    if is_recreation {
+        builder.open_fence(ctx, Epoch(0));
+    }
     builder.write_definition(ctx.now, &definition);
     change(ctx, builder, CatalogueChange::Logged(ctx.setup.origin, definition));
+    if is_recreation {
+        change(ctx, builder, CatalogueChange::Recreated(topic, builder.fence()));
+    }
 }
 
 fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
@@ -276,6 +286,7 @@ impl Catalogue {
             definition: topic.definition.clone(),
             first_shards: topic.first_shards,
             fence,
+            recreated_in: topic.recreated_in,
             key_modulus: topic.key_moduli.get(&ctx.setup.origin).copied().unwrap_or(0),
             settled_among: if is_settled(ctx, topic) { regions(&ctx.setup.cluster) } else { 0 },
         };
