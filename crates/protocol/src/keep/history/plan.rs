@@ -189,7 +189,10 @@ impl StreamPlanner<'_> {
             plan.repairs.extend(bridge.map(|(_, repair)| repair));
         }
         let leaving = self.all_ranges().filter(|it| it.0 == me && it.2 == RangeState::Leaving);
-        let blocked = leaving.filter(|(_, held, _)| !self.can_merge(me, held, &ranges));
+        // A range can grow after its merge has begun. An idle origin's last records are never admitted, and so never released.
+        let admitted = admitted_clock(self.ctx, stream);
+        let blocked =
+            leaving.filter(|(_, held, _)| held.end.clock > admitted || !self.can_merge(me, held, &ranges));
         plan.blocked_merges.extend(blocked.map(|(_, held, _)| (stream, held.indexes())));
     }
 
