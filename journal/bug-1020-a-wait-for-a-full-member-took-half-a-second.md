@@ -21,6 +21,7 @@ With syncs of 40 ms it was still 0.55 s.
 
 **What is left.** [A full member now leaves](215-a-full-member-leaves.md) if `min_replicas` nodes have room, and syncs of up to 59 ms are then on time (`a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow`).
 One that must stay is on time in its script, but has missed with slightly different timing (`a_hovering_member_that_must_stay_holds_no_append_for_half_a_second`).
+`open_bug_a_hovering_member_that_must_stay_holds_no_append_long_in_any_seed` tries further seeds until one misses.
 
 **Tried on 2027-01-08.** It misses under two salts of three, with 0.51 and 0.55 s. The head waits for a spare that was just full, to which the controller gives no lanes for 3 s.
 Telling heads of that cut the wait to 0.41 s. But `a_region_that_filled_a_node_at_a_time_serves_reads_takes_a_trim_and_resumes` then took too few appends, for a reason that was not found. So it was not kept.

@@ -16,6 +16,7 @@ It passes over abandoned calls only between regions. A node calls 24 times a sec
 
 **A second fault is in the product.** The balancer takes no notice of a pair of nodes that cannot talk. In that minute it made 15 moves in far, and 12 generations could not open, each for about 3 s.
 
-**The test.** None. It came once, in `testing/audit/run --no-probes --seeds --rate 150 --excuse-slow-nodes --scenarios applications`.
+**The test.** `open_bug_no_lane_is_moved_across_a_link_that_is_down` shows the second fault. With one link of four nodes cut for 70 s, a lane was moved back across it after 11, 18, 29 and 48 s. In a like run, appends stalled three times, for 0.4 s each.
+The proxy's fault has no test, and has not been reproduced. It came once, in `testing/audit/run --no-probes --seeds --rate 150 --excuse-slow-nodes --scenarios applications`.
 
 **What is left.** Both. The proxy should pass over abandoned calls inside a region too, and the balancer should avoid a pair that has just failed to open a generation.

@@ -69,3 +69,4 @@ of the open bug's. The test above is weaker, and guards only what was fixed.
 
 **The rest, 2027-01-08.** On a thin link, a window now holds little more than a round trip, and all 32 seeds stayed under 300 ms ([290](290-a-backlog-starts-at-full-speed.md#thin-links)). After later changes of timing, seed 11 took over 300 ms, so it is rarer, and not gone.
 Since then all 32 pass again, with no fix, so that script is an ordinary test.
+On cafc2e71, seed 37 took 315 ms. After [the pacer's changes](451-what-new-schedules-showed-of-catch-ups.md), a search from seed 33 on found no miss in 15 minutes of a busy machine. So no test shows what is left, and nothing shows that it is gone.

@@ -1,11 +1,15 @@
 //! BUG-1611: a second process is started with a running node's files, as from a cloned image.
 
 use std::fs;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
 use sennit::{Client, Status};
 use sennit_node::{Node, NodeConfig};
+use sennit_wire::{BootId, Caller, Greeting, PEER_VERSION};
 
 use crate::fixture::{Fixture, SHARDS, eventually, patiently};
+use crate::raw::{Raw, hello};
 
 /// With `is_relisted`, its own cluster file has the address at which it listens.
 fn start_twin(fixture: &mut Fixture, name: &str, is_relisted: bool) -> Node {
@@ -78,4 +82,27 @@ async fn a_node_takes_its_name_back_from_a_twin_that_started_while_it_was_down()
     .await;
     drop(fixture.take("east-3"));
     append_to_every_shard(&client).await;
+}
+
+/// The last process died in a split, so its link is silent and open. A call back is never answered here, and so costs a second.
+#[tokio::test]
+#[ignore = "open bug: BUG-2362"]
+#[should_panic(expected = "it was called back first")]
+async fn open_bug_a_restarted_node_is_greeted_at_once_if_its_last_process_has_long_been_silent() {
+    let mut fixture = Fixture::plain(&[("east", 1), ("far", 1)]);
+    fixture.start("east-1");
+    let _unanswered = TcpListener::bind(&fixture.node("far-1").address).unwrap();
+    let call = async |boot_id| {
+        let (mut link, caller) =
+            (Raw::plain(&fixture).await, Caller::Node(fixture.node("far-1").id, BootId(boot_id)));
+        assert_eq!(link.greet(&hello(&fixture, caller)).await, Some(Greeting::Welcome(PEER_VERSION)));
+        // The header of the process's first control link.
+        link.send(&(0_u8, (boot_id, 1_u64))).await;
+        link
+    };
+    let _silent = call(1).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let began = Instant::now();
+    call(2).await;
+    assert!(began.elapsed() < Duration::from_secs(1), "it was called back first");
 }

@@ -1,8 +1,9 @@
 //! How the controller shares lanes out among nodes that differ.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sennit_sim::{Envelope, Limits, Shape, Transcript, World};
+use sennit_sim::{Envelope, Limits, Party, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -191,4 +192,36 @@ fn a_hot_lane_stays_where_it_is_and_others_make_room() {
         assert!(Transcript::times_reached("a lane was moved for balance") > 0, "{nodes} nodes");
         world.finish();
     }
+}
+
+/// The region has ten seconds to move its lanes off the link, which stays down.
+#[test]
+#[ignore = "open bug: BUG-2361"]
+#[should_panic(expected = "lanes were moved across it")]
+fn open_bug_no_lane_is_moved_across_a_link_that_is_down() {
+    let mut moves = Vec::new();
+    for pair in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
+        let mut world = World::healthy(Shape::of(&[4], LANES, LANES.into()));
+        let nodes = pair.map(|place| world.nodes_of(EAST)[place]);
+        let ([one, other], mut clear) = (nodes.map(Party::Node), BTreeSet::new());
+        world.cut(one, other);
+        world.cut(other, one);
+        let (session, cut_at) = (world.new_session(EAST), world.now());
+        while world.now() - cut_at < Duration::from_secs(70) {
+            (0..LANES.into()).for_each(|shard| _ = world.append(session, &[shard]));
+            let crosses =
+                |lane: &u16| nodes.iter().all(|node| world.replicas(EAST, Lane(*lane)).contains(node));
+            for lane in 0..LANES {
+                if !crosses(&lane) {
+                    clear.insert(lane);
+                } else if clear.remove(&lane) && world.now() - cut_at > Duration::from_secs(10) {
+                    moves.push((pair, lane, world.now() - cut_at));
+                }
+            }
+            world.run_for(Duration::from_millis(50));
+        }
+        world.mend_all();
+        world.finish();
+    }
+    assert!(moves.is_empty(), "lanes were moved across it: {moves:.1?}");
 }

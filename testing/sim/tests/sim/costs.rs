@@ -71,9 +71,9 @@ fn judge_after(idle: Duration, region_sizes: &[u16], per_s: u32, appends: u32, l
         "{region_sizes:?} at {per_s} a second: {report}; delivery in {:?} to {delivery_p99:?}",
         delays[delays.len() / 6]
     );
-    assert!(delivery_p99 <= Duration::from_millis(150), "deliveries took {delivery_p99:?}");
-    assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{report}");
     world.finish();
+    assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{report}");
+    assert!(delivery_p99 <= Duration::from_millis(150), "deliveries took {delivery_p99:?}");
 }
 
 #[test]

@@ -150,5 +150,7 @@ fn slowest_remote_entry_in_a_drain(seed: u64) -> Duration {
     }
     assert!(tails.iter().all(|tail| tail.seen > 7000), "it fell behind");
     assert!((0..LANES as u16).all(|lane| !world.replicas(REGIONS[0], Lane(lane)).contains(&NodeId(4))));
+    world.order(REGIONS[0], AdminCommand::Enlist(NodeId(4)));
+    world.finish();
     slowest
 }

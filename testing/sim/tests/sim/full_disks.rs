@@ -17,10 +17,11 @@ fn is_full(world: &World, node: NodeId) -> bool {
 
 /// The longest that an atomic append waits for its answer, while a member is full for 100 ms in every 200. The only
 /// spare node was lately full too, so the member leaves only if two replicas are enough.
-fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration) -> Duration {
+fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration, seed: u64) -> Duration {
     let mut shape = Shape::of(&[4], 2, 2);
     shape.tuning.min_replicas = min_replicas;
-    let mut world = World::healthy(shape);
+    let mut world = World::new(shape, seed);
+    world.await_health();
     let (session, members) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
     let spare = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
     let (hovering, too_little) = (members[place], Some(world.shape().storage.reserve_bytes * 3 / 4));
@@ -50,12 +51,16 @@ fn longest_wait(min_replicas: u8, place: usize, sync_delay: Duration) -> Duratio
 }
 
 fn assert_no_long_wait(min_replicas: u8, syncs_ms: impl IntoIterator<Item = u64>) {
+    assert_no_long_wait_in(1, min_replicas, syncs_ms);
+}
+
+fn assert_no_long_wait_in(seed: u64, min_replicas: u8, syncs_ms: impl IntoIterator<Item = u64>) {
     for sync_ms in syncs_ms {
         for place in 0..3 {
-            let longest = longest_wait(min_replicas, place, Duration::from_millis(sync_ms));
+            let longest = longest_wait(min_replicas, place, Duration::from_millis(sync_ms), seed);
             assert!(
                 longest < SECOND / 2,
-                "an append waited {longest:?}, with member {place} and syncs of {sync_ms} ms"
+                "an append waited {longest:?}, with member {place} and syncs of {sync_ms} ms, in seed {seed}"
             );
         }
     }
@@ -80,6 +85,13 @@ fn a_hovering_member_holds_no_append_for_half_a_second_if_syncs_are_slow() {
 #[ignore = "long; .ci/run runs it"]
 fn a_hovering_member_that_must_stay_holds_no_append_for_half_a_second() {
     assert_no_long_wait(3, 40..60);
+}
+
+#[test]
+#[ignore = "open bug: BUG-1020"]
+#[should_panic(expected = "an append waited")]
+fn open_bug_a_hovering_member_that_must_stay_holds_no_append_long_in_any_seed() {
+    (2..=16).for_each(|seed| assert_no_long_wait_in(seed, 3, 40..60));
 }
 
 /// Keeps the disks inside their reserves for so long, whatever their nodes free.

@@ -22,6 +22,8 @@ fn open_bug_appends_go_on_whichever_two_of_four_nodes_crash() {
         let session = world.new_session(EAST);
         let appends = [0, 1, 2, 3].map(|shard| world.append(session, &[shard]));
         let taken = appends.into_iter().filter(|append| world.await_append(*append).is_ok()).count();
+        pair.into_iter().for_each(|place| world.start(world.nodes_of(EAST)[place]));
+        world.finish();
         assert_eq!(taken, 4, "without the nodes {pair:?}, only some of four lanes take an append");
     }
 }

@@ -573,6 +573,8 @@ fn open_bug_an_entry_behind_a_backlog_on_one_thin_link_comes_within_a_second_of_
         now.set(world.now());
     }
     let took = world.now() - healed;
+    world.clear_filter();
+    world.finish();
     assert!(took < Duration::from_secs(1), "the entry took {took:?}");
 }
 

@@ -179,6 +179,21 @@ fn lost_and_late_messages_of_a_subscription_lose_no_entry() {
 }
 
 #[test]
+fn a_lost_request_for_a_shard_is_not_confirmed_by_the_next_request() {
+    let mut scene = Scene::new();
+    scene.session = scene.world.new_session(EAST);
+    scene.follow(&[0]);
+    scene.append_for(SECOND);
+    scene.world.drop_messages(|it| matches!(it.request(), Some(Request::Subscribe(_))));
+    scene.follow(&[3]);
+    scene.append_for(SECOND / 20);
+    scene.world.clear_filter();
+    scene.follow(&[6]);
+    scene.append_for(SECOND);
+    scene.finish();
+}
+
+#[test]
 fn a_tail_of_a_quiet_shard_is_sent_only_keep_alives() {
     let mut scene = Scene::of(Shape::of(&[4, 3], 3, SHARDS + 1));
     let session = scene.world.new_session(EAST);
