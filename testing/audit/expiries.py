@@ -161,7 +161,7 @@ class Expiries:
     @staticmethod
     def due(reading: Reading, log: list[sennit.Entry]) -> list[sennit.Stamp]:
         """The log up to the reader's last entry. From `oldest`, each chain begins apart, since each expires apart."""
-        got, begun, due = set(reading.got), set(), []
+        got, begun, due = set(reading.got), set[tuple[int, str]](), []
         for entry in log:
             [chain] = [(shard, entry.origin) for shard in entry.shards if 0 <= shard - reading.topic < MAX_SHARDS]
             if reading.start == "beginning" or reading.start == "end" and begun or chain in begun or entry.stamp in got:
