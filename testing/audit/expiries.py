@@ -16,7 +16,7 @@ from random import Random
 
 import sennit
 from cluster import Cluster, Unhealthy
-from confluent_kafka import OFFSET_BEGINNING, KafkaError, TopicPartition
+from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from crowd import HOME, OTHER, main, passing_trouble, suffer
 from kafka_clients import new_consumer
 from raises import difference
@@ -83,7 +83,13 @@ class Expiries:
     def consume(self, random: Random, name: str) -> None:
         with new_consumer(self.cluster, HOME) as consumer:
             while not self.stop.is_set():
-                consumer.assign([TopicPartition(f"_merged.{name}", 0, OFFSET_BEGINNING)])
+                # Given OFFSET_BEGINNING, librdkafka can look it up twice, and go back.
+                try:
+                    first, _ = consumer.get_watermark_offsets(TopicPartition(f"_merged.{name}", 0), 3)
+                except KafkaException:
+                    time.sleep(0.1)
+                    continue
+                consumer.assign([TopicPartition(f"_merged.{name}", 0, first)])
                 offsets, is_told = list[int](), False
                 while not is_told and not self.stop.is_set() and random.random() > 0.02:
                     for record in consumer.consume(500, 0.1):
