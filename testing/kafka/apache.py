@@ -25,6 +25,7 @@ DIFFERENCES = {
     "test_a_misplaced_key_is_refused_with_the_setting_that_mends_it": KEYS,
     "test_an_idle_producer_learns_of_a_raise_from_its_first_refusal": KEYS,
     "test_a_batch_that_was_placed_before_a_raise_is_stored_once_where_its_keys_readers_look": KEYS,
+    "test_a_batch_behind_a_refused_one_is_only_told_to_try_again": KEYS,
     "test_a_batch_of_many_runs_keeps_its_order_and_offsets[none]": "Kafka limits a batch to 1 MiB, and Sennit a record.",
     "test_a_batch_that_is_too_large_or_damaged_is_refused_whole": "Kafka does not limit what a batch decompresses to.",
     "test_a_request_that_is_too_large_ends_its_connection": "Kafka takes requests of up to 100 MiB.",

@@ -118,7 +118,7 @@ def test_no_batch_overtakes_a_refused_one_in_a_new_topic_of_the_same_name(cluste
     producer = broker.new_producer()
     first, second = batch([b"first"], producer, sequence), batch([b"second"], producer, sequence + 1)
     answers = [broker.produce(topic, it) for it in [first.replace(b"first", b"burst"), second, first, second]]
-    refusals = [(KafkaError.INVALID_MSG, -1), (KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)]
+    refusals = [(KafkaError.INVALID_MSG, -1), (KafkaError.NOT_ENOUGH_REPLICAS, -1)]
     assert answers == [*refusals, (0, SECOND_BASE + 1), (0, SECOND_BASE + 2)]
 
 

@@ -119,6 +119,15 @@ def test_a_batch_that_was_placed_before_a_raise_is_stored_once_where_its_keys_re
     assert [read.count(it) for it in ["first", "second"]] == [1, 1]
 
 
+def test_a_batch_behind_a_refused_one_is_only_told_to_try_again(cluster):
+    topic, broker = cluster.create_topic(1), Connection(cluster.brokers()["east-1"])
+    producer = broker.new_producer()
+    first, second, _, fourth = [batch([b"x"], producer, n, key=b"alice") for n in range(4)]
+    cluster.run("topic", "resize", topic, "--shards", "16")
+    codes = [KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.NOT_ENOUGH_REPLICAS, 0, 0, KafkaError.OUT_OF_ORDER_SEQUENCE_NUMBER]
+    assert [broker.produce(topic, it)[0] for it in [first, second, first, second, fourth]] == codes
+
+
 @pytest.mark.parametrize("compression", ["none", "gzip", "snappy", "lz4", "zstd"])
 def test_a_batch_of_many_runs_keeps_its_order_and_offsets(cluster, topic, compression):
     settings = {"bootstrap.servers": cluster.bootstrap(), "compression.type": compression, "enable.idempotence": True}

@@ -221,7 +221,8 @@ async fn finish_topic(
     for Submitted { index, base, noted, runs } in partitions {
         let response = PartitionProduceResponse::default().with_index(index);
         let position = responses.len();
-        responses.push(match async { receipts(runs?).await }.await {
+        let outcome = async { receipts(runs?).await }.await;
+        responses.push(match outcome.map_err(|failure| excuse_gap(failure, noted)) {
             Ok(receipts) => {
                 if let Some(batch) = noted {
                     unacknowledged.acknowledge(batch);
@@ -242,6 +243,19 @@ async fn finish_topic(
         responses[position].base_offset = offset_or_none(base, offset);
     }
     TopicProduceResponse::default().with_name(name).with_partition_responses(responses)
+}
+
+/// A gap that an earlier batch's failure left is not the producer's mistake. If librdkafka were told of it, it would number
+/// all of its batches afresh, and those that are stored would not be known as repeats.
+fn excuse_gap(failure: Failure, noted: Option<Noted>) -> Failure {
+    let is_gap = failure.kind == ResponseError::OutOfOrderSequenceNumber;
+    if is_gap && noted.is_some_and(|it| it.follows_unacknowledged) {
+        return Failure::new(
+            ResponseError::NotEnoughReplicas,
+            "the batch before this one must be sent again",
+        );
+    }
+    failure
 }
 
 fn offset_or_none(base: u64, offset: Option<u64>) -> i64 {
