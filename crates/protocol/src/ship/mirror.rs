@@ -170,7 +170,9 @@ impl Mirror {
             receiver.restore_points = Some(self.restore_points);
             receiver.tick(ctx);
             self.source_log.log_if_due(ctx, receiver);
-            if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
+            if let Some(SourceFault::Trimmed(point)) = &receiver.fault
+                && (receiver.source.0 == stream.origin || !can_ask_origin(ctx, stream))
+            {
                 let body =
                     ReplicationMessage::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
                 let message = ReplicaMessage { generation: placement.generation(), body };
@@ -269,6 +271,15 @@ impl Mirror {
             is_cut_off.then(|| format!("its origin is out of reach, and {source} has nothing new"))
         }
     }
+}
+
+/// While this holds, a third region's trim is not taken over, since the origin may still have those records.
+fn can_ask_origin(ctx: &NodeContext, stream: Stream) -> bool {
+    let regions = &ctx.known.regions;
+    let may_ship = |node: &NodeId| !matches!(regions.paths.stock(ctx.now, *node, stream), Stock::Nothing);
+    !ctx.map.retired.contains(&stream.origin)
+        && regions.is_reachable(ctx.now, stream.origin)
+        && regions.replicas(stream.origin, stream.lane).iter().any(may_ship)
 }
 
 /// Whether the feed works, and has no backlog that a second feed would send again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::{GroupOptions, Metadata, ReadError, Retain, Start, Until};
-use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage, RetentionMessage};
+use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage, RetentionMessage, ShippingMessage};
 use sennit_sim::{AppendId, Envelope, Fate, Party, SessionId, Shape, World};
 use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, ShardSet, Stream};
@@ -1180,4 +1180,43 @@ fn retention_of_orders(world: &mut World) -> Retain {
     let process = world.new_process(EAST);
     let client = process.client();
     world.block_on(&process, async move { client.describe_topic("orders").await.unwrap().retain() })
+}
+
+/// BUG-2651. East answers pings, but far's pulls are slow to reach it.
+#[test]
+fn a_new_region_gets_from_the_origin_what_a_third_has_trimmed() {
+    const FAR: Origin = Origin(2);
+    let mut shape = shape(&[3, 3, 3]);
+    shape.storage.retain_age = Some(2 * SECOND);
+    let mut world = World::with_regions(2, shape, 1);
+    world.outwait(|world| (!world.status().healthy).then(|| world.status().to_string()));
+    world.change_settings(EAST, false, |it| it.set_retain_age(None)).unwrap();
+    let session = world.new_session(EAST);
+    let orders = create(&mut world, session, "orders", Retain::Default);
+    let entries = append(&mut world, session, orders);
+    for _ in 0..10 {
+        world.append_in_turn(session, 0, 1);
+        world.run_for(SECOND);
+    }
+    let store = world.server(world.nodes_of(WEST)[0]).unwrap().store();
+    assert!(store.trim(Stream { lane: Lane(0), origin: EAST }).index() > 0, "west has trimmed nothing");
+
+    world.add_region();
+    world.run_for(5 * SECOND);
+    world.change_settings(FAR, false, |it| it.set_retain_age(Some(3600 * SECOND))).unwrap();
+    let (east, far) = (world.nodes_of(EAST), world.nodes_of(FAR));
+    world.drop_messages(move |it| {
+        matches!(it.shipping(), Some(ShippingMessage::Pull(pull)) if pull.feed.stream.lane == Lane(0))
+            && far.iter().any(|node| it.from == Party::Node(*node))
+            && east.iter().any(|node| it.to == Party::Node(*node))
+    });
+    for node in [world.nodes_of(EAST), world.nodes_of(WEST)].concat() {
+        world.crash(node);
+        world.start(node);
+        world.run_for(2 * SECOND);
+    }
+    world.run_for(10 * SECOND);
+    world.clear_filter();
+    world.run_for(10 * SECOND);
+    assert_eq!(read(&mut world, FAR, orders), Ok(entries));
 }
