@@ -1,6 +1,6 @@
 # The full load on separate machines
 
-2027-01-08. Status: a measurement.
+2027-01-08. Status: a measurement. It held 2 million appends a second, and missed most targets.
 
 ## The questions
 
@@ -77,3 +77,40 @@ After a split of 60 s, a backlog of 31 million drained only a quarter faster tha
 | No pacer | 11 | 132 |
 
 The fourth's signal is in use, with the ordinary copy window. Without its second part, nothing would protect a node that many peers rebuild. In every run the first four seconds delivered almost nothing, probably while connections opened and their windows grew.
+
+## The last series
+
+The code was 77f2657b. There were 27 servers a site, since the control had no room on 18. Even so, a few of its generators were short of CPU at 3 million, and their p99 was over a second.
+
+| Run | Machines' cores | Append | Remote | Longest local wait, s | Changes of head |
+|---|--:|--:|--:|--:|--:|
+| The control, 3 million | 151 | 25/87 | 315/2,444 | | |
+| Sennit, 3 million, for 20 s | 210 | 68/5,308 | 6,652/21,234 | 21.6 | 4 |
+| The control, 3 million | 149 | 25/89 | 377/2,062 | | |
+| Sennit, 2 million, for 20 s | 200 | 44/169 | 778/4,112 | 4.2 | 7 |
+| The control, 2 million | 141 | 22/45 | 136/451 | | |
+| Sennit, 2 million, for five minutes | 203 | 46/200 | 709/4,391 | 7.4 | 4 |
+
+1. **It does not hold 3 million.** It acknowledged 2.97 million, but waits grew throughout, and retention overtook a tail. So the later scenes ran at lower rates.
+   At 2 million, lag came and went, and the largest server stayed at 1.1 GiB. Sennit's own processes used 74 cores.
+2. **The hot spot is missed,** beside 1 million a second. It got about 570,000 of its 800,000 on four shards, and about as much on one once the first backlog had drained. Other lanes' p99 was 266 ms.
+   The hot shards' tails fell 37 s behind, so only 8 of the 27 generators finished and were checked. That run had waits of 5 s even before the hot spot.
+3. **Failures cost appends about a second.** See the table below. At 2 million the stricken region also fell 20 s behind the others, while the balancer moved about 30 of its lanes.
+4. **30.4 million entries were readable 25.8 s after a split of ten minutes,** on 18 servers a site at 76,000 a second. They flowed after 0.4 s. Append p99 rose from 34 ms to 105, and local delivery's from 95 to 1,163.
+   With no pacer these machines read only 2.5 million a second, so 5 s is out of their reach.
+5. **One region scales to 12 servers, and not to 24.** Flat out with even shards and 24 generators, 6, 12 and 24 servers took 1.29, 2.73 and 3.28 million a second. That is 106% and 64% of linear.
+   Each machine was 2.5 cores busy in all three. On 24 the median append took 79 ms and the p99 7.9 s, so a few slow lanes probably held the generators' windows.
+
+| Faults, each to the busiest head and then to the epoch lane's | Servers a site, and rate | Longest append, atomic append and local delivery, s | A dead client's last entry, s |
+|---|---|--:|--:|
+| Killed, and frozen; a client dies every second (the trial's code) | 18, 1 million | 0.70, 0.79, 0.87 | 0.76 |
+| The same | 27, 2 million | 1.08, 3.56, 3.62 | 1.52 |
+| Power loss | 18, 1 million | 0.84, 0.87, 1.02 | |
+
+Nothing acknowledged was lost. The two nodes that lost power did not return, since our script had not synced their config files. So that run does not show a disk recovering. One at 2 million failed to start.
+
+## What to try next
+
+- Fewer packets: an interval that grows with the count of peers, and one request for all lanes.
+- A balancer that waits while a region is behind.
+- Striping that begins only at a higher rate.
