@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use sennit::{GroupOptions, Metadata, ReadError, Retain, Start, Until};
-use sennit_protocol::messages::{HeadMessage, Message, ReplicationMessage, RetentionMessage, ShippingMessage};
+use sennit_protocol::messages::{
+    HeadMessage, Message, ReplicationMessage, RetentionMessage, ShippingMessage,
+};
 use sennit_sim::{AppendId, Envelope, Fate, Party, SessionId, Shape, World};
 use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, ShardSet, Stream};
