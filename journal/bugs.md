@@ -272,6 +272,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 | [2500](bug-2500-a-deposed-heads-answer-hid-a-raise.md) | high | fixed | A deposed head's answer hid a raise, and a guard missed an entry |
 | [2505](bug-2505-the-check-of-seals-took-an-order-for-a-replicas-word.md) | test | fixed | The check of seals took a controller's order for a replica's word |
 | [2506](bug-2506-a-range-that-grew-in-its-merge-stopped-all-merges.md) | low | fixed | A range that grew in its merge stopped its stream's merges |
+| [2507](bug-2507-a-gateway-took-no-relay-to-a-third-region.md) | medium | fixed | A gateway took no relay to a third region |
 | [2550](bug-2550-jitter-makes-a-link-seem-thin.md) | low | fixed | Jitter made a fast link seem thin, and paused a catch-up |
 | [2551](bug-2551-totals-read-a-backlog-many-times.md) | low | fixed | Totals read a backlog from disk many times over |
 | [2600](bug-2600-a-recreated-topic-killed-its-producers.md) | medium | fixed | A topic that was created again killed its Kafka producers |

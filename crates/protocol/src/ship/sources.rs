@@ -170,6 +170,14 @@ pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
     ctx.store.tip(stream).closed < RangeMap::admitted(ctx, stream)
 }
 
+/// Whether this node reaches neither the stream's origin nor this third region by itself, but has a relay to the latter.
+fn is_last_way(ctx: &NodeContext, stream: Stream, third: Origin) -> bool {
+    let regions = &ctx.known.regions;
+    let has_relay = |node: &NodeId| matches!(regions.paths.relays_to(ctx.now, *node), Some([Some(_), _]));
+    [stream.origin, third].iter().all(|region| !regions.is_reachable(ctx.now, *region))
+        && regions.replicas(third, stream.lane).iter().any(has_relay)
+}
+
 /// Where the stream might be had. Of two that rank alike, the earlier is the better.
 fn candidates(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<(Source, Role)> {
     let (me, ring) = (ctx.setup.me.node, &placement.replica_set.members);
@@ -179,7 +187,11 @@ fn candidates(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<(
     if gateway == me {
         // A heal gives the origin a moment to answer. A third region would only send the same records too.
         let is_open = |it: &Origin| *it == stream.origin || ctx.known.regions.is_stable(ctx.now, *it);
-        for region in ctx.remote_origins().filter(|it| !ctx.map.retired.contains(it)).filter(is_open) {
+        for region in ctx
+            .remote_origins()
+            .filter(|it| !ctx.map.retired.contains(it))
+            .filter(|it| is_open(it) || is_last_way(ctx, stream, *it))
+        {
             // Each region has its own follower to pull from. A head's link is kept for appends.
             let nodes = ctx.known.regions.replicas(region, stream.lane);
             let followers = nodes.len().saturating_sub(1).max(1);

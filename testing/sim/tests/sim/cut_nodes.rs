@@ -84,6 +84,24 @@ fn entries_flow_though_one_node_cannot_reach_the_other_regions() {
     }
 }
 
+/// BUG-2507. The only way leads through both a neighbour and a third region.
+#[test]
+fn entries_go_round_a_split_though_one_node_cannot_reach_the_third_region() {
+    for place in 0..3 {
+        let mut world = World::healthy(Shape::of(&[3, 3, 3], 2, 2));
+        for east in world.nodes_of(EAST).into_iter().map(Party::Node) {
+            for central in world.nodes_of(CENTRAL).into_iter().map(Party::Node) {
+                world.cut(east, central);
+                world.cut(central, east);
+            }
+        }
+        let node = world.nodes_of(CENTRAL)[place];
+        cut_from_abroad(&mut world, node);
+        let lag = longest_lag(&mut world);
+        assert!(lag < ms(2000), "n{node}: {lag:?} behind");
+    }
+}
+
 /// BUG-363. Such a node never learns where the other region's lanes are, and the regions must be compared without it.
 #[test]
 fn entries_flow_though_one_node_has_not_reached_the_other_region_since_a_power_cut() {
