@@ -4,7 +4,7 @@
 
 **Kind.** Slow heals.
 
-**What happens.** In 0.4.0, a backlog of 30 million entries was readable 13 to 14 s after a heal, not 5, with all twelve nodes on one machine of 32 cores. We do not know how much of that is the machine. Shipping has since been rebuilt, and that size has not been run again.
+**What happens.** A backlog of 30 million entries was readable 26 s after a heal, not 5, on 18 four-core servers a region. The p99 of local appends tripled meanwhile.
 
 **How to avoid it.** Allow for it. Local appends and reads go on meanwhile.
 
@@ -25,4 +25,4 @@ while a seventh to a quarter of the processors' time was idle. So the pacer was 
 **The test.** `jitter_that_begins_in_a_catch_up_does_not_make_it_late` in `testing/sim/tests/sim/slow_heals.rs` showed that limit, and now passes. So no test shows what is left. The run itself needs about 60 GB of memory. To repeat it, change `testing/workloads/split.toml` to `rate = 615_000`, `shares = { east = 20, central = 20, far = 1 }`, four readers, `retain_bytes = "3GiB"` and `dir = "/dev/shm"`.
 Let the split last 54 s, and give the load a `curve` that is at a twentieth except for 50 s within it.
 
-**What is left.** All of it. No fix has been tried.
+**What is left.** Shipping has been rebuilt since those runs of 0.4.0. [On separate machines](470-the-full-load-on-separate-machines.md#the-last-series) it reads about half as fast as it does with no pacer, and those machines could not meet 5 s either way.

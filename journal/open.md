@@ -3,31 +3,30 @@
 Every known bug, miss and doubt, a line each. A line goes when it is fixed, or shown to be nothing. [bugs.md](bugs.md) also has what was fixed.
 [The known issues](../docs/KNOWN_ISSUES.md) give the bugs in a user's words.
 
-## The work toward 0.5
+## What 0.5.0 leaves undone
 
-| Part | Done | Left |
-|---|---|---|
-| Losses and wrong answers | All that 0.4.0 listed, and BUG-1601 to 1610. Each had an independent attempt to break it ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)). | That attempt was only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that those attempts led to (BUG-1820 to 1886) have had none. |
-| Formats | One version on the wire, stores of formats 4 to 6, recordings of both releases, and an upgrade from the real 0.4.0 | Record format 6 when it is released. No test raises the peer version alone. |
-| Layout | The folders and crates, and [the four interfaces](205-seams-to-rebuild-on.md). `NodeContext` has 12 fields, but only because three of them are groups. | The client's import cycle. The pure part of groups is still in `client/src/machine`. |
-| Data path | One interval, one message and one fsync for all lanes, a thread for a busy engine, counts of costs in the simulator, the scenes and the control | [Every target](#missed-targets) but `hot-shard-slow-disks`, and the regression BUG-2000. One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. No run of ten minutes. |
-| Links and placement | A meter for each link, noise in the seeds, one rule of ejection, timeouts that stretch, feeds that overlap in a move, and the list of twelve mechanisms | BUG-2041 on busy links, BUG-1020 and `kill-at-peak`. Frames have no priorities, by decision. |
-| Shipping | A window for each pair of nodes, a table of paths, a pacer that starts at full speed, and admissions in parts | The catch-up targets, BUG-395, 1121, 1122 and 2040, and the regressions BUG-2042 and 2182. The ring of copies runs only one way, and `ship/` is no shorter. |
-| Readers | Bounded reads, one subscription for each client and node, and both in the benchmark and the seeds | BUG-384, pages off the engine, and the targets. Five minutes of polls, 32 replays, a stopped reader and the sweeps have not run. |
-| Kafka | Everything but speed | CPU with large batches, one partition, one waiting producer and replays. p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
-| Groups and topics | Everything but speed, and [a new user's trial](430-parcel-tracking-and-raises-from-outside.md) | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
-| Operations | All of it, with the limits below | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
-| Separate machines | [Three servers a site](352-three-servers-a-site.md), beside the control | The full load, faults, a catch-up on more servers, and scaling. Whether the relay pays. |
-| The manual | The architecture, and the pages on testing and benchmarks, are short | The other pages. PERFORMANCE.md and SCALE.md are still 0.2's. |
-| Planted bugs | | Those in `testing/mutants/stale.txt`. Most new or mended ones were run in batches by hand, and 82 and 592 not at all. Subscriptions have none, and 91 has no test that passes. |
+| Part | Left |
+|---|---|
+| Losses and wrong answers | None is known. The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
+| Formats | No test raises the peer version alone. |
+| Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
+| Data path | [Most targets](#missed-targets). One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. |
+| Links and placement | BUG-2041 on busy links, BUG-1020 and `kill-at-peak`. Frames have no priorities, by decision. |
+| Shipping | The catch-up targets, BUG-395, 1121 and 1122, and the regressions BUG-2042 and 2182. The ring of copies runs only one way. |
+| Readers | BUG-384, pages off the engine, and most targets. Five minutes at 5,000 polls a second and the sweeps have not run. |
+| Kafka | CPU with large batches, one partition, one waiting producer and replays. p99 at light loads. No long run, in which compaction would count ([400](400-a-kafka-replay-in-large-pages.md), [401](401-a-producer-at-its-limit-does-not-make-a-node-batch.md)). |
+| Groups and topics | Large HTTP reads, updates from Python's threads, and forming a group of 256 processes ([411](411-the-speed-of-http-and-groups.md)) |
+| Operations | Turning TLS on or off cannot roll. A lane that is short of `min_replicas` still waits for a large state (BUG-361). |
+| Separate machines | [They hold 2 million a second, and not 3](470-the-full-load-on-separate-machines.md). The hot spot, the catch-up and scaling to 24 servers are missed. No node has returned from a power loss there. |
+| The manual | It has about 38,000 words, and the aim was 35,000. |
+| Planted bugs | All of them apply. Those that were only moved to follow their code have not been run since. |
 
 These are built and not in use. Each commit is in the history, and its changes are not in the tree.
 
 | Commit | What it has | Why not |
 |---|---|---|
-| a6b81532 | Cheaper polls (22 and 32 ms), fair subscriptions, the readers' scenes, and a `catch-up` of 4.0 s ([390](390-readers-share-work-and-drop-out-by-shard.md), [380](380-what-limits-a-catch-up.md#a-tail-that-is-behind)). **Take this first.** | It fails `a_catch_up_delays_no_local_delivery_unless_the_links_are_full` and `so_do_moves_for_balance`. |
-| 8e7c5318 | The client with no large import cycle | Untested |
-| 3c2ba72b | A fix of BUG-2000. Also unbatched synchronous clients, ticks on the turn, and a larger least window for atomic appends. | It fails four long tests, and those three were never compiled. |
+| 53dc976a, cf7d85ce | Ticks on the turn; a larger least window for atomic appends | The first fails four scripts, and the second is unmeasured. |
+| eb91b844 | Pausing a token that floods a node (BUG-384) | It gained nothing. |
 | a2cf513a | A second fix of BUG-2182 | Untested. The first broke two scripts. |
 | 1b44c1b0 | A pacer that subtracts the foreground | It fails four scripts. |
 | 54eeebd3 | A fix of BUG-1020 | It breaks two tests. |
@@ -38,7 +37,7 @@ A redesign must keep these:
 - Each node has one process: see `node/src/shared/processes.rs` (BUG-1611).
 - A record's `OutlineSum` lets start-up salvage it with its totals (BUG-1820).
 - A group's lease rests on its head's monotonic clock ([230](230-a-group-works-in-one-region.md)).
-- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. The rewritten code has had few other salts. The scripts of BUG-395, 1020, 1551, 2040 and 2042 are so near their limits that any change of timing can flip them.
+- Scripts must pass under any `SENNIT_SIM_SALT`. Each of the first four salts found a lucky script or a real stall, so more remain. The rewritten code has had few other salts. The scripts of BUG-395, 1020, 1551, 2040 and 2042, of a drain, of full links and of starved cores are so near their limits that any change of timing can flip them.
 - `Record`'s encoding is stored in buckets ([264](264-threads-are-chosen-at-start-up.md#a-mistake)).
 
 ## Bugs
@@ -76,18 +75,20 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
+- By reading, a Kafka client with batches in flight to two brokers can reorder its first batches after a topic is created again, after a restore, or once a lane has forgotten it.
+- By reading, a named writer's number that stays unanswered while its topic is deleted and created again can be called committed.
+- A region that joins while it is cut off from an origin takes over a third region's trims of it (BUG-2651). Nothing stops an operator from founding a region too early (BUG-2605).
+- A node that is batching for others still holds synchronous callers. HTTP's are recognised only on connections that are kept alive.
+- Under overload, compaction falls behind: disks grew to 32 GB where 13 were expected.
 - In a region that is short of CPU, a silent failure takes up to 5 s to find. A lane that really stands still can set aside more than a quarter of a region. `overload_ejects_no_node` fails under salt 1, and BUG-1020's script under salts 1 and 2.
 - Balancing by bytes underweighs a head's CPU, so a node that returns at the peak may not relieve the busiest. On separate machines, sources turned to a third region and back every 10 s.
 - After seconds of congestion, single atomic appends have waited 5 to 18 s, far longer than plain ones ([352](352-three-servers-a-site.md)).
 - Compacting entries that compress takes up to twice the CPU of appending them, from 20 s on. Short scenes and random payloads leave that out.
-- A stale `waiting_since` can keep a subscribed reader reading admissions for itself.
 - A raise cannot be undone, and does not warn that tags other than keys are in use. It then refuses sound ones too, such as `account-17` with the key `17`. Raises that a region has not heard of can take a group past 2,048 shards, and nobody can then join it.
-- After a raise, a Kafka producer's batches that were already placed fail while later ones succeed. Kafka's consumers keep no order between a key's old and new partition.
+- A Kafka producer that runs through a raise can put a key on its old shard, and a per-key group can then get it out of order (BUG-2601). Kafka's consumers keep no order between a key's old and new partition.
 - A broker that wakes from a pause takes its groups back for 100 ms. The console does not list Kafka's groups.
 - A busy node that is only throttled is not ejected. While a member's link is full, a cut between two members is found 2 s later. `many-nodes` has six changes of head in its first seconds, probably from balancing.
-- Five or more clients of one node that each wait for every answer get one append in each interval. Up to 16 appends in an interval used to go at once.
 - An object from before BUG-2320's fix keeps an idle stream's last entries until the next append. A restore does not use a partial copy ([421](421-partial-copies.md)). A bucket that lags by over 3 s still lets a catch-up fill a disk.
-- An entry that overruns a subscription's window drops all of that client's readers of the stream to their own reads, for 50 ms to 3 s. Subscriptions' work is in no token's allowance.
 - A grant can cover a re-created topic of another name by accident, once in 2^41 for each pair. A batch's key and a single append's key are not repeats of each other.
 - Until a client hears of a deletion, entries that share a batch with that topic's get a retryable refusal, and later ones can pass them.
 - In S3, the loss of one stream's newest object alone takes 200 s to notice, and that of its oldest 40 minutes. Those were 5 s and a minute. Scripts show that nothing is evicted on their word meanwhile.
@@ -131,13 +132,13 @@ These are short runs on quiet machines, most of them single. The same code diffe
 | Large HTTP reads; updates from Python's threads; forming 256 processes | On a busy machine: 25 to 60% of Rust's speed; 1,800 to 3,000 a second; 6.8 s | 50%; 5,000; 3 |
 
 - Atomic appends, at 2% of the load, double or triple local delivery.
-- The full load has run for only 45 s on this code, at a p99 of 160 ms. The README's and the documents' figures are 0.2's.
 - A rebuild gets a quarter of the spare bandwidth, and a replay 6.6 million entries a second ([140](140-the-targets-for-history-measured.md)).
 - On four cores, `dev` takes 3.5 minutes to build and the quick tests 7.
 
 ## Doubts
 
-- About one seed in 1,500 has found a new bug in the rebuilt code (BUG-2190, 2400). Any change of timing gives CI's seeds new schedules.
+- About one seed in 1,000 has found a new bug in the rebuilt code (BUG-2190, 2400, 2506, 2507). Any change of timing gives CI's seeds new schedules.
+- `paused-polls` did not recover from its pause once, on a host that withheld two cores. A poll's p99 was still 13 s.
 - Seed 82000921 has a late heal that has not been traced. In one audit on a saturated machine, local appends waited 4 s in a one-way split (journal 263).
 - These are from reading, and have no test: a region that joins after a trim gets it as one message of up to 15 MB (BUG-361).
   A stream that 0.3.0 repaired should now be evicted even if an abandoned upload ends at the same record (BUG-338, 1045).
@@ -151,7 +152,6 @@ These are short runs on quiet machines, most of them single. The same code diffe
 - Every replica now downloads what it evicts. Its cost in CPU and in append latency has not been measured, and those downloads are not paced.
 - Eviction reads a stream's objects one after another, so a burst on disks full of tiny objects may fill them before they are freed.
 - A bucket that is emptied within a second of an eviction's read can take the region's last copy with it, as it can at any time after.
-- A restored region can begin its oldest reads after entries that the backup still has. The simulator allows that if they had expired in that region, and otherwise it is BUG-2400.
 - A restore that is killed between its last write and its last words is complete, but running it again only says that a cluster is there.
 - In the run that found BUG-206, the head's scrub missed the hidden records for a minute. Cached directories were the likely cause, and it now uses none, but that was not traced. Eight later runs were clean.
 - No script shows that a disk must evict until a segment fits, and not only until appends resume (BUG-203). That was seen only on real disks of 1 GiB.
@@ -165,16 +165,15 @@ These are short runs on quiet machines, most of them single. The same code diffe
 
 ## Not checked
 
-- [The last audit](435-the-audit-of-raises-and-buckets.md) found nothing lost, doubled or misordered, at a low rate. Its one timed run with enough cores kept every limit, and 13 on a full machine missed one.
-  It left out syncs, the full load, upgrades, S3, Kafka, forced moves of groups, and raises with a bucket. BUG-2361 and 2362 have no test.
+- [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
+- Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
+- The fixes of BUG-2506, 2507 and 2651 have had no review. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
 - The fixes of journal 326 and 340 have had no independent check, and the renewals only a reading. The fixes of BUG-2380 to 2382 have had only a reading, and those of 2340, 2341 and 2360 none.
 - `s3_lets_a_split_outlast_the_disks` timed out twice, at load averages of 150 and 190, and passed at 50 and 125. It has passed since the fix of BUG-2321.
 - Three checks were loosened. `full_region.rs` counts only the parts of states. The reproduction of BUG-1480 accepts a `status` that names the loss. That of a group after a restore waits 39 s for the first upload, and not 14.
-- `testing/open_bugs/bug_384.py` offers a version that nodes refuse, so it floods them only with handshakes. A real flood leaves others 6 to 8% of their appends on two loaded cores.
 - Twelve real nodes on one core missed the benchmark's deadline, before and after the timeouts stretched. So did one run at 2.5 million a second on a full machine. Their violations were probably only those deadlines, and were not read.
-- No test shows that a source on a thin link leaves the shared credit to a fast one. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - [The audit since 0.4.0](263-the-audit-of-0.5.md) ran on a saturated machine, so it shows no promise of time. It left out retention by age or size, forced moves of groups, upgrades, TLS and Kafka's clients.
 - Object Lock and a bucket's redirect to its region have run only against mocks.
 - The audit of 0.4.0 checked 127 of the 128 [promises](../testing/audit/PROMISES.md) on the final code, and 14 of all 128 only in part. Its two changes to the harness were reviewed only by reading.
