@@ -7,7 +7,7 @@ Every known bug, miss and doubt, a line each. A line goes when it is fixed, or s
 
 | Part | Left |
 |---|---|
-| Losses and wrong answers | None is known. The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
+| Losses and wrong answers | None is known, but for the first three [faults without a number](#faults-without-a-number). The independent attempts to break the fixes ([260](260-breaking-the-fixes-of-disks-buckets-and-retirement.md), [261](261-an-applications-author-reviews-the-fixes.md), [262](262-an-independent-check-of-groups.md)) were only a reading for BUG-332, 334, 493, 631, 682, 1595, 1603 and 1607. The fixes that they led to (BUG-1820 to 1886) have had none. **Kafka's idempotent producers need another look first:** the last audit and review found a loss and two duplicates there (BUG-2601, 2606, 2660). |
 | Formats | No test raises the peer version alone. |
 | Layout | `NodeContext` has 12 fields only because three of them are groups. The pure part of groups is still in `client/src/machine`. |
 | Data path | [Most targets](#missed-targets). One request for all lanes, touching copies once, fair queues by shard, a cheaper tick and deleting the idle mode are not built. |
@@ -75,6 +75,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Faults without a number
 
+- After a record is refused for good, librdkafka renumbers its batches, so one whose answer was lost can be stored twice (BUG-2606).
 - By reading, a Kafka client with batches in flight to two brokers can reorder its first batches after a topic is created again, after a restore, or once a lane has forgotten it.
 - By reading, a named writer's number that stays unanswered while its topic is deleted and created again can be called committed.
 - A region that joins while it is cut off from an origin takes over a third region's trims of it (BUG-2651). Nothing stops an operator from founding a region too early (BUG-2605).
@@ -167,6 +168,7 @@ These are short runs on quiet machines, most of them single. The same code diffe
 
 - [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
+- No test fails for BUG-303, 305, 307, 395, 397 and 1121. BUG-2505 and 2506 have only seeds.
 - The fixes of BUG-2506, 2507 and 2651 have had no review. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
 - Since the review in journal 351, two scripts became expected failures (BUG-1551, 2042), and the set-up `region_that_copies_nothing_in` fills more disks. Nobody else has checked those changes.
 - No seed has a large group, or takes a barrier. Those that raise and delete topics damage no disk. No test raises a topic while a region is added. No test restores a backup with a deleted topic, or fills a real link's queue until it resets.
