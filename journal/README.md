@@ -304,5 +304,6 @@ Older entries use earlier words:
 | 202 | [What the last checks of 0.4.0 found](202-the-last-checks-of-0.4.0.md) | A measurement |
 | 206 | [What the fixes since 0.4.0 cost the main job](206-what-the-fixes-since-0.4.0-cost.md) | A measurement |
 | 460 | [The figures of version 0.2](460-the-figures-of-0.2.md) | A measurement |
+| 461 | [The figures of version 0.5 on one machine](461-the-figures-of-0.5.md) | A measurement |
 | 470 | [The full load on separate machines](470-the-full-load-on-separate-machines.md) | A measurement |
 | 475 | [What the last review of 0.5.0 found](475-the-last-review-of-0.5.0.md) | A measurement |
