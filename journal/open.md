@@ -114,24 +114,10 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 
 ## Missed targets
 
-These are short runs on quiet machines, most of them single. The same code differs by up to 30% between machines. [353](353-a-busy-engine-has-its-own-thread.md) compares with 0.4.0.
+[Performance](../docs/PERFORMANCE.md) has each figure beside its target, and [461](461-the-figures-of-0.5.md) has the causes. Five of the 22 scenes pass.
 
-| Scene | Now | Target |
-|---|---|---|
-| `main` | 100,000 to 107,000 a core, p99 13 to 14 ms, delivery 31 and 160 ms | 150,000, 10, 25 and 150 |
-| `full-load` | Usually holds 2 million, at a p99 of 57 ms | 3 million |
-| `trickle`, `light`, `many-nodes`, `many-clients` | 1.4, 3.5, 5.8 and about 4 cores | 0.8, 3, 5 and 3 |
-| `many-lanes` | 73,000 a core, p99 44 ms | 110,000 and 12 |
-| `hot-shard` | p99 13 to 18 ms. Remote delivery takes 0.5 s for two seconds, and then under 0.2. | 12; 0.2 |
-| `overload` | No lane moves, but its backlog outlasts the scene | |
-| `kill-at-peak` | Three survivors fall behind, and waits grow to 14 s. That was before the engine could move. | 0.3 s |
-| TLS; a real disk | 1.6 and 1.5 times 0.4.0's rate for each core | 2 |
-| One region flat out; 20,000 shards; 10 KB; a lone append | 2.7 million; p99 16, 12 and 4.9 ms | 0.4.0's 3 million; 9.5, 5.5 and 1.9 |
-| `catch-up`; `catch-up-long` | 7.4 to 7.9 s, with a stall of 3 to 5 s while its tails lag; 3.5 s | 3.5 and 0.5; 2.5 |
-| `tails`, `polls` | 5.3 cores and 41 ms; 27 ms, and 73 on a slow machine | 5 and 40; 25 |
-| 15,000 narrow tails; 5,000 polls a second; one replay | 122 ms; 91 ms; 2.7 million a second | 40; 25; 4 million |
-| Large HTTP reads; updates from Python's threads; forming 256 processes | On a busy machine: 25 to 60% of Rust's speed; 1,800 to 3,000 a second; 6.8 s | 50%; 5,000; 3 |
-
+- **These are worse than in 0.4.0:** one region flat out takes 2.2 million a second, and took 3.3. The p99 is higher with 20,000 shards, with entries of 10 KB, and for a lone append.
+- On a busy machine, large HTTP reads get 25 to 60% of Rust's speed, Python's threads make 1,800 to 3,000 updates a second, and 256 processes form a group in 6.8 s. The targets are 50%, 5,000 and 3.
 - Atomic appends, at 2% of the load, double or triple local delivery.
 - A rebuild gets a quarter of the spare bandwidth, and a replay 6.6 million entries a second ([140](140-the-targets-for-history-measured.md)).
 - On four cores, `dev` takes 3.5 minutes to build and the quick tests 7.
