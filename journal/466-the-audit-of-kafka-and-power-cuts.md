@@ -81,6 +81,15 @@ The commit is `77f2657b` and the seed 24, unless a row says otherwise. Rows mark
 Each unhealthy cluster had a node that stayed set aside as slow, and those runs lacked `--excuse-slow-nodes`. In the heal of 21 s, at a load of 253, east's links to central were still coming up after 9 s. That resembles BUG-2361, but we did not trace it.
 Nor did we trace the missed forgery. It moves one read by a second, which shows only if something was acknowledged in that second.
 
+## After the last fixes
+
+On `f5f3519d`, `walk` passed with seed 31, and so did `kafka_clients`, `raises` and `expiries` with power cuts. Two timed runs then had 20 cores to themselves, one at a time. Each ran once, and kept every limit.
+
+| Run | Acknowledged | Worst heal, s | Worst backlog, s | Worst wait in a split, s |
+|---|--:|--:|--:|--:|
+| Seed 32 | 253,303 | 0.90 | 1.28 | 0.11 |
+| `bucket` 33 | 346,722 | 0.86 | 1.56 | 0.16 |
+
 ## Not checked
 
-The times on a quiet machine. `settings`, `overload`, `moves`, `catch_up`, `applications_retained` and `many_writers`. Kafka's clients other than librdkafka. An upgrade under load, since `--upgraded` only founds the cluster with the old program. A real disk or S3 server.
+The other scenarios' times on a quiet machine. `settings`, `overload`, `moves`, `catch_up`, `applications_retained` and `many_writers`. Kafka's clients other than librdkafka. An upgrade under load, since `--upgraded` only founds the cluster with the old program. A real disk or S3 server.

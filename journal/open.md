@@ -153,6 +153,7 @@ Some are fixed in part. Each one's file says what is left, and which test shows 
 ## Not checked
 
 - [The last audit](466-the-audit-of-kafka-and-power-cuts.md) left out six scenarios, upgrades under load, and Kafka's clients other than librdkafka. On a starved machine, one heal took 21 s and one forgery was missed. Neither was traced.
+- At a load average near 170, `cargo test --workspace` failed twice in a fresh clone, in the tour and in a topic's sizes. It passed on the same commit with enough cores.
 - Two checks are looser than their first versions: the limits of `reader_costs`, and `expiries.py` for reads from `oldest`. The simulator's links became a little kinder than real ones, and the scripts of BUG-2000 and 2040 may rest on that.
 - No test fails for BUG-303, 305, 307, 395, 397 and 1121. BUG-2505 and 2506 have only seeds.
 - The fixes of BUG-2506, 2507 and 2651 have had no review. Relays and slow paths have run mostly in the simulator, and five starved regions not at all.
