@@ -273,8 +273,13 @@ impl MirrorSender {
     pub fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey, outflow: &Outflow) -> bool {
         let (_, FeedKey { stream, is_backfill }) = key;
         let present = Drained::new(ctx, stream);
+        // A neighbour that falls behind in a catch-up is read to from a disk that is busy with it, and appends wait for each read.
+        let max_bytes = match crate::sw('r') && self.region == ctx.setup.origin && !is_backfill {
+            true => ctx.flow.scheduler.copy_window.bytes(ctx.setup.tuning.unsynced_copy_bytes).clamp(MESSAGE_BYTES, READ_BYTES),
+            false => READ_BYTES,
+        };
         let wanted_bytes =
-            (outflow.window_bytes().saturating_sub(THIN_WINDOW_BYTES) / 2).clamp(MESSAGE_BYTES, READ_BYTES);
+            (outflow.window_bytes().saturating_sub(THIN_WINDOW_BYTES) / 2).clamp(MESSAGE_BYTES, max_bytes);
         if self.reading.is_some()
             || self.is_blocked
             || self

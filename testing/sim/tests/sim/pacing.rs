@@ -40,6 +40,7 @@ impl Foreground {
 
     fn take_p99(&mut self) -> Duration {
         let mut waits = std::mem::take(&mut self.waits);
+        if sennit_protocol::sw('w') { println!("long {:?} of {}", Vec::from_iter(waits.iter().map(|it| it.as_millis()).enumerate().filter(|it| it.1 > 25)), waits.len()); }
         waits.sort();
         waits[waits.len() * 99 / 100]
     }
@@ -170,4 +171,10 @@ fn local_entries_come_between_the_parts_of_a_backlog() {
     let parts = world.reading(reader).delivered.split(|it| !backlog.contains(it));
     let longest = parts.map(<[_]>::len).max().unwrap();
     assert!(longest <= 120, "{longest} remote entries came in a row");
+}
+
+#[test]
+fn xx() {
+    let limits = Limits { disk_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
+    drain(limits, BYTES_PER_S, Duration::ZERO, std::env::var("S").unwrap().parse().unwrap());
 }
