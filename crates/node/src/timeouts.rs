@@ -100,3 +100,5 @@ pub const RESTORE_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// A token may send a node one read this often, and may save up [`READ_BURST`]'s worth.
 pub const READ_INTERVAL: Duration = Duration::from_micros(50);
 pub const READ_BURST: Duration = Duration::from_secs(1);
+/// A connection that has to wait for that waits this much longer, so that a flood does not wake the engine for each read.
+pub const READ_PAUSE: Duration = Duration::from_millis(10);

@@ -32,6 +32,7 @@
 //! | `keep::archive` | What goes to the bucket, and how is a cluster restored from it? |
 //! | `control` | Which processes hold which lane? |
 //! | `ship` | How do committed records reach those who lack them? |
+//! | `serve::allowance` | How much of the thread may one token's readers take? |
 //! | `serve::reads` | When is a reader answered? |
 //! | `serve::subscriptions` | What is new for each client whose readers have caught up? |
 //! | `serve::totals` | How many entries has a shard had? |

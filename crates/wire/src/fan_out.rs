@@ -82,6 +82,16 @@ impl<K: Copy + Ord> FanOut<K> {
         &self.of_all
     }
 
+    /// Those who have named any of a selection, in the same way. Some may come twice.
+    pub fn naming(&self, selection: &Selection) -> Vec<K> {
+        match selection {
+            Selection::All => self.of_all.clone(),
+            Selection::Only(shards) => {
+                shards.iter().filter_map(|it| self.of_shard.get(it)).flatten().copied().collect()
+            }
+        }
+    }
+
     pub fn names_shards(&self) -> bool {
         !self.of_shard.is_empty()
     }

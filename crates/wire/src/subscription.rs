@@ -20,7 +20,7 @@ pub struct Subscribe {
     pub changes: Vec<(Stream, SubscriptionChange)>,
     /// How many bytes of fragments the client has received in this subscription.
     pub received_bytes: u64,
-    /// A stream is ended if it would take the node more than this beyond those.
+    /// A shard is dropped if its chunk would take the node more than this beyond those.
     pub window_bytes: u32,
     /// For this long, updates are wanted even without entries. Unless it is zero and nothing changes, one is sure to follow.
     pub watch_ms: u16,
@@ -49,7 +49,9 @@ pub struct Update {
     pub applied: u64,
     /// The streams that the node has forgotten since the last update. Any of them in `streams` were added again.
     pub ended: Vec<Stream>,
-    /// Those that have grown or gained shards.
+    /// What the node has ceased to send, since a chunk did not fit the window. This update may lack some of its chunks.
+    pub overrun: Vec<(Stream, Selection)>,
+    /// The streams that have grown or gained shards.
     pub streams: Vec<StreamUpdate>,
     pub admissions: Option<Admissions>,
     /// How long the node now leaves between updates. Pressing it any sooner is of no use.

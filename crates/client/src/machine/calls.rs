@@ -3,7 +3,8 @@
 //! Each call belongs to a mailbox, which stands for one operation or reader. An answer stays with its
 //! call until the owner comes for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -51,6 +52,7 @@ impl Owner {
 }
 
 struct Call {
+    id: CallId,
     mailbox: Mailbox,
     target: Target,
     /// Absent once it is answered.
@@ -60,6 +62,8 @@ struct Call {
     sent_at: Time,
     sends: u32,
     due: Time,
+    /// That of its entry in [`Timers`].
+    timer: Time,
     /// For a read whose next page is [delayed](ReadAnswer::Delayed): it is not repeated before this, however often it is renewed.
     patient_until: Time,
     /// The node that it was last sent to has turned it away, so no page for it is on its way.
@@ -82,14 +86,47 @@ struct Delivery {
 
 pub struct Calls {
     owners: FxHashMap<Mailbox, Owner>,
-    calls: BTreeMap<CallId, Call>,
+    calls: BTreeMap<CallId, Box<Call>>,
     alarms: BTreeSet<(Time, Mailbox)>,
     deliveries: BTreeMap<NodeId, Delivery>,
     ends: SharedEnds,
     pub subscriptions: Subscriptions,
-    /// No call is due before this.
-    next_due: Time,
+    timers: Timers,
     last_id: u64,
+}
+
+/// Each call has an entry that is no later than it is due. The entry of one that is answered stays until it is the first.
+#[derive(Default)]
+struct Timers(BinaryHeap<Reverse<(Time, CallId)>>);
+
+impl Timers {
+    fn set(&mut self, call: &mut Call) {
+        if call.due < call.timer {
+            call.timer = call.due;
+            self.0.push(Reverse((call.due, call.id)));
+        }
+    }
+
+    fn next(&self) -> Time {
+        self.0.peek().map_or(Time::NEVER, |Reverse((time, _))| *time)
+    }
+
+    /// The calls that are due, oldest first.
+    fn take_due(&mut self, now: Time, calls: &mut BTreeMap<CallId, Box<Call>>) -> Vec<CallId> {
+        let mut due = Vec::new();
+        while let Some(&Reverse((time, id))) = self.0.peek() {
+            let call = calls.get_mut(&id).filter(|call| call.timer == time);
+            if time > now && call.as_ref().is_some_and(|call| call.due == time) {
+                break;
+            }
+            self.0.pop();
+            let Some(call) = call else { continue };
+            call.timer = Time::NEVER;
+            if call.due <= now { due.push(id) } else { self.set(call) }
+        }
+        due.sort_unstable();
+        due
+    }
 }
 
 impl Call {
@@ -145,7 +182,7 @@ impl Calls {
             alarms: BTreeSet::new(),
             deliveries: BTreeMap::new(),
             ends: SharedEnds::default(),
-            next_due: Time::NEVER,
+            timers: Timers::default(),
             last_id,
             subscriptions: Subscriptions::new(last_id),
         }
@@ -164,7 +201,12 @@ impl Calls {
 
     pub fn close(&mut self, mailbox: Mailbox, view: &mut View) {
         self.cancel_all(mailbox, view);
-        if let Some(alarm) = self.owners.remove(&mailbox).and_then(|owner| owner.alarm) {
+        self.clear_alarm(mailbox);
+        self.owners.remove(&mailbox);
+    }
+
+    pub fn clear_alarm(&mut self, mailbox: Mailbox) {
+        if let Some(alarm) = self.owners.get_mut(&mailbox).and_then(|owner| owner.alarm.take()) {
             self.alarms.remove(&(alarm, mailbox));
         }
     }
@@ -202,6 +244,8 @@ impl Calls {
         self.owners.get_mut(&mailbox).expect("the mailbox is open").calls.insert(id);
         let (request, answer, sent_to, due) = (None, None, None, Time::NEVER);
         let call = Call {
+            id,
+            timer: Time::NEVER,
             mailbox,
             target,
             request,
@@ -217,7 +261,7 @@ impl Calls {
             holders: Vec::new(),
             read_stream: ReadStream::default(),
         };
-        self.calls.insert(id, call);
+        self.calls.insert(id, Box::new(call));
         id
     }
 
@@ -229,7 +273,7 @@ impl Calls {
             matches!(&request, Request::Read(read) if call.read_stream.ask(read, call.request.is_some()));
         (call.request, call.sends) = (Some(request), 0);
         call.send_renewing(now, view, call.sent_to.filter(|_| renews));
-        self.next_due = self.next_due.min(call.due);
+        self.timers.set(call);
     }
 
     /// Asks for the end of no shards, which is the lane's clock, in a request that others [may share](SharedEnds).
@@ -238,7 +282,10 @@ impl Calls {
         let call = self.calls.get_mut(&id).expect("it was just added");
         call.request = Some(Request::End { id: id.0, lane, selection: Selection::Only(Vec::new()) });
         match self.ends.wait(now, lane, id) {
-            Some(until) => (call.due, self.next_due) = (until, self.next_due.min(until)),
+            Some(until) => {
+                call.due = until;
+                self.timers.set(call);
+            }
             None => self.send_one_of(now, lane, vec![id], view),
         }
         id
@@ -250,7 +297,7 @@ impl Calls {
         let Some(id) = waiting.pop() else { return };
         let call = self.calls.get_mut(&id).expect("it was just found");
         call.send(now, view);
-        self.next_due = self.next_due.min(call.due);
+        self.timers.set(call);
         if call.sent_to.is_some() {
             self.ends.begin(lane, id, waiting, call.due);
         }
@@ -366,7 +413,7 @@ impl Calls {
             AnswerFate::Stale => return,
             AnswerFate::Broken => {
                 call.send(now, view);
-                self.next_due = self.next_due.min(call.due);
+                self.timers.set(call);
             }
             AnswerFate::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
@@ -428,7 +475,7 @@ impl Calls {
             view.outbox.push_back((node, Request::Cancel { cursor: id.cursor, lane }));
             call.turn = turn;
             call.send(now, view);
-            self.next_due = self.next_due.min(call.due);
+            self.timers.set(call);
         } else {
             self.wait_longer(now, id);
         }
@@ -465,7 +512,7 @@ impl Calls {
         call.is_turned_away = true;
         let rounds = call.sends / view.replicas(lane).len().max(1) as u32;
         call.due = if rounds == 0 { now } else { now + view.backoff(SHORT_WAIT, rounds.min(5)) };
-        self.next_due = self.next_due.min(call.due);
+        self.timers.set(call);
     }
 
     /// The lane's head has said "not now".
@@ -473,7 +520,7 @@ impl Calls {
         for call in self.calls.values_mut().filter(|call| call.target == Target::Head(lane)) {
             if call.request.is_some() {
                 call.due = call.due.min(now + view.backoff(SHORT_WAIT, call.sends.min(5)));
-                self.next_due = self.next_due.min(call.due);
+                self.timers.set(call);
             }
         }
     }
@@ -486,7 +533,7 @@ impl Calls {
         self.resend(now, view, |call| {
             [Target::Head(lane), Target::Replica(lane)].contains(&call.target) && !is_queued(call)
         });
-        self.subscriptions.reroute(lane);
+        self.subscriptions.reroute(lane, view);
         self.wake_members(view);
     }
 
@@ -501,7 +548,7 @@ impl Calls {
         for call in self.calls.values_mut().filter(|call| affected(call)) {
             call.turn = 0;
             call.send(now, view);
-            self.next_due = self.next_due.min(call.due);
+            self.timers.set(call);
         }
     }
 
@@ -513,11 +560,12 @@ impl Calls {
             self.owners.entry(mailbox).and_modify(|owner| owner.alarm = None);
             self.wake(mailbox, view);
         }
-        if now >= self.next_due {
+        if now >= self.timers.next() {
             if view.is_shut_out() {
                 self.forbid_all(view);
             }
-            for call in self.calls.values_mut().filter(|call| call.due <= now) {
+            for id in self.timers.take_due(now, &mut self.calls) {
+                let call = self.calls.get_mut(&id).expect("it was just found");
                 // As TCP restarts its timer: this read's page is queued behind those of earlier ones, which are still coming.
                 // A delayed page may also have been overtaken by smaller ones that were asked for soon after it.
                 let delivery = call.sent_to.and_then(|node| self.deliveries.get(&node));
@@ -527,13 +575,14 @@ impl Calls {
                     && now < last.arrived + view.tuning.resend_after
                 {
                     call.due = last.arrived + view.tuning.resend_after;
+                    self.timers.set(call);
                     continue;
                 }
                 call.turn += 1;
                 call.holders.retain(|node| Some(*node) != call.sent_to);
                 call.send(now, view);
+                self.timers.set(call);
             }
-            self.next_due = self.calls.values().map(|call| call.due).min().unwrap_or(Time::NEVER);
         }
     }
 
@@ -554,7 +603,7 @@ impl Calls {
 
     pub fn wake_at(&self, view: &View) -> Time {
         let alarm = self.alarms.first().map_or(Time::NEVER, |(alarm, _)| *alarm);
-        alarm.min(self.next_due).min(self.subscriptions.wake_at(view))
+        alarm.min(self.timers.next()).min(self.subscriptions.wake_at(view))
     }
 
     /// Wakes the mailbox's owner no later than `time`.

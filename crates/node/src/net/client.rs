@@ -323,12 +323,10 @@ impl Clients {
             return Ok(());
         }
         let request = request.map_or_else(|| Request::from_bytes_at(message, client.version), Ok)?;
-        if matches!(request, Request::Read(_)) {
-            let delay = shared.read_pace.delay(std::time::Instant::now(), client.holder.principal);
-            if !delay.is_zero() {
-                self.worker.notify_engine();
-                tokio::time::sleep(delay).await;
-            }
+        let delay = shared.read_pace.delay(client.holder.principal, &request);
+        if !delay.is_zero() {
+            self.worker.notify_engine();
+            tokio::time::sleep(delay).await;
         }
         client.latency_samples.borrow_mut().start(&request);
         let input = Input::Request {

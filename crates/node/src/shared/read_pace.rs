@@ -7,23 +7,57 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use sennit_wire::Principal;
+use sennit_wire::{Principal, Request};
 
-use crate::timeouts::{READ_BURST, READ_INTERVAL};
+use crate::timeouts::{READ_BURST, READ_INTERVAL, READ_PAUSE};
 
 /// When each principal's bucket will be full again.
 #[derive(Default)]
 pub struct ReadPace(Mutex<FxHashMap<Principal, Instant>>);
 
 impl ReadPace {
-    /// Counts a read, and returns how long it must wait.
-    pub fn delay(&self, now: Instant, principal: Principal) -> Duration {
-        if principal == Principal::UNLIMITED {
-            return Duration::ZERO;
-        }
+    /// Counts a request, and returns how long it must wait.
+    #[inline]
+    pub fn delay(&self, principal: Principal, request: &Request) -> Duration {
+        let cost = match request {
+            _ if principal == Principal::UNLIMITED => return Duration::ZERO,
+            Request::Read(_) => READ_INTERVAL,
+            Request::Subscribe(request) => READ_INTERVAL / 2 * (1 + request.changes.len() as u32),
+            Request::End { .. }
+            | Request::Verify { .. }
+            | Request::Cutoffs { .. }
+            | Request::Cancel { .. } => READ_INTERVAL / 8,
+            _ => return Duration::ZERO,
+        };
+        self.take(Instant::now(), principal, cost)
+    }
+
+    fn take(&self, now: Instant, principal: Principal, cost: Duration) -> Duration {
         let mut buckets = self.0.lock();
         let full_at = buckets.entry(principal).or_insert(now);
-        *full_at = now.max(*full_at) + READ_INTERVAL;
-        full_at.saturating_duration_since(now + READ_BURST)
+        *full_at = now.max(*full_at) + cost;
+        full_at.checked_duration_since(now + READ_BURST).map_or(Duration::ZERO, |debt| debt + READ_PAUSE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// BUG-384.
+    #[test]
+    fn a_flood_is_taken_in_batches_at_its_own_tokens_pace() {
+        let (pace, began) = (ReadPace::default(), Instant::now());
+        let (mut now, mut pauses) = (began, 0);
+        for _ in 0..100_000 {
+            let delay = pace.take(now, Principal(1), READ_INTERVAL);
+            (now, pauses) = (now + delay, pauses + u32::from(!delay.is_zero()));
+        }
+        assert!(
+            (3900..4100).contains(&(now - began).as_millis()) && pauses < 500,
+            "{pauses} in {:?}",
+            now - began
+        );
+        assert_eq!(pace.take(now, Principal(2), READ_INTERVAL), Duration::ZERO);
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Append, ChunksBuilder, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer,
-    ReadId, Record, Request, Response, Selection, Shard, Stamp, Stream, StreamState, TopicId,
+    ReadId, Record, Request, Response, Selection, Shard, Stamp, Stream, StreamState, Subscribe,
+    SubscriptionChange, TopicId,
 };
 
 use super::process::Event;
@@ -98,6 +99,65 @@ fn the_time_of_many_rounds_while_another_appends() {
     assert!(paged(&region).contains(&MARKED));
     (0..100).for_each(|_| region.happen(0, Event::Wait(Duration::from_millis(20))));
     assert_eq!(paged(&region).len(), 15_001);
+}
+
+/// BUG-384.
+#[test]
+fn reads_that_wait_for_an_allowance() {
+    let mut region = Region::new(&[&[0, 1]]);
+    (0..500).for_each(|serial| _ = region.stamp(&Append { confirmed: serial, ..batch(0, serial) }));
+    let Request::Read(read) = read(0, Selection::Only(vec![Shard::ADMISSIONS])) else { unreachable!() };
+    for cursor in 0..20_000 {
+        let read = Read { id: ReadId { cursor, serial: 1 }, ..(*read).clone() };
+        region.nodes[0].request_as(HOG, HOG, Request::Read(Box::new(read)));
+        region.happen(0, Event::Wait(Duration::ZERO));
+    }
+    let answers = region.responses.iter().filter(|it| matches!(it, Response::Read { .. }));
+    assert_eq!(answers.count(), 20_000 - 4096);
+}
+
+fn subscribe(id: u64) -> Request {
+    let changes =
+        vec![(Stream { lane: Lane(0), origin: Origin(0) }, SubscriptionChange::Add(Selection::All))];
+    Request::Subscribe(Box::new(Subscribe {
+        id,
+        serial: 1,
+        changes,
+        window_bytes: 1 << 20,
+        ..Subscribe::default()
+    }))
+}
+
+/// The subscriptions that were sent entries.
+fn updated(region: &Region) -> Vec<u64> {
+    let id = |response: &Response| match response {
+        Response::Update(update) if update.bytes() > 0 => Some(update.id),
+        _ => None,
+    };
+    region.responses.iter().filter_map(id).collect()
+}
+
+#[test]
+fn the_updates_of_a_second() {
+    let mut region = Region::new(&[&[0, 1]]);
+    (100..1100).for_each(|connection| region.nodes[0].request_as(HOG, connection, subscribe(1)));
+    region.nodes[0].request_as(OTHER, OTHER, subscribe(MARKED));
+    region.happen(0, Event::Wait(Duration::from_millis(50)));
+    region.stamp(&batch(0, 0));
+    region.happen(0, Event::Wait(Duration::from_millis(5)));
+    assert_eq!(updated(&region), [MARKED]);
+    region.happen(0, Event::Wait(Duration::from_millis(50)));
+    assert_eq!(updated(&region).len(), 1001);
+}
+
+#[test]
+fn the_work_of_subscriptions() {
+    let mut region = Region::new(&[&[0, 1]]);
+    (1..400_000).for_each(|id| region.nodes[0].request_as(HOG, HOG, subscribe(id)));
+    region.nodes[0].request_as(OTHER, OTHER, subscribe(MARKED));
+    region.stamp(&batch(0, 0));
+    region.happen(0, Event::Wait(Duration::from_millis(5)));
+    assert_eq!(updated(&region), [MARKED]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
-use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection, Stream};
+use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection, Shard, Stream};
 
 use super::Store;
 use crate::cache::Cache;
@@ -111,7 +111,9 @@ impl Store {
 
     /// Whether [`Self::find`] would make a job of this query.
     pub fn needs_disk(&self, query: &Query) -> bool {
-        !matches!(self.plan(query), ReadPlan::Answer(_) | ReadPlan::Scanned { .. })
+        let is_cached = matches!(query.want, Want::Chunks(_))
+            && self.log(query.stream).cache.slots_from(&query.seek).is_ok_and(|it| !it.is_empty());
+        !is_cached && !matches!(self.plan(query), ReadPlan::Answer(_) | ReadPlan::Scanned { .. })
     }
 
     /// The work of all the answers from memory so far. Looking for one shard in one record counts as 1.
@@ -356,7 +358,22 @@ fn plan_for_few_shards(query: &Query, cache: &Cache, slots: Range<usize>) -> Opt
     let affordable = slots.start..slots.end.min(slots.start + MAX_CACHED_RECORDS);
     let slots = cache.slots_through(affordable, |record| query.ends_at(record.stream_state().closed));
     let cost = slots.len() * shards.len().max(1);
-    Some(ReadPlan::Scanned { answer: query.answer_from(cache.holding(slots, shards)), cost })
+    let answer = all_admissions(query, cache, slots.clone())
+        .unwrap_or_else(|| query.answer_from(cache.holding(slots, shards)));
+    Some(ReadPlan::Scanned { answer, cost })
+}
+
+/// The answer to a query for the admissions, if one page has room for those of all these records.
+fn all_admissions(query: &Query, cache: &Cache, slots: Range<usize>) -> Option<Answer> {
+    let Want::Chunks(selection) = &query.want else { return None };
+    if selection.listed() != [Shard::ADMISSIONS] || slots.len() * MIN_CHUNK_BYTES > query.limit_bytes() {
+        return None;
+    }
+    let chunks = cache.admissions_in(slots.clone()).filter(|it| it.len() < query.limit_bytes())?;
+    let last = cache.in_slots(slots.end - 1..slots.end).next()?.header();
+    let mut page = page_through(&last.stream_state, &last.open_reservations, selection);
+    page.fragments.extend((!chunks.is_empty()).then(|| chunks.into()));
+    Some(Answer::Page(page))
 }
 
 fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {

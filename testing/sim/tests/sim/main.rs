@@ -49,6 +49,7 @@ mod overrule;
 mod overruled_keys;
 mod pacing;
 mod planned_moves;
+mod reader_costs;
 mod restored_regions;
 mod restores;
 mod retention_changes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Counter, Fate, Party, ReaderId, SessionId, Shape, World};
-use sennit_wire::{Lane, Origin, Request, Response};
+use sennit_wire::{Lane, Origin, Request, Response, Shard};
 
 const EAST: Origin = Origin(0);
 const FAR: Origin = Origin(1);
@@ -106,6 +106,32 @@ fn a_reader_that_stops_holds_up_no_other_and_joins_again() {
     assert!(scene.delivered(1) >= other + 45);
     scene.append_for(SECOND);
     assert!(reads.count() > 0, "the client kept more for it than a reader may hold");
+    scene.finish();
+}
+
+#[test]
+fn an_entry_that_overruns_the_window_drops_only_its_own_readers() {
+    let mut shape = Shape::of(&[4, 3], 3, SHARDS);
+    shape.cluster.max_entry_bytes = 1 << 20;
+    let mut scene = Scene::of(shape);
+    let own = scene.count_reads();
+    let others = scene.world.count_messages(|it| {
+        let Some(Request::Read(read)) = it.request() else { return false };
+        !read.selection.contains(0.into()) && !read.selection.contains(Shard::ADMISSIONS)
+    });
+    for writer in scene.writers.repeat(3) {
+        // They share a record.
+        scene.world.append_sized(writer, &[3], 100);
+        scene.world.append_sized(writer, &[0], 900 << 10);
+        scene.world.append_sized(writer, &[3], 100);
+        scene.append_for(SECOND / 2);
+    }
+    assert!(
+        own.count() > 0 && others.count() == 0,
+        "{} reads, {} of other shards",
+        own.count(),
+        others.count()
+    );
     scene.finish();
 }
 

@@ -190,6 +190,7 @@ impl AdmissionCursor {
             self.is_asking = false;
         }
         if !self.is_needed || self.is_asking {
+            self.waiting_since = None;
             return;
         }
         if self.await_shared(ctx) {

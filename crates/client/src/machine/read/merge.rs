@@ -137,6 +137,10 @@ impl Merge {
             cursor.review_membership(ctx);
             has_joined |= cursor.is_subscribed() && !was_subscribed;
         }
+        // Whatever it still waits for sets the alarm again. One that is left from an earlier wait would wake it for nothing.
+        if self.cursors().all(|cursor| cursor.is_subscribed()) {
+            ctx.calls.clear_alarm(ctx.mailbox);
+        }
         let subscribed = self.local.iter().find(|cursor| cursor.is_subscribed());
         self.admissions.subscribed =
             subscribed.filter(|_| !self.remote.is_empty()).map(|cursor| cursor.stream);
@@ -294,7 +298,12 @@ impl Merge {
         };
         let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();
         self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
-        self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&deps, cursor.stream.origin));
+        // A subscription wakes an idle reader at its next entry. To follow admissions until then would wake it at every update.
+        let is_idle = first_local.is_none()
+            && self.remote.iter().all(|it| it.is_subscribed() && it.buffer.front().is_none());
+        for cursor in &mut self.remote {
+            cursor.need = if is_idle { Stamp::ZERO } else { admitted(&deps, cursor.stream.origin) };
+        }
     }
 }
 

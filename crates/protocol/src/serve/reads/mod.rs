@@ -12,7 +12,6 @@
 //!
 //! See journal/60.
 
-mod allowance;
 mod pace;
 mod queue;
 mod slots;
@@ -73,7 +72,9 @@ impl ReadService {
             }
             _ => {
                 queue.remove(key);
-                if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM) {
+                if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM)
+                    || self.slots.is_flooding(principal)
+                {
                     return answer(ctx, from, read.id, ReadAnswer::Elsewhere);
                 }
                 queue.insert(ctx, key, Subscription::new(ctx, from, principal, read));
@@ -85,7 +86,7 @@ impl ReadService {
     }
 
     pub fn record_append(&mut self, now: Time, principal: Principal) {
-        self.slots.allowances.record_append(now, principal);
+        self.slots.appenders.record(now, principal);
     }
 
     pub fn cancel(&mut self, from: ConnectionId, lane: Lane, cursor: u64) {

@@ -25,7 +25,7 @@ pub(super) type CursorKey = (ConnectionId, u64);
 
 pub(super) struct SubscriptionIndex {
     stream: Stream,
-    reads: BTreeMap<CursorKey, Subscription>,
+    reads: BTreeMap<CursorKey, Box<Subscription>>,
     /// The weight of each principal's `reads`.
     pub shares: Shares,
     /// The stream's tip and admitted epoch when its reads were last woken.
@@ -57,7 +57,7 @@ impl SubscriptionIndex {
     }
 
     pub fn get(&self, cursor: CursorKey) -> Option<&Subscription> {
-        self.reads.get(&cursor)
+        self.reads.get(&cursor).map(Box::as_ref)
     }
 
     pub fn len(&self) -> usize {
@@ -76,7 +76,7 @@ impl SubscriptionIndex {
         read.resume_search(ctx, &self.searches);
         read.skip_archive(&ctx.store);
         self.shares.add(read.principal, read.weight());
-        assert!(self.reads.insert(cursor, read).is_none(), "Q3: a cursor has one read of a stream");
+        assert!(self.reads.insert(cursor, Box::new(read)).is_none(), "Q3: a cursor has one read of a stream");
     }
 
     pub fn remove(&mut self, cursor: CursorKey) {

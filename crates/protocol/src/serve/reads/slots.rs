@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use sennit_storage::Ticket;
 use sennit_wire::{Principal, RateWindow, Shares, Time};
 
-use super::allowance::Allowances;
 use crate::context::ReadKey;
+use crate::serve::allowance::{Allowances, Appenders};
 use crate::timeouts::QUEUED_READ_INTERVAL;
 
 /// Enough to keep the disk's threads busy from one round to the next.
@@ -23,6 +23,9 @@ const MAX_RUNNING_IN_BUCKET: usize = 8;
 
 /// About 2 ms of the protocol's thread, in the units of [`scan_cost`](sennit_storage::Store::scan_cost).
 const ROUND_SCAN_COST: usize = 32 << 10;
+
+/// A principal that has spent its allowance is refused new reads while it has this many waiting.
+const MAX_UNAFFORDABLE_READS: usize = 4096;
 
 /// Queues with no more reads than this are cleared of cancelled ones at every tick.
 const MAX_SWEPT_READS: usize = 1024;
@@ -49,6 +52,7 @@ pub(super) struct ReadSlots {
     running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,
     last_place: QueuePlace,
     pub allowances: Allowances,
+    pub appenders: Appenders,
     round_began: Time,
     /// How many reads the disk has lately finished, once it has finished any.
     finished: Option<RateWindow>,
@@ -93,6 +97,12 @@ impl ReadSlots {
         !self.allowances.is_spent(self.round_began, principal)
     }
 
+    /// Whether a principal has so many reads waiting for its allowance that it may not add another.
+    pub fn is_flooding(&self, principal: Principal) -> bool {
+        let queue = self.pools[ReadClass::Memory as usize].queued.get(&principal);
+        queue.is_some_and(|queue| queue.len() >= MAX_UNAFFORDABLE_READS) && !self.is_allowed(principal)
+    }
+
     /// Reads that wait for their allowance go on in a round that comes anyway.
     pub fn wants_round(&self) -> bool {
         self.pools[ReadClass::Memory as usize].queued.keys().any(|principal| self.is_allowed(*principal))
@@ -100,7 +110,8 @@ impl ReadSlots {
 
     pub fn charge(&mut self, principal: Principal, scan_cost: usize) {
         self.pools[ReadClass::Memory as usize].shares.add(principal, scan_cost);
-        self.allowances.charge(self.round_began, principal, scan_cost);
+        let price = self.appenders.price(self.round_began, principal, scan_cost);
+        self.allowances.charge(self.round_began, principal, price);
     }
 
     pub fn begin_round(&mut self, now: Time) {

@@ -7,6 +7,7 @@
 //! between updates, so that their writes take a bounded part of the node. See journal/301.
 
 mod admissions;
+mod due;
 mod source;
 mod subscriber;
 
@@ -21,6 +22,7 @@ use sennit_wire::{
     Time,
 };
 
+use self::due::{Due, UNCROWDED_SUBSCRIBERS};
 use self::source::{Irregular, Source};
 use self::subscriber::{MAX_ADMISSIONS, Subscriber};
 use crate::context::NodeContext;
@@ -28,14 +30,14 @@ use crate::diagnostics::QueueSize;
 use crate::keep::history::doubtful_end;
 use crate::lane::replica::Replica;
 use crate::messages::ConnectionId;
-use crate::timeouts::{CROWDED_UPDATE_INTERVAL, MAX_LINGER, UPDATE_COST_INTERVAL};
+use crate::serve::allowance::Allowances;
 
 /// The most shards that subscribers may name. It is [shared](Shares) among principals, and a stream counts as several.
 const MAX_SHARDS: usize = 1 << 21;
 const SHARDS_PER_FEED: usize = 4;
 
-/// A node with more subscribers than this asks them to spread, so that each needs updates from fewer nodes.
-const UNCROWDED_SUBSCRIBERS: usize = 8;
+/// What a change to a subscription costs its [allowance](Allowances), besides one for each shard.
+const CHANGE_COST: usize = 16;
 
 /// An update of this size gains nothing by waiting.
 const FULL_UPDATE_BYTES: usize = 64 << 10;
@@ -48,8 +50,9 @@ pub(crate) struct Subscriptions {
     sources: FxHashMap<Stream, Source>,
     admissions: Admissions,
     shares: Shares,
-    /// The subscribers that have a reason for an update, by when they had their last.
-    due: BTreeSet<(Time, ConnectionId)>,
+    allowances: Allowances,
+    /// The subscribers that have a reason for an update.
+    due: Due,
     /// Those for which any stream's growth will be one.
     watching: BTreeSet<ConnectionId>,
     wake_at: Option<Time>,
@@ -83,8 +86,13 @@ impl Subscriptions {
             self.schedule(from);
         }
         for (stream, change) in changes {
+            self.allowances.charge(ctx.now, principal, CHANGE_COST);
             match change {
+                SubscriptionChange::Add(_) if self.allowances.is_spent(ctx.now, principal) => {
+                    self.end(from, stream)
+                }
                 SubscriptionChange::Add(selection) => {
+                    self.allowances.charge(ctx.now, principal, selection.listed().len());
                     let is_allowed =
                         selection.fits(ctx.setup.layout) && self.shares.admits(principal, MAX_SHARDS);
                     match is_allowed && is_serving(ctx, replicas, stream) {
@@ -167,7 +175,7 @@ impl Subscriptions {
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         let Some(subscriber) = self.subscribers.get(&connection) else { return };
-        self.due.remove(&(subscriber.due.unwrap_or_default(), connection));
+        self.due.of(subscriber.principal).remove(&(subscriber.due.unwrap_or_default(), connection));
         self.watching.remove(&connection);
         for stream in Vec::from_iter(subscriber.feeds.keys().copied()) {
             self.forget(connection, stream);
@@ -179,26 +187,16 @@ impl Subscriptions {
         self.active > UNCROWDED_SUBSCRIBERS
     }
 
-    /// The least time between a subscriber's updates, unless they are full.
-    fn spacing(&self, ctx: &NodeContext) -> Duration {
-        match self.due.len() {
-            0..=UNCROWDED_SUBSCRIBERS => Duration::ZERO,
-            waiting if !ctx.flow.interval.is_batching() => {
-                (UPDATE_COST_INTERVAL * waiting as u32).min(MAX_LINGER)
-            }
-            waiting => (UPDATE_COST_INTERVAL * waiting as u32).clamp(CROWDED_UPDATE_INTERVAL, MAX_LINGER),
-        }
-    }
-
     /// Notes a reason for an update. They are in the order of the last ones, and one that cannot wait is first.
     fn schedule(&mut self, connection: ConnectionId) {
         let subscriber = self.subscriber(connection);
         let is_urgent = subscriber.gathered_bytes >= FULL_UPDATE_BYTES || !subscriber.ended.is_empty();
         let place = if is_urgent { Time::default() } else { subscriber.updated };
-        let before = subscriber.due.replace(place);
+        let (before, principal) = (subscriber.due.replace(place), subscriber.principal);
         if before != Some(place) {
-            self.due.remove(&(before.unwrap_or_default(), connection));
-            self.due.insert((place, connection));
+            let due = self.due.of(principal);
+            due.remove(&(before.unwrap_or_default(), connection));
+            due.insert((place, connection));
         }
     }
 
@@ -226,15 +224,10 @@ impl Subscriptions {
                 }
             }
         }
-        let (spacing, outputs) = (self.spacing(ctx), ctx.outputs.len());
-        while let Some(&(updated, connection)) = self.due.first() {
-            if ctx.now < updated + spacing {
-                self.wake_at = Some(updated + spacing);
-                break;
-            }
-            self.due.pop_first();
-            self.send_update(ctx, connection, spacing);
-        }
+        let ((due, next), outputs) =
+            (self.due.take(ctx.now, ctx.flow.interval.is_batching()), ctx.outputs.len());
+        self.wake_at = Some(next);
+        due.into_iter().for_each(|(connection, spacing)| self.send_update(ctx, connection, spacing));
         // One round's updates could not have shared a write, however many they are.
         if ctx.outputs.len() > outputs {
             ctx.flow.interval.record_background(ctx.now);
@@ -261,31 +254,38 @@ impl Subscriptions {
     /// Gives the chunks of a stream's new records to those who want them. Returns whether there were any records.
     fn hand_out(&mut self, ctx: &NodeContext, stream: Stream) -> Result<bool, Irregular> {
         let Some(source) = self.sources.get_mut(&stream) else { return Ok(false) };
-        let (before, admitted) = (source.through.position, self.admissions.deps()[stream.origin]);
-        let (mut served, mut overrun) = (Vec::new(), BTreeSet::new());
+        // A remote entry cannot be delivered until its own lane has logged its admission. Sent sooner, it would wake its reader twice.
+        let admitted = self.admissions.deps()[stream.origin].min(ctx.tip(stream.lane).deps[stream.origin]);
+        let (before, mut served, mut overrun) = (source.through.position, Vec::new(), Vec::new());
         while let Some(record) = source.take_next(ctx, admitted)? {
             let mut give = |connection: ConnectionId, range: Range<usize>| {
                 let subscriber = self.subscribers.get_mut(&connection).expect("only a subscriber is indexed");
                 let had_bytes = subscriber.gathered_bytes;
                 let has_room = subscriber.gather(stream, &record, range);
-                if !has_room {
-                    overrun.insert(connection);
-                } else if had_bytes == 0
-                    || (had_bytes..=subscriber.gathered_bytes).contains(&FULL_UPDATE_BYTES)
-                {
+                if had_bytes == 0 || (had_bytes..=subscriber.gathered_bytes).contains(&FULL_UPDATE_BYTES) {
                     served.push(connection);
                 }
+                has_room
             };
             if !source.wanted.of_all().is_empty() && !record.numbered_chunks().is_empty() {
-                source
-                    .wanted
-                    .of_all()
-                    .iter()
-                    .for_each(|connection| give(*connection, record.numbered_chunks()));
+                let earlier = overrun.len();
+                for connection in source.wanted.of_all() {
+                    if !give(*connection, record.numbered_chunks()) {
+                        overrun.push((*connection, Selection::All));
+                    }
+                }
+                // From this very record on, they get the shards that they name one by one.
+                for (connection, selection) in &overrun[earlier..] {
+                    source.wanted.remove(*connection, selection);
+                }
             }
             if source.wanted.names_shards() {
                 for (shard, range) in record.chunk_ranges() {
-                    source.wanted.of_shard(shard).for_each(|connection| give(connection, range.clone()));
+                    for connection in source.wanted.of_shard(shard) {
+                        if !give(connection, range.clone()) {
+                            overrun.push((connection, Selection::Only(vec![shard])));
+                        }
+                    }
                 }
             }
         }
@@ -294,14 +294,29 @@ impl Subscriptions {
         }
         source.sign(ctx);
         served.into_iter().for_each(|connection| self.schedule(connection));
-        for connection in overrun {
+        for (connection, selection) in overrun {
             reached!("a subscriber's window was full");
-            self.end(connection, stream);
+            self.remove(connection, stream, &selection);
+            self.subscriber(connection).overrun.push((stream, selection));
+            self.schedule(connection);
         }
         Ok(true)
     }
 
+    /// A subscriber whose principal cannot afford its work loses its streams. Its readers' own reads then wait their turn.
+    fn charge(&mut self, now: Time, connection: ConnectionId) {
+        let subscriber = self.subscribers.get_mut(&connection).expect("only a subscriber is indexed");
+        let cost = std::mem::take(&mut subscriber.gathered_chunks) + subscriber.feeds.len();
+        self.allowances.charge(now, subscriber.principal, cost);
+        if self.allowances.is_spent(now, subscriber.principal) {
+            let streams = Vec::from_iter(subscriber.feeds.keys().copied());
+            subscriber.ended.extend(&streams);
+            streams.into_iter().for_each(|stream| self.forget(connection, stream));
+        }
+    }
+
     fn send_update(&mut self, ctx: &mut NodeContext, connection: ConnectionId, spacing: Duration) {
+        self.charge(ctx.now, connection);
         let subscriber = self.subscribers.get_mut(&connection).expect("only a subscriber is indexed");
         subscriber.due = None;
         if ctx.now < subscriber.watches_until {
@@ -326,6 +341,7 @@ impl Subscriptions {
 
     /// To be called after the reads' tick, which begins the list of tailed lanes.
     pub fn tick(&mut self, ctx: &mut NodeContext) {
+        self.allowances.tick(ctx.now);
         for stream in self.sources.keys() {
             ctx.store.keep_cached(*stream);
             if !ctx.stream_users.tailed_lanes.contains(&stream.lane) {

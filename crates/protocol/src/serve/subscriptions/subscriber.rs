@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use sennit_wire::{
-    Admissions, Epoch, Fragments, Index, Principal, Record, Shard, Stream, StreamUpdate, Time, Update,
+    Admissions, Epoch, Fragments, Index, Principal, Record, Selection, Shard, Stream, StreamUpdate, Time,
+    Update,
 };
 
 use super::source::Source;
@@ -14,17 +15,24 @@ use crate::messages::ConnectionId;
 /// A subscriber that has had no entries for long needs no admission but those of its next ones, which are recent.
 pub(super) const MAX_ADMISSIONS: usize = 16;
 
+/// Larger chunks may not fill a window, so that the readers of quiet shards do not drop out with those of a busy one.
+const SMALL_CHUNK_BYTES: usize = 4 << 10;
+
 pub(super) struct Subscriber {
     pub principal: Principal,
     pub id: u64,
     pub applied: u64,
     pub feeds: FxHashMap<Stream, Feed>,
     pub ended: Vec<Stream>,
+    pub overrun: Vec<(Stream, Selection)>,
     /// The bytes of fragments that have been sent, and that have gathered since.
     sent_bytes: u64,
     pub gathered_bytes: usize,
     /// Their sum may not pass this.
     limit_bytes: u64,
+    /// The end of the window, which is kept for small chunks.
+    reserved_bytes: u64,
+    pub gathered_chunks: usize,
     /// Until then it gets updates that have no entries.
     pub watches_until: Time,
     /// Its last request calls for an update.
@@ -53,9 +61,12 @@ impl Subscriber {
             applied: 0,
             feeds: FxHashMap::default(),
             ended: Vec::new(),
+            overrun: Vec::new(),
             sent_bytes: 0,
             gathered_bytes: 0,
             limit_bytes: 0,
+            reserved_bytes: 0,
+            gathered_chunks: 0,
             watches_until: Time::default(),
             is_owed: false,
             due: None,
@@ -67,11 +78,14 @@ impl Subscriber {
 
     pub fn open_window(&mut self, received_bytes: u64, window_bytes: u32) {
         self.limit_bytes = received_bytes.min(self.sent_bytes) + u64::from(window_bytes);
+        self.reserved_bytes = u64::from(window_bytes / 8);
     }
 
     /// Returns whether its window has room for these chunks.
     pub fn gather(&mut self, stream: Stream, record: &Record, range: Range<usize>) -> bool {
-        if self.sent_bytes + (self.gathered_bytes + range.len()) as u64 > self.limit_bytes {
+        self.gathered_chunks += 1;
+        let reserved_bytes = if range.len() > SMALL_CHUNK_BYTES { self.reserved_bytes } else { 0 };
+        if self.sent_bytes + (self.gathered_bytes + range.len()) as u64 + reserved_bytes > self.limit_bytes {
             return false;
         }
         self.gathered_bytes += range.len();
@@ -103,7 +117,12 @@ impl Subscriber {
             });
         }
         let has_admissions = admissions.through != self.admissions_through;
-        if streams.is_empty() && self.ended.is_empty() && !has_admissions && !self.is_owed {
+        if streams.is_empty()
+            && self.ended.is_empty()
+            && self.overrun.is_empty()
+            && !has_admissions
+            && !self.is_owed
+        {
             return None;
         }
         let new_admissions = has_admissions.then(|| admissions.tail(self.admissions_through, MAX_ADMISSIONS));
@@ -114,6 +133,7 @@ impl Subscriber {
             number: self.updates,
             applied: self.applied,
             ended: std::mem::take(&mut self.ended),
+            overrun: std::mem::take(&mut self.overrun),
             streams,
             admissions: new_admissions,
             ..Update::default()

@@ -60,11 +60,20 @@ fn plan(run: &Run, reader: &ExtraReader, origin: Origin, numbers: &mut RangeFrom
 
 /// A client's readers share its thread.
 pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
-    let (mut clients, mut numbers) = (Vec::new(), 1..);
+    let (mut clients, mut numbers) = (Vec::<Vec<Extra>>::new(), 1..);
     for reader in run.workload.reader.iter().filter(|reader| reader.at < run.workload.duration) {
         let is_wanted = |origin| reader.every_region || origin == run.origin_of(&reader.region);
         for origin in run.origins.iter().filter(|origin| is_wanted(**origin) && run.leads(**origin)) {
-            clients.extend(plan(run, reader, *origin, &mut numbers));
+            let planned = plan(run, reader, *origin, &mut numbers);
+            match clients.iter_mut().rfind(|it| reader.joins_last_client && it[0].seen.region == *origin) {
+                Some(last) => {
+                    let client = last[0].client.clone();
+                    last.extend(
+                        planned.into_iter().flatten().map(|it| Extra { client: client.clone(), ..it }),
+                    );
+                }
+                None => clients.extend(planned),
+            }
         }
     }
     let mut threads = Vec::from_iter(std::iter::repeat_with(Vec::new).take(SHARED_THREADS));

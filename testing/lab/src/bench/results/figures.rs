@@ -74,6 +74,8 @@ pub struct SecondFigures {
     pub append_p99_ms: Option<f64>,
     pub local_delivery_p99_ms: Option<f64>,
     pub remote_delivery_p99_ms: Option<f64>,
+    pub extra_delivery_p99_ms: Option<f64>,
+    pub poll_p99_ms: Option<f64>,
     pub server_cores: f64,
     pub failovers: u64,
 }
@@ -288,6 +290,8 @@ impl SecondFigures {
             append_p99_ms: p99_ms(Wait::Append),
             local_delivery_p99_ms: p99_ms(Wait::LocalDelivery),
             remote_delivery_p99_ms: p99_ms(Wait::RemoteDelivery),
+            extra_delivery_p99_ms: p99_ms(Wait::ExtraDelivery),
+            poll_p99_ms: p99_ms(Wait::Poll),
             server_cores: second.count(Count::ServerCpuMs) as f64 / 1e3,
             failovers: second.count(Count::Failovers),
         }

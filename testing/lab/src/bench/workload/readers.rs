@@ -36,6 +36,9 @@ pub struct ExtraReader {
     pub count: usize,
     /// How many clients they share. By default, each has its own.
     pub clients: Option<usize>,
+    /// They all use the last client that an earlier table made in their region, if there is one.
+    #[serde(default)]
+    pub joins_last_client: bool,
     /// Each reads only this many of the shards, picked at random.
     pub width: Option<usize>,
     pub pause: Option<Pause>,

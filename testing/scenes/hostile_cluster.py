@@ -1,5 +1,5 @@
 """A private `sennit dev` with TLS and tokens, calls to its HTTP port, and enough of the native protocol for a hostile client."""
-import base64, contextlib, hashlib, http.client, json, os, shutil, socket, ssl, struct, subprocess, tempfile
+import contextlib, http.client, json, os, shutil, socket, ssl, struct, subprocess, tempfile
 import threading, time, tomllib
 
 BIN = os.environ.get("SENNIT", "sennit")
@@ -70,32 +70,14 @@ class Dev:
         except ValueError:
             return response.status, data
 
-    def pid(self, node):
-        """That of one of this cluster's nodes, or None if it is not running."""
-        for pid in filter(str.isdigit, os.listdir("/proc")):
-            with contextlib.suppress(OSError):
-                if f"{self.dir}/{node}/node.toml".encode() in open(f"/proc/{pid}/cmdline", "rb").read():
-                    return int(pid)
-
     def log(self, node):
         return open(f"{self.dir}/{node}/node.log", errors="replace").read()
 
-    def panics(self):
-        lines = [(node, self.log(node).splitlines()) for node in self.nodes]
-        return [(node, *log[at:at + 2]) for node, log in lines for at, line in enumerate(log) if "panicked" in line]
-
-    def lane_of(self, shard):
-        place = shard if shard < 1 << 62 else (shard >> 10 & (1 << 52) - 1) + (shard & 1023)
-        return place % self.lanes
-
-
-def megabytes(pid, field="VmRSS"):
-    with contextlib.suppress(OSError, StopIteration):
-        return next(int(line.split()[1]) for line in open(f"/proc/{pid}/status") if line.startswith(field)) >> 10
-    return 0
-
 
 # The encoding of crates/wire.
+
+VERSION, PONG = 6, 1
+
 
 def v(*numbers):
     out = bytearray()
@@ -109,10 +91,6 @@ def v(*numbers):
 
 def sized(data): return v(len(data)) + data
 def vec(items): items = list(items); return v(len(items)) + b"".join(items)
-def stamp(epoch, tick=0, lane=0, origin=0): return v(epoch, tick << 16 | lane << 4 | origin)
-def ranges(pairs): return vec(v(first, last) for first, last in pairs)
-def topic_id(name): return int.from_bytes(hashlib.sha256(name.encode()).digest()[:8], "big") >> 12 & ~(1 << 51) | name.startswith("_snapshot.") << 51
-def shard(topic, number): return 1 << 62 | topic_id(topic) << 10 | number
 
 
 TABLE = []
@@ -130,28 +108,10 @@ def crc(data):
 
 
 def frame(message): return struct.pack("<II", len(message), crc(message)) + message
-def text(prefix, data): return prefix + base64.urlsafe_b64encode(data + struct.pack("<I", crc(data))).decode().rstrip("=")
-
-
-class Input:
-    def __init__(self, data):
-        self.data, self.at = data, 0
-
-    def number(self):
-        value = shift = 0
-        while True:
-            byte = self.data[self.at]
-            self.at, value, shift = self.at + 1, value | (byte & 127) << shift, shift + 7
-            if byte < 128:
-                return value
-
-    def numbers(self, count): return [self.number() for _ in range(count)]
-    def sized(self): length = self.number(); self.at += length; return self.data[self.at - length:self.at]
-    def list(self, item): return [item() for _ in range(self.number())]
 
 
 class Native:
-    """A client's connection to one node. `heads` has each lane's head, and `clock` the node's newest stamp, encoded."""
+    """A client's connection to one node."""
 
     def __init__(self, dev, node, token, timeout=30):
         host, port = dev.nodes[node]["address"].rsplit(":", 1)
@@ -159,13 +119,9 @@ class Native:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.file, conf = self.socket.makefile("rb"), dev.conf
         layout = v(conf["shards"], conf["lanes"], conf["max_entry_bytes"], conf.get("stagger", 0), 0)
-        self.send(v(4, 4, dev.id) + layout + v(dev.nodes[node]["id"], 0, 1) + sized(token.encode()))
+        self.send(v(VERSION, VERSION, dev.id) + layout + v(dev.nodes[node]["id"], 0, 1) + sized(token.encode()))
         assert (greeting := self.receive())[0] == 0, greeting
-        routes, names = Input(self.receive()), {it["id"]: name for name, it in dev.nodes.items()}
-        routes.numbers(3)
-        routes.list(lambda: (routes.number(), routes.sized(), routes.sized(), routes.number() and routes.sized(), routes.sized()))
-        self.heads = routes.list(lambda: (routes.number(), names[routes.list(routes.number)[0]])[1])
-        self.clock = v(*Input(self.expect(1)).numbers(3)[1:])
+        self.expect(PONG)
 
     def send(self, message):
         self.socket.sendall(frame(message))
@@ -185,20 +141,11 @@ class Native:
             pass
         return message
 
-    def ping(self):
-        self.send(b"\0")
-        self.clock = v(*Input(self.expect(1)).numbers(3)[1:])
-
     def close(self):
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
         self.file.close()
         self.socket.close()
-
-
-def append_request(lane, writer, serial, confirmed, after, batch):
-    """Request::Append with Body::Batch."""
-    return v(1, lane, writer, 0, 0, serial, confirmed) + after + v(0, 0, 0) + sized(batch)
 
 
 class Appender(threading.Thread):
