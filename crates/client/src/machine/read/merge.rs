@@ -298,12 +298,7 @@ impl Merge {
         };
         let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();
         self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
-        // A subscription wakes an idle reader at its next entry. To follow admissions until then would wake it at every update.
-        let is_idle = first_local.is_none()
-            && self.remote.iter().all(|it| it.is_subscribed() && it.buffer.front().is_none());
-        for cursor in &mut self.remote {
-            cursor.need = if is_idle { Stamp::ZERO } else { admitted(&deps, cursor.stream.origin) };
-        }
+        self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&deps, cursor.stream.origin));
     }
 }
 

@@ -254,8 +254,7 @@ impl Subscriptions {
     /// Gives the chunks of a stream's new records to those who want them. Returns whether there were any records.
     fn hand_out(&mut self, ctx: &NodeContext, stream: Stream) -> Result<bool, Irregular> {
         let Some(source) = self.sources.get_mut(&stream) else { return Ok(false) };
-        // A remote entry cannot be delivered until its own lane has logged its admission. Sent sooner, it would wake its reader twice.
-        let admitted = self.admissions.deps()[stream.origin].min(ctx.tip(stream.lane).deps[stream.origin]);
+        let admitted = self.admissions.deps()[stream.origin];
         let (before, mut served, mut overrun) = (source.through.position, Vec::new(), Vec::new());
         while let Some(record) = source.take_next(ctx, admitted)? {
             let mut give = |connection: ConnectionId, range: Range<usize>| {
