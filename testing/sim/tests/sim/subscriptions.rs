@@ -220,16 +220,17 @@ fn reads_from_bookmarks_take_one_page_of_each_stream_and_share_their_question_to
     scene.finish();
 }
 
-/// No other entry brings its client an update, and many of its own come before they are admitted.
+/// No other entry brings its client an update, and in a busy lane its own may come before they are admitted.
 #[test]
 fn a_lone_tail_of_a_quiet_shard_gets_each_remote_entry_promptly() {
     let mut world = World::healthy(Shape::of(&[3, 3], 3, SHARDS));
     let (writer, session) = (world.new_session(FAR), world.new_session(EAST));
     let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
+    world.run_for(2 * SECOND);
     for appended in 1..=12 {
-        for step in 0..250 {
-            world.append(writer, &[if step == 20 + appended { 0 } else { 1 + step % (SHARDS - 1) }]);
-            world.run_for(Duration::from_micros(1700));
+        for step in 0..800 {
+            world.append(writer, &[if step == 100 + appended { 0 } else { 1 + step % (SHARDS - 1) }]);
+            world.run_for(Duration::from_micros(500));
         }
         assert_eq!(world.reading(reader).delivered.len(), appended as usize, "an entry took over 0.35 s");
     }

@@ -43,8 +43,6 @@ struct Feed {
     unconfirmed: Option<u64>,
     /// The members that wait for such a request, each with its serial.
     joining: Vec<(u64, CallId)>,
-    /// The readers for which the last update had only entries that are not yet admitted. The next one wakes them.
-    early: Vec<Mailbox>,
     /// Without its fragments.
     latest: StreamUpdate,
 }
@@ -57,8 +55,6 @@ struct Member {
     /// The record after which its chunks have gathered, and the watermark there.
     after: Option<(Index, Stamp)>,
     gathered: Fragments,
-    /// Its reader has been woken for what has gathered.
-    is_woken: bool,
     /// Its cursor has taken a page, and so is at one of the feed's own records.
     has_taken: bool,
 }
@@ -121,7 +117,6 @@ impl Subscriptions {
             members: 0,
             unconfirmed: None,
             joining: Vec::new(),
-            early: Vec::new(),
             latest: StreamUpdate::default(),
         });
         feed.members += 1;
@@ -133,16 +128,7 @@ impl Subscriptions {
         let (after, gathered) = (feed.unconfirmed.is_none().then(|| feed.place()), Fragments::default());
         self.members.insert(
             call,
-            Member {
-                mailbox,
-                stream,
-                selection,
-                limit_bytes,
-                after,
-                gathered,
-                is_woken: false,
-                has_taken: false,
-            },
+            Member { mailbox, stream, selection, limit_bytes, after, gathered, has_taken: false },
         );
     }
 
@@ -220,11 +206,11 @@ impl Subscriptions {
         let member = self.members.get_mut(&call)?;
         let Feed { node, latest: StreamUpdate { through, open_reservations, signature, .. }, .. } =
             &self.feeds[&member.stream];
-        member.is_woken = false;
         let is_same_history = member.has_taken || through.position.generation == seen.generation;
         if !is_same_history {
             return None;
         } else if through.position.index <= seen.index {
+            // Its reader is woken only by the first chunk to gather.
             member.gathered = Fragments::default();
             return None;
         }
@@ -325,35 +311,25 @@ impl Subscriptions {
         };
         view.see_read(part.stream, &part.through, part.signature);
         let mut overrun = Vec::new();
-        self.woken.append(&mut feed.early);
-        let mut give = |call: CallId, fragment: &Bytes, range, is_early: bool| {
+        let mut give = |call: CallId, fragment: &Bytes, range| {
             let Some(member) = self.members.get_mut(&call).filter(|member| member.after.is_some()) else {
                 return;
             };
             if member.gathered.bytes() > member.limit_bytes {
                 return overrun.push(call);
-            } else if is_early {
-                feed.early.push(member.mailbox);
-            } else if !member.is_woken {
-                member.is_woken = true;
+            } else if member.gathered.bytes() == 0 && self.woken.last() != Some(&member.mailbox) {
                 self.woken.push(member.mailbox);
             }
             member.gathered.add(fragment, range);
         };
         for fragment in std::mem::take(&mut part.fragments) {
             // A cursor leaves out what it did not ask for.
-            feed.wanted.of_all().iter().for_each(|call| give(*call, &fragment, 0..fragment.len(), false));
+            feed.wanted.of_all().iter().for_each(|call| give(*call, &fragment, 0..fragment.len()));
             let mut start = 0;
             for chunk in chunks(&fragment).take_while(|_| feed.wanted.names_shards()) {
                 let chunk = chunk?;
                 let range = start..start + chunk.bytes.len();
-                // The record that closes an admitted epoch has the entries of the next.
-                let is_early = part.stream.origin != view.origin
-                    && chunk.newest.epoch() > part.through.closed
-                    && chunk.entries().flatten().all(|entry| entry.stamp.epoch() > part.through.closed);
-                feed.wanted
-                    .of_shard(chunk.shard)
-                    .for_each(|call| give(call, &fragment, range.clone(), is_early));
+                feed.wanted.of_shard(chunk.shard).for_each(|call| give(call, &fragment, range.clone()));
                 start = range.end;
             }
         }
