@@ -16,7 +16,7 @@ use super::answer;
 use super::pace::Pace;
 use super::queue::{SearchKey, Searches};
 use super::slots::{QueuePlace, ReadClass, ReadSlots};
-use super::turns::{FULL_WRITE_BYTES, Turns};
+use super::turns::Turns;
 use crate::context::{NodeContext, RangeMap, ReadKey, ReadWaiter};
 use crate::flow::Background;
 use crate::messages::ConnectionId;
@@ -98,7 +98,7 @@ pub(super) struct Subscription {
     is_untried: bool,
     /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
     is_replay: bool,
-    /// Its last page filled a write, and stopped short of all that it may read.
+    /// Its last page stopped short of all that it may read.
     is_behind: bool,
     pace: Pace,
     /// It is a replay that the scheduler has kept below its pace, and counts as a tail until it has made that up.
@@ -467,7 +467,7 @@ impl Subscription {
             self.closed = self.closed.max(page.through.closed);
             self.pace.record(page);
             self.is_hurried &= self.pace.is_too_slow(&ctx.store, stream);
-            self.is_behind = !page.at_end && page.bytes() as u64 >= FULL_WRITE_BYTES;
+            self.is_behind = !page.at_end;
             self.is_replay = !page.at_end && !self.is_tail(ctx, page.next_after(self.read.seek.from));
         }
         let last_word = match found {

@@ -17,7 +17,7 @@ use crate::timeouts::{MAX_LINGER, READ_TURN_INTERVAL};
 
 const BURST_TURNS: u32 = 64;
 
-pub(super) const FULL_WRITE_BYTES: u64 = 128 << 10;
+const FULL_WRITE_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct Turns {
