@@ -1,19 +1,23 @@
-"""Usage: SENNIT=BINARY python3 read_flood.py [SECONDS [FLOOD...]]
+"""One token floods a private cluster: with polls through the SDK, and with small requests that need no grant.
 
-A token that grants nothing floods a private cluster with requests that every token may make. Another token's appends, one at a time,
-must keep 80% of their rate, and no lane may move. The cluster and the appender have two cores, so the outcome does not depend on the
-machine's size. The flood comes from a third, as it would from another machine.
+Another token's appends, one at a time, must keep 80% of their rate, and no lane may move. The cluster and the appender have two
+cores, so the outcome does not depend on the machine's size. The flood comes from a third, as it would from another machine.
+
+To measure some of the floods: SENNIT=BINARY python3 bug_384.py SECONDS FLOOD...
 """
 
 import contextlib
+import json
 import multiprocessing
 import os
 import sys
 import threading
 import time
+from pathlib import Path
 
 from hostile_cluster import Appender, Dev, Native, frame, v, vec
 
+EXPECTED = "a flood slowed the appends or moved a lane"
 CONNECTIONS = 8
 CORES = sorted(os.sched_getaffinity(0))
 NO_END = v(2**64 - 1, 2**64 - 1)
@@ -40,8 +44,25 @@ FLOODS = {
 }
 
 
-def flood(dev, token, name, answered):
+POLLS = """
+warm_up = "1s"
+load = { rate = 10, connections = 1, sessions = 1 }
+tail.readers = 1
+reader = [{ kind = "poll", rate = 1000, count = 1000, width = 1, clients = 8 }]
+"""
+
+
+def poll(dev, token, seconds, answered):
+    """A thousand readers each read from their bookmark to the end, without a pause. Every answer is checked."""
+    Path(dev.root, "polls.toml").write_text(POLLS)
+    arguments = ["bench", f"{dev.root}/polls.toml", "--cluster", dev.file, "--region", "east", "--duration", seconds, "--json"]
+    answered.value = json.loads(dev.must(*arguments, token=token))["waits"]["poll"]["count"]
+
+
+def flood(dev, token, name, seconds, answered):
     os.sched_setaffinity(0, CORES[-3:][:1])
+    if name == "polls":
+        return poll(dev, token, int(seconds) + 1, answered)
     requests, answers = FLOODS[name]
 
     def repeat(node):
@@ -68,26 +89,29 @@ def watch(dev, token, seconds):
     return count - failed, slowest, changes() - before
 
 
-def main(seconds="20", *names):
+def open_bug_a_flood_of_reads_slows_other_tokens(seconds="8", *names):
     os.sched_setaffinity(0, CORES[-2:])
-    has_failed = False
+    harmful = []
     with Dev("--direct", "--rtt", "10ms", regions="east,far") as dev:
         nothing, other = dev.token("prometheus"), dev.token("other", "--append", "0-15")
+        poller = dev.token("poller", "--append", "all", "--read", "all")
         remote = Appender(dev, "far-1", other, range(16))
         alone, _, _ = watch(dev, other, float(seconds))
-        for name in names or FLOODS:
+        for name in names or ["polls", *FLOODS]:
             answered = multiprocessing.RawValue("q")
-            flooder = multiprocessing.get_context("fork").Process(target=flood, args=[dev, nothing, name, answered], daemon=True)
+            arguments = [dev, poller if name == "polls" else nothing, name, seconds, answered]
+            flooder = multiprocessing.get_context("fork").Process(target=flood, args=arguments, daemon=True)
             flooder.start()
+            time.sleep(2)
             beside, slowest, moves = watch(dev, other, float(seconds))
+            flooder.join(120 if name == "polls" else 0)
             flooder.kill()
-            passed = beside >= 0.8 * alone and moves == 0 and answered.value > 0
-            has_failed |= not passed
-            figures = f"appends={beside}/{alone} slowest={slowest:.2f}s moves={moves} answers={answered.value}"
-            print(name, "PASS" if passed else "FAIL", figures, flush=True)
+            print(f"{name}: appends={beside}/{alone} slowest={slowest:.2f}s moves={moves} answers={answered.value}", flush=True)
+            assert answered.value > 0, f"the nodes answered none of the {name}"
+            harmful += [name] if beside < 0.8 * alone or moves else []
         remote.stop()
-    return int(has_failed)
+    assert not harmful, f"{EXPECTED}: {harmful}"
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]))
+    open_bug_a_flood_of_reads_slows_other_tokens(*sys.argv[1:])
