@@ -78,3 +78,12 @@ pub use time::*;
 pub use token::*;
 pub use topic::*;
 pub use version::*;
+
+/// A trial's switch.
+#[macro_export]
+macro_rules! sx {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+        *V.get_or_init(|| std::env::var($name).map_or($default as u64, |it| it.parse().unwrap()))
+    }};
+}

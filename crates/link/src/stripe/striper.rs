@@ -112,7 +112,7 @@ impl Striper {
     }
 
     pub fn handle_congestion(&mut self, now: Time, bytes_per_s: u64) {
-        self.pacing = Some(StripePacing { bytes_per_s: bytes_per_s.max(1) as f64 / 2.0, refilled: now });
+        self.pacing = Some(StripePacing { bytes_per_s: bytes_per_s.max(sennit_wire::sx!("STRIPE", 1)) as f64 / 2.0, refilled: now });
     }
 
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
@@ -192,7 +192,7 @@ impl Striper {
             pacing.bytes_per_s *= elapsed.div_duration_f64(DOUBLING_TIME).exp2();
             pacing.bytes_per_s = pacing.bytes_per_s.min(u64::MAX as f64);
             gain = pacing.bytes_per_s * elapsed.as_secs_f64();
-            depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(MIN_CHUNK_BYTES, depth);
+            depth = ((pacing.bytes_per_s * BURST.as_secs_f64()) as usize).clamp(sennit_wire::sx!("CHUNK", MIN_CHUNK_BYTES) as usize, depth);
         }
         self.pacing.take_if(|pacing| pacing.bytes_per_s > MAX_BYTES_PER_S);
         self.connections.iter_mut().for_each(|it| it.tokens = (it.tokens + gain).min(depth as f64));

@@ -24,7 +24,7 @@ pub(crate) struct CopyWindow {
 
 impl CopyWindow {
     pub fn bytes(&mut self, setting_bytes: u64) -> u64 {
-        let least = MIN_BYTES.min(setting_bytes) as f64;
+        let least = sennit_wire::sx!("COPY", MIN_BYTES).min(setting_bytes) as f64;
         let bytes = self.bytes.get_or_insert((setting_bytes / RANGE) as f64);
         *bytes = bytes.clamp(least, setting_bytes.saturating_mul(RANGE) as f64);
         *bytes as u64

@@ -193,7 +193,7 @@ impl Inflow {
     }
 
     pub fn window_bytes(&self) -> u64 {
-        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes, self.max_bytes))
+        self.window_bytes.map_or(FIXED_WINDOW_BYTES, |bytes| bytes.clamp(self.floor_bytes.max(sennit_wire::sx!("WIN", 0)), self.max_bytes))
     }
 
     pub fn claim(&self) -> Claim {

@@ -232,6 +232,7 @@ impl Mirrors {
                     + self.fair_share_bytes(ctx)
             }
         };
+        if ctx.now.0 / 1000 % 251 == 0 { eprintln!("SC t={} cap={cap} unsynced={} behind={} backlog={}", ctx.clocks.wall_ms / 1000 % 1000, self.unsynced_bytes, self.is_behind, ctx.flow.scheduler.inbound_backlog_bytes); }
         let before = self.unsynced_bytes;
         for (lane, backfill) in &mut self.backfills {
             if self.unsynced_bytes < cap && backfill.has_requested_records() {

@@ -96,7 +96,7 @@ impl LiveBudget {
 
     fn top_up(&mut self, now: Time) {
         let elapsed_us = (now - std::mem::replace(&mut self.topped_up, now)).as_micros() as i64;
-        self.balance_us = Self::MAX_BALANCE_US.min(self.balance_us + elapsed_us + elapsed_us / 4);
+        self.balance_us = Self::MAX_BALANCE_US.min(self.balance_us + elapsed_us + elapsed_us / sennit_wire::sx!("LIVE", 4) as i64);
     }
 
     /// The newest time of writing in a live message that begins with this record.
@@ -256,6 +256,8 @@ impl MirrorSender {
             .then_some(Turn { is_repair: self.kind == Background::Repair, epoch })
     }
 
+    pub fn age_ms(&self, ctx: &NodeContext) -> u64 { ctx.clocks.wall_ms.saturating_sub(self.fetched[0].stream_state().wall_ms) }
+    pub fn is_remote(&self, ctx: &NodeContext) -> bool { self.region != ctx.setup.origin }
     pub fn is_live(&mut self, now: Time, feed: FeedKey) -> bool {
         self.live.top_up(now);
         self.live.balance_us > 0 && !feed.is_backfill

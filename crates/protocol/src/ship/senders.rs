@@ -182,6 +182,11 @@ fn send_next(
     sender: &mut MirrorSender,
     outflow: &mut Outflow,
 ) -> bool {
+    let age = sender.age_ms(ctx);
+    if age > 600 && ctx.now.0 / 1000 % 61 == 0 {
+        let live = sender.is_live(ctx.now, key.1);
+        eprintln!("SX t={} to={} lane={} origin={:?} remote={} age={age} credit={} live={live} pause={} window={}", ctx.clocks.wall_ms / 1000 % 1000, key.0, key.1.stream.lane.0, key.1.stream.origin, sender.is_remote(ctx), outflow.has_credit(), sender.must_pause(ctx, key.1), outflow.window_bytes());
+    }
     if !outflow.has_credit() || outflow.is_gathering {
         return false;
     }

@@ -162,7 +162,7 @@ impl SlowPath {
 
 /// Whether the session would gain by a path whose probe is so late.
 fn is_slow(inflow: &Inflow, lateness: Duration) -> bool {
-    inflow.demand.lateness >= SLOW_PATH_DELAY
+    sennit_wire::sx!("SLOW", 1) == 1 && inflow.demand.lateness >= SLOW_PATH_DELAY
         && !inflow.is_held_back()
         && GAIN * inflow.bytes_per_s * lateness.as_secs_f64() < PROBE_BYTES as f64
 }
