@@ -17,7 +17,7 @@ const WRITES: u32 = 32;
 #[derive(Default)]
 pub(crate) struct CopyWindow {
     bytes: Option<f64>,
-    usual: Duration,
+    pub usual: Duration, pub last: Duration,
     /// Records have been waiting for room, since the last write ended and before that.
     is_full: [bool; 2],
 }
@@ -35,11 +35,12 @@ impl CopyWindow {
     }
 
     /// A write during a catch-up may be long with no copy waiting. To take that for the usual would feed on itself.
-    pub fn record_sync(&mut self, took: Duration, has_backlog: bool) {
+    pub fn record_sync(&mut self, took: Duration, has_backlog: bool, noise: Duration) {
+ self.last = took;
         if let Some(bytes) = &mut self.bytes
             && self.is_full.contains(&true)
         {
-            let allowed = self.usual * 3 / 2 + SLACK;
+            let allowed = self.usual * 3 / 2 + SLACK + noise;
             *bytes *= allowed.div_duration_f64(took).clamp(0.25, 1.25).sqrt();
         } else if !has_backlog || took < self.usual {
             self.usual = (self.usual * (WRITES - 1) + took) / WRITES;

@@ -72,6 +72,7 @@ struct Path {
     inbound: DelayFilter,
     /// The peer's latest echo, and when it came.
     outbound: (Duration, Time),
+    fed_until: Time,
 }
 
 #[derive(Default)]
@@ -100,6 +101,7 @@ impl Scheduler {
         }
     }
 
+    pub fn record_fed(&mut self, now: Time, node: NodeId) { if let Some(it) = self.paths.get_mut(&node) { it.fed_until = now + Duration::from_millis(200); } }
     /// A new process has a new clock.
     pub fn forget(&mut self, node: NodeId) {
         self.paths.remove(&node);
@@ -107,7 +109,7 @@ impl Scheduler {
 
     pub fn record_sync(&mut self, took: Duration) {
         self.disk.record(took.as_micros() as i64);
-        self.copy_window.record_sync(took, self.inbound_backlog_bytes > 0);
+        self.copy_window.record_sync(took, self.inbound_backlog_bytes > 0, self.ingress.jitter * sennit_wire::sx!("CJ", 0) as u32);
     }
 
     /// A larger batch takes longer to write, which is no queue until it takes twice as long.
@@ -117,13 +119,23 @@ impl Scheduler {
 
     pub fn tick(&mut self, now: Time) {
         self.disk.tick(now);
-        let (mut inbound, mut outbound) = (Duration::ZERO, Duration::ZERO);
+        let (mut inbound, mut outbound, mut fed) = (Vec::new(), Vec::new(), Duration::ZERO);
         for path in self.paths.values_mut() {
             path.inbound.tick(now);
-            inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
+            inbound.extend(path.inbound.standing(now));
             if now - path.outbound.1 < QUEUE_REPORT_TIMEOUT {
-                outbound = outbound.max(path.outbound.0);
+                outbound.push(path.outbound.0);
+                if now < path.fed_until && sennit_wire::sx!("FED", 0) == 1 { fed = fed.max(path.outbound.0); }
             }
+        }
+        let common = |mut delays: Vec<Duration>| {
+            delays.sort_unstable_by(|a, b| b.cmp(a));
+            delays.get(delays.len() * sennit_wire::sx!("SKIP", 0) as usize / 100).copied().unwrap_or_default()
+        };
+        let counts = (inbound.len(), outbound.len());
+        let (inbound, outbound) = (common(inbound), common(outbound).max(fed));
+        if self.inbound_backlog_bytes > 4 << 20 && now.0 / 20_000_000 % 5 == 0 {
+            eprintln!("SP t={} n={counts:?} in={}ms j={}us {}MB out={}ms j={}us {}MB thin={} copy={}k usual={}us took={}us", now.0 / 100_000_000, inbound.as_millis(), self.ingress.jitter.as_micros(), self.ingress.bytes_per_s >> 20, outbound.as_millis(), self.egress.jitter.as_micros(), self.egress.bytes_per_s >> 20, self.is_link_thin, self.copy_window.bytes(2 << 20) >> 10, self.copy_window.usual.as_micros(), self.copy_window.last.as_micros());
         }
         self.ingress.tick(now, inbound);
         self.compaction.tick(now, inbound.max(self.disk_delay(now)));

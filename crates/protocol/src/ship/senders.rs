@@ -205,6 +205,7 @@ fn send_next(
     let max_bytes = ctx.flow.scheduler.quantum_bytes().max(MIN_PACED_BYTES).min(max_bytes);
     let bytes = sender.send(ctx, key, outflow, max_bytes, false);
     outflow.record_paced(bytes);
+    ctx.flow.scheduler.record_fed(ctx.now, key.0);
     ctx.flow.scheduler.record_sent(sender.kind, bytes);
     true
 }
