@@ -42,6 +42,7 @@ struct OpenBatch {
     sessions: Vec<(SessionState, u32)>,
     completion: Arc<Completion>,
     notes: Vec<EntryNote>,
+    is_synchronous: bool,
 }
 
 pub struct LaneWriter {
@@ -88,6 +89,7 @@ impl LaneWriter {
     #[inline]
     pub fn join(
         &mut self,
+        now: Option<Time>,
         session: &SessionState,
         number: u64,
         (shard, to): (Shard, &[Destination]),
@@ -110,6 +112,7 @@ impl LaneWriter {
         open.entries += 1;
         open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
         open.number = number;
+        open.is_synchronous &= session.pace().record_append(now);
         let place = open.entries - 1;
         if number > 0 || to[0].hash.is_some() {
             open.notes.extend(to.iter().map(|&to| EntryNote { place, number, to }));
@@ -147,6 +150,7 @@ impl LaneWriter {
             sessions: Vec::new(),
             completion: Arc::default(),
             notes: Vec::new(),
+            is_synchronous: true,
         });
     }
 
@@ -167,6 +171,7 @@ impl LaneWriter {
             completion: open.completion,
             redo: Redo::Entries(open.notes),
             placing: Placing::default(),
+            is_synchronous: open.is_synchronous,
         });
     }
 
