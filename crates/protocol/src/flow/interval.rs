@@ -46,7 +46,8 @@ const OVERRUN_INTERVALS: u32 = 16;
 const SYNCHRONOUS_CLIENTS: usize = 4;
 
 pub(crate) struct Interval {
-    /// Intervals fall on multiples of their length by the wall clock, as it was at this moment.
+    /// Turns fall on multiples of the length by the wall clock, as it was at this moment. So do ticks, whose work then
+    /// holds up no record.
     origin: Now,
     length: Duration,
     ends: Time,
@@ -160,7 +161,7 @@ impl Interval {
             demand.pass(passed);
             demand.in_this_interval = 0;
         }
-        let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time);
+        let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time) + self.length / 2;
         self.ends = now + (self.length - Duration::from_nanos((wall.as_nanos() % length_ns) as u64));
         self.has_had_turn = false;
         self.overruns = self.overruns.unbounded_shl(passed);
@@ -358,7 +359,7 @@ mod tests {
             let at_wall_ms = |ms: u64| Time((ms - started_ms) * 1_000_000);
             (0..2).for_each(|number| from_many(&mut interval, at_wall_ms(101), number));
             interval.begin_round(at_wall_ms(101));
-            assert_eq!(interval.batch_due_at(), Some(at_wall_ms(104)));
+            assert_eq!(interval.batch_due_at(), Some(at_wall_ms(102)));
         }
     }
 }
