@@ -211,10 +211,9 @@ fn slow_answers_do_not_put_off_resends_for_long() {
 fn an_earlier_receipt_does_not_put_off_an_atomic_append_that_was_turned_away() {
     let mut script = Script::new(eager());
     let [taken, turned_away] = [script.send_atomic(), script.send_atomic()];
-    let lane = turned_away.lane;
-    script.client.handle_response(script.now, NodeId(lane.0), Response::Retry { lane });
+    script.hear(Response::Retry { lane: turned_away.lane });
     script.answer(&taken, Receipt::Stamped(stamp(10)));
-    assert_eq!(script.sent(20), [turned_away]);
+    assert_eq!(serials(&script.sent(20)), [(1, 1)]);
 }
 
 #[test]
