@@ -79,3 +79,6 @@ pub use messages::{Channel, ConnectionId, Input, LinkEvent, Now, Output, PART_BY
 pub use server::Server;
 pub use ship::NODE_CREDIT_BYTES;
 pub use signing_key::SigningKey;
+
+/// x
+pub fn sw(c: char) -> bool { static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default()); X.contains(c) }

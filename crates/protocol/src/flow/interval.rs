@@ -161,7 +161,7 @@ impl Interval {
             demand.pass(passed);
             demand.in_this_interval = 0;
         }
-        let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time) + self.length / 2;
+        let wall = Duration::from_millis(self.origin.wall_ms) + (now - self.origin.time) + self.length / 2 * u32::from(!crate::sw('K'));
         self.ends = now + (self.length - Duration::from_nanos((wall.as_nanos() % length_ns) as u64));
         self.has_had_turn = false;
         self.overruns = self.overruns.unbounded_shl(passed);
@@ -226,7 +226,7 @@ impl Interval {
 
     /// Whether replication has lately gone on past the turn.
     pub fn is_overrun(&self) -> bool {
-        self.overruns.count_ones() >= OVERRUN_INTERVALS
+        self.overruns.count_ones() >= OVERRUN_INTERVALS && !crate::sw('O')
     }
 
     pub fn is_busy(&self) -> bool {

@@ -55,6 +55,7 @@ pub(super) struct Pacer {
     /// The standing queue at the last tick. It is zero if that was within the target.
     pub delay: Duration,
     pub jitter: Duration,
+    count: u32,
     /// The last readings, the newest first.
     readings: [Duration; READINGS],
     used_bytes_per_s: f64,
@@ -97,7 +98,7 @@ impl Default for Pacer {
             bytes_per_s: FULL_BYTES_PER_S,
             delay: Duration::ZERO,
             jitter: Duration::ZERO,
-            readings: Default::default(),
+ count: 0,           readings: Default::default(),
             used_bytes_per_s: 0.0,
             peak_bytes_per_s: 0.0,
             bytes: 0,
@@ -147,7 +148,13 @@ impl Pacer {
 
     fn record_reading(&mut self, reading: Duration) {
         let fall = self.readings[0].saturating_sub(reading).min(MAX_FALL);
-        self.jitter = (self.jitter * (JITTER_READINGS - 1) + fall) / JITTER_READINGS;
+        let is_repeat = reading == self.readings[0] && !reading.is_zero();
+        if is_repeat && crate::sw('c') { return; }
+        if self.readings == [Duration::ZERO; READINGS] { self.count = 1; self.jitter = self.jitter * 31 / 32; }
+        else if !(is_repeat && crate::sw('a')) {
+        self.count = JITTER_READINGS.min(self.count + 1);
+        let n = if crate::sw('b') { self.count } else { 32 };
+        self.jitter = (self.jitter * (n - 1) + fall) / n; }
         self.readings.rotate_right(1);
         self.readings[0] = reading;
         self.delay = Duration::ZERO;
@@ -166,6 +173,7 @@ impl Pacer {
         if is_draining || self.used_bytes_per_s < MIN_BYTES_PER_S as f64 / 2.0 {
             return;
         }
+        if crate::sw('t') { println!("cut {:p} {now:?} rate {} used {:.0} jitter {:?} {:?}", self, self.bytes_per_s/1000000, self.used_bytes_per_s/1e6, self.jitter, self.readings); }
         reached!("background work gave way to a queue");
         // What is used dips whenever a feed waits for credit, so the first cut is from its peak.
         let delivered = if self.queue.is_some() { self.used_bytes_per_s } else { self.peak_bytes_per_s };

@@ -77,7 +77,7 @@ impl SendQueue {
     fn next_turn_bytes(&self) -> u64 {
         let (taken, mut start) = (self.turns.iter().sum::<u64>(), 0);
         let mut whole_turn = self.waiting_bytes.min(TURN_BYTES);
-        if self.connection_bytes_per_s > 0 {
+        if self.connection_bytes_per_s > 0 && !sennit_protocol::sw('S') {
             whole_turn = whole_turn.min(chunk_bytes(self.connection_bytes_per_s) as u64);
         }
         for queued in &self.messages {
@@ -199,7 +199,7 @@ impl World {
             queue.connection_bytes_per_s = bytes_per_s / (queue.turns.len() as u64 + 1);
             if now >= queue.wide.end {
                 // A link between nodes has its connections already, and the sender need only hear the report.
-                let hops = if flow.channel.is_some() { 1 } else { 2 * WIDENING_ROUND_TRIPS };
+                let hops = if flow.channel.is_some() && !sennit_protocol::sw('W') { 1 } else { 2 * WIDENING_ROUND_TRIPS };
                 queue.wide.start = now + hops * self.hop(flow.from, flow.to);
             }
             queue.wide.end = now + WIDE_FOR;

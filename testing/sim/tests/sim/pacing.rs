@@ -171,3 +171,9 @@ fn local_entries_come_between_the_parts_of_a_backlog() {
     let longest = parts.map(<[_]>::len).max().unwrap();
     assert!(longest <= 120, "{longest} remote entries came in a row");
 }
+
+#[test]
+fn xx() {
+    let limits = Limits { node_bytes_per_s: Some(BYTES_PER_S), ..Limits::default() };
+    drain(limits, BYTES_PER_S, Duration::from_millis(5), std::env::var("S").unwrap().parse().unwrap());
+}

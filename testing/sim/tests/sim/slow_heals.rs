@@ -785,3 +785,8 @@ fn a_heal_takes_under_a_second_whichever_node_fails_then() {
         }
     }
 }
+
+#[test]
+fn xx() {
+    println!("seed {:?}", drain_time(Duration::from_micros(4999 + std::env::var("S").unwrap().parse::<u64>().unwrap())));
+}

@@ -45,6 +45,7 @@ impl<'a> Outliers<'a> {
 
     /// Each node to set aside, and why.
     pub fn find(&self) -> Vec<(NodeId, &'static str)> {
+        if crate::sw('e') { for (n,v) in &self.nodes { println!("{:?} {n:?} {v:?}", self.view.ctx.now); } }
         let mut found = Vec::new();
         found.extend(self.by_sync().into_iter().map(|node| (node, "its syncs are slow")));
         found.extend(self.by_round_trip().into_iter().map(|node| (node, "its round trips are long")));
